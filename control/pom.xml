@@ -1,0 +1,17 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tidetable</groupId>
+    <artifactId>tidetable-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>tidetable-control</artifactId>
+  <description>The control log on Apache Ratis</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.tidetable</groupId>
+      <artifactId>tidetable-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,56 @@
+package io.tidetable.core;
+
+import java.time.Duration;
+
+/**
+ * Limits and timings. None of them decides what is right, so the simulator draws them from its seed.
+ *
+ * @param suspectAfter silence after which the controller expels a node
+ * @param stallAfter how long a link or disk may make no progress before a node is set aside
+ * @param updateLinger the least time between two group commits of updates
+ * @param rangeBytes input gathered for one read task
+ * @param epochBytes input that one node offers to one epoch
+ * @param backlogBytes uncommitted input that one node holds before it pushes back
+ * @param pendingUpdateBytes uncommitted updates that one node holds before it refuses more
+ * @param readableEpochs committed epochs that stay readable
+ * @param replayDebt processor time to replay one node, above which it checkpoints
+ * @param checkpointAge the oldest that a partition's lineage may get
+ * @param lineageBytes lineage of one node's own partitions, above which it checkpoints
+ * @param chunkBytes the size of a checkpoint's parts and a scan's pages
+ * @param bulkBytesPerSecond the pace of one node's checkpoints and repairs
+ * @param heirSpread over how many nodes one node's heirs are spread
+ * @param balance whether the controller moves partitions for load and for slow nodes
+ */
+public record Tuning(
+        Duration suspectAfter,
+        Duration stallAfter,
+        Duration updateLinger,
+        int rangeBytes,
+        long epochBytes,
+        long backlogBytes,
+        long pendingUpdateBytes,
+        int readableEpochs,
+        Duration replayDebt,
+        Duration checkpointAge,
+        long lineageBytes,
+        int chunkBytes,
+        long bulkBytesPerSecond,
+        int heirSpread,
+        boolean balance) {
+    public static final Tuning DEFAULTS = new Tuning(
+            Duration.ofMillis(1500),
+            Duration.ofSeconds(3),
+            Duration.ofMillis(2),
+            1 << 20,
+            48L << 20,
+            128L << 20,
+            64L << 20,
+            2,
+            Duration.ofSeconds(4),
+            Duration.ofMinutes(10),
+            2L << 30,
+            1 << 20,
+            64L << 20,
+            12,
+            true);
+}

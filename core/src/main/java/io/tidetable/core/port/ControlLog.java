@@ -1,0 +1,48 @@
+package io.tidetable.core.port;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** The replicated log of decisions. It runs for the life of the process, across incarnations. */
+public interface ControlLog {
+    /** What a voter applies the log to, so that it can take snapshots. Called by one thread at a time. */
+    interface Machine {
+        void apply(byte[] record);
+
+        byte[] snapshot();
+
+        void restore(byte[] snapshot);
+    }
+
+    interface Listener {
+        /** This node leads. The snapshot holds every record committed so far. */
+        void leading(byte[] snapshot);
+
+        /** The next committed record, whoever proposed it. Only while leading. */
+        void committed(byte[] record);
+
+        /** This node no longer leads, or a proposal's fate is unknown. {@link #leading} may follow at once. */
+        void following();
+    }
+
+    /** Replaces the listener, whose calls go through the executor. If this node leads, it is told so. */
+    void listen(Listener listener, Executor executor);
+
+    /** Never blocks. It is followed by the record's commit or by {@code following}. */
+    void propose(byte[] record);
+
+    /** Hands leadership to another voter, if there is one. */
+    void resign();
+
+    /** The nodes from which a dead voter's seat may be filled. A voter that is not among them gives up its seat when one can take it. */
+    void candidates(List<Peer> nodes);
+
+    /** The names of the voters, as last known. */
+    List<String> voters();
+
+    /** Stops waiting for that machine, for good. Needs no quorum. */
+    void retire(String node);
+
+    /** What the group is waiting for, in plain words; empty if nothing. */
+    String problem();
+}

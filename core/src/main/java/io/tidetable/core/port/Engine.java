@@ -1,0 +1,28 @@
+package io.tidetable.core.port;
+
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Rows and user code. One engine serves one incarnation. */
+public interface Engine {
+    /**
+     * Loads a job and gives the catalog with its additions, as the next version. Any thread.
+     *
+     * @throws IllegalArgumentException with the cause, if the job is wired wrongly or does not fit the catalog
+     */
+    Catalog describe(JobSpec job, @Nullable Catalog previous);
+
+    /** Loads a job that {@link #describe} accepted, with the catalog that it gave. Any thread. */
+    Program load(JobSpec job, Catalog catalog, int partitions);
+
+    /** An empty partition, which costs next to nothing until it has rows. Any thread. */
+    Rows create(int partition);
+
+    /** Off-heap bytes in use. Any thread. */
+    long memoryBytes();
+
+    /** Where user code has been stuck on one record for a second or more (stage and key), or was seen not to be deterministic. */
+    List<String> problems();
+}

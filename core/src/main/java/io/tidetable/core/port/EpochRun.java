@@ -1,0 +1,32 @@
+package io.tidetable.core.port;
+
+import io.tidetable.wire.Status;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One epoch on one node. It is driven from the protocol thread and works on the workers. */
+public interface EpochRun {
+    /**
+     * What it takes to run one partition's task again.
+     *
+     * @param digests for each table by number, a digest of what the task wrote
+     */
+    record Outcome(int partition, List<byte[]> inputs, List<Long> digests, long records, long busyNanos) {}
+
+    /** @param outcomes for each partition that had an update or a record; the others did not change */
+    record Result(List<Outcome> outcomes, long deadLetters, List<Status.HotKey> hotKeys) {}
+
+    /**
+     * Runs the next round. The first round's blocks come from {@link Program#route}, in the order that their records must
+     * be folded. Later rounds get one block from each node, in routing order.
+     *
+     * @param then gets a block for each node for the next round; none after the last
+     */
+    void round(List<byte[]> blocks, Consumer<List<byte[]>> then);
+
+    /** After the last round. The new versions stay unless {@link #abort} is called, so a commit needs no call. */
+    Result result();
+
+    /** At any point. Waits for running work, drops this epoch's versions, and calls back. A round under way never does. */
+    void abort(Runnable done);
+}

@@ -1,0 +1,26 @@
+package io.tidetable.core.port;
+
+/** The protocol thread of one incarnation. All protocol code, and every callback of every port, runs on it. */
+public interface Host {
+    /** Monotonic time. Any thread. */
+    long nanos();
+
+    /** Calendar time, which may jump. It is used for batch time alone. */
+    long wallMillis();
+
+    long randomLong();
+
+    /** Runs a task on the protocol thread, in order of submission. Any thread. */
+    void execute(Runnable task);
+
+    void after(long delayNanos, Runnable task);
+
+    /**
+     * Ends this incarnation: no later task or callback of it runs, and its client connections close. A new one starts on
+     * the same disk and control log. An exception on the protocol thread, a worker or the disk has the same effect.
+     */
+    void restart(String reason);
+
+    /** Stops the node for good, because only an operator can help. */
+    void halt(String reason);
+}

@@ -1,0 +1,24 @@
+package io.tidetable.core.port;
+
+import io.tidetable.core.message.Envelope;
+
+/** Messages between nodes. They arrive at {@code Node.receive}. A sent message must not be changed afterwards. */
+public interface Links {
+    /**
+     * Delivers exactly once and in order within a lane, to that incarnation alone, however often connections break, for
+     * as long as both incarnations live. A node may send to itself.
+     */
+    void send(Peer to, Lane lane, Envelope message);
+
+    /** One try at whoever listens at the address, this node included. It may be lost, repeated or overtaken. */
+    void hail(String address, Envelope message);
+
+    /** For how long something sent to the peer has been waiting with no sign of progress; 0 if nothing waits. */
+    long stalledNanos(Peer peer);
+
+    /** Whether the peer's address has refused a connection or answered as another incarnation. A hint only. */
+    boolean gone(Peer peer);
+
+    /** Drops what is queued for the peer, and all later sends to it. */
+    void forget(Peer peer);
+}

@@ -1,0 +1,24 @@
+package io.tidetable.core.port;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Lineage and checkpoints on this node's disk. A failed write or sync restarts the incarnation. */
+public interface PieceStore {
+    record Held(PieceId id, int bytes) {}
+
+    /** Lineage never waits behind checkpoints. All pieces of one call are of one kind. A piece already held is replaced. */
+    void put(List<Piece> pieces, Runnable synced);
+
+    /** The synced pieces of a partition, less those dropped or found damaged. Opening the store verifies them all. */
+    List<Held> inventory(int partition);
+
+    /** Gives those of the pieces that are held and intact, in the order asked. */
+    void read(List<PieceId> ids, Consumer<List<Piece>> then);
+
+    /** Forgets synced pieces, and frees their space in time. Some may be back after a restart. */
+    void drop(int partition, Predicate<PieceId> unwanted);
+
+    long diskBytes();
+}

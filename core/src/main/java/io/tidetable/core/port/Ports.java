@@ -1,0 +1,12 @@
+package io.tidetable.core.port;
+
+/** Everything that an incarnation needs from the outside. A real node and the simulator each supply their own. */
+public record Ports(
+        Host host,
+        Workers workers,
+        Links links,
+        ControlLog controlLog,
+        Journal journal,
+        PieceStore pieces,
+        ClusterMark mark,
+        Engine engine) {}

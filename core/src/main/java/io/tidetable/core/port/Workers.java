@@ -1,0 +1,21 @@
+package io.tidetable.core.port;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Threads for batch work, kept away from reads and updates. */
+public interface Workers {
+    enum Urgency {
+        /** An epoch or a recovery waits for it. */
+        BARRIER,
+        /** Read tasks. */
+        INPUT,
+        /** Checkpoints, warm-ups and scans. */
+        BACKGROUND
+    }
+
+    int count();
+
+    /** Runs {@code work} on a worker, the most urgent first, and then {@code then} on the protocol thread. */
+    <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then);
+}

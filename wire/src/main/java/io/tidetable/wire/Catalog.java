@@ -1,0 +1,38 @@
+package io.tidetable.wire;
+
+import java.util.List;
+
+/**
+ * The schemas that a cluster knows. Tables, sources and fields are numbered by position. They are only ever appended,
+ * so a number keeps its meaning through every deploy and rollback.
+ */
+public record Catalog(int version, List<Table> tables, List<Source> sources) {
+    /** Table 0 holds the records that could not be processed. Its keys start with their partition and a dash. */
+    public static final String DEAD_LETTERS = "dead_letters";
+
+    /** Each table has a source of this prefix and its name. A record is a key and the table's fields; it replaces the row. */
+    public static final String IMPORT_PREFIX = "import:";
+
+    /**
+     * @param size the most bytes of a string or bytes field, or the length of a float vector
+     * @param least the lowest value that an event may give an integer
+     * @param required whether an event must name this field
+     */
+    public record Field(String name, FieldType type, int size, List<String> choices, long least, boolean required) {}
+
+    /** @param expiryMillis how long, in batch time, a row outlives its last write; 0 for ever */
+    public record Table(String name, List<Field> fields, long expiryMillis) {}
+
+    /** @param live false if the current job no longer reads it */
+    public record Source(String name, List<Field> fields, boolean live) {}
+
+    /** The table's number, or -1. */
+    public int tableIndex(String name) {
+        return tables.stream().map(Table::name).toList().indexOf(name);
+    }
+
+    /** The source's number, or -1. */
+    public int sourceIndex(String name) {
+        return sources.stream().map(Source::name).toList().indexOf(name);
+    }
+}

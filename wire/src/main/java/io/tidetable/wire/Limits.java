@@ -1,0 +1,21 @@
+package io.tidetable.wire;
+
+/** The stated limits that clients and nodes share. */
+public final class Limits {
+    public static final int WIRE_VERSION = 1;
+    public static final int KEY_BYTES = 1024;
+    public static final int STREAM_NAME_BYTES = 256;
+    public static final int EVENT_BYTES = 1 << 20;
+    public static final int BATCH_BYTES = 8 << 20;
+    public static final int UPDATE_BYTES = 1 << 20;
+    public static final int JAR_BYTES = 15 << 20;
+    public static final int FRAME_BYTES = 16 << 20;
+
+    /** For how many epochs after its birth a client-made request id is remembered. */
+    public static final int REQUEST_ID_EPOCHS = 120;
+
+    /** For how many epochs after its stamp a caller's own request key is remembered. */
+    public static final int CALLER_KEY_EPOCHS = 1400;
+
+    private Limits() {}
+}

@@ -1,0 +1,44 @@
+package io.tidetable.wire;
+
+/**
+ * The packed form of events and rows: field values in schema order, each as its {@link FieldType} says. Fields missing
+ * at the end have their defaults, and extra ones at the end are ignored. A batch is records, each behind a varint length.
+ */
+public final class Packed {
+    private Packed() {}
+
+    public static int varintSize(long value) {
+        return (70 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    }
+
+    public static long zigzag(long value) {
+        return (value << 1) ^ (value >> 63);
+    }
+
+    public static long unzigzag(long value) {
+        return (value >>> 1) ^ -(value & 1);
+    }
+
+    /** Returns the position after the varint. */
+    public static int putVarint(byte[] bytes, int at, long value) {
+        for (; (value & ~0x7fL) != 0; value >>>= 7) bytes[at++] = (byte) (value | 0x80);
+        bytes[at] = (byte) value;
+        return at + 1;
+    }
+
+    /**
+     * The position after {@code count} records of a batch.
+     *
+     * @throws MalformedException if they are not all there, or one is over {@link Limits#EVENT_BYTES}
+     */
+    public static int skipRecords(byte[] batch, int from, long count) {
+        PackedReader in = new PackedReader(batch, from, batch.length);
+        for (long i = 0; i < count; i++) {
+            int length = in.length();
+            if (length > Limits.EVENT_BYTES)
+                throw new MalformedException("event " + i + " is over " + Limits.EVENT_BYTES + " bytes");
+            in.skip(length);
+        }
+        return in.position();
+    }
+}

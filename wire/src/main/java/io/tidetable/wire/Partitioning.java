@@ -1,0 +1,32 @@
+package io.tidetable.wire;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+
+/** Which partition holds a key. Part of the stored format. */
+public final class Partitioning {
+    private static final Hasher64 HASHER = Hashing.komihash5_0();
+
+    private Partitioning() {}
+
+    public static long hash(byte[] bytes, int from, int length) {
+        return HASHER.hashBytesToLong(bytes, from, length);
+    }
+
+    /** Uses the hash's high 32 bits, which leaves the low ones to the table's index. */
+    public static int ofHash(long hash, int partitions) {
+        return (int) (((hash >>> 32) * partitions) >>> 32);
+    }
+
+    public static int of(int table, byte[] key, int partitions) {
+        return table == 0 ? ofDeadLetter(key, partitions) : ofHash(hash(key, 0, key.length), partitions);
+    }
+
+    /** A dead letter stays in the partition that made it, which its key names. */
+    private static int ofDeadLetter(byte[] key, int partitions) {
+        int partition = 0;
+        for (int i = 0; i < key.length && key[i] >= '0' && key[i] <= '9'; i++)
+            partition = (partition * 10 + key[i] - '0') % partitions;
+        return partition;
+    }
+}

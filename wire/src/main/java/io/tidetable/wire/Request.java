@@ -1,0 +1,85 @@
+package io.tidetable.wire;
+
+/**
+ * What a client sends to a node. A connection starts with the four bytes of {@link #MAGIC}. Then each message, either
+ * way, is a four-byte length and its {@link Codec} form, the first being {@link Hello}. Replies come in any order, and
+ * repeat the request's id.
+ */
+public sealed interface Request {
+    int MAGIC = 0x54544331;
+    Codec<Request> CODEC = Codec.of(Request.class);
+
+    long id();
+
+    /** Answered by {@link Reply.Done}. The account is empty on a cluster that needs no credentials. */
+    record Hello(long id, int wireVersion, String account, String secret) implements Request {}
+
+    /** Answered by {@link Reply.ClusterMap}. */
+    record GetMap(long id) implements Request {}
+
+    /**
+     * Answered by {@link Reply.Row}. The node waits up to {@code waitMillis} to reach {@code epoch}, and then reads its
+     * newest epoch, or just that one if {@code exact}. A cluster id of another cluster is refused.
+     */
+    record Read(long id, long cluster, int table, byte[] key, long epoch, boolean exact, int waitMillis)
+            implements Request {}
+
+    /**
+     * Answered by {@link Reply.Saved}.
+     *
+     * @param born the cluster's epoch when this request id was first sent, or {@link #CALLER_KEY}
+     * @param body an encoded {@link RowUpdate}
+     */
+    record Update(long id, long cluster, long requestHigh, long requestLow, long born, byte[] body) implements Request {
+        /** The request id is a hash of the table, the row's key and a key that the caller chose. */
+        public static final long CALLER_KEY = -1;
+    }
+
+    /**
+     * A {@link Packed} batch of {@code count} events that covers offsets {@code from} up to {@code to} of a stream. Any
+     * node takes it. Answered by {@link Reply.Committed} or {@link Reply.Conflict}. Batches may be pipelined to one node.
+     * A batch that covers no offsets asks for the stream's position. One that covers more offsets than it has events
+     * cannot be trimmed, so an overlap is a conflict.
+     */
+    record Produce(long id, long cluster, int source, String stream, long from, long to, int count, byte[] events)
+            implements Request {}
+
+    /** Answered by {@link Reply.AtEpoch} with an epoch that holds everything acknowledged before this request was sent. */
+    record Sync(long id, int waitMillis) implements Request {}
+
+    /**
+     * Keeps a recent committed epoch readable on this node for a scan, or renews that lease, which each page does too.
+     * A lease of 0 ends it. Answered by {@link Reply.Done}.
+     */
+    record Pin(long id, long scan, long epoch, int leaseMillis) implements Request {}
+
+    /** Page 0, 1, 2 ... of a partition at the scan's epoch, asked of its owner one after another. Answered by {@link Reply.Page}. */
+    record Scan(long id, long scan, int table, int partition, int page) implements Request {}
+
+    /** Answered by {@link Reply.Streams} with every stream's position at the scan's epoch. */
+    record ListStreams(long id, long scan) implements Request {}
+
+    /** Requests that any node passes on to the controller. */
+    sealed interface ForController extends Request {}
+
+    /** Answered by {@link Reply.StatusReport}: the node's own view if it reaches no controller. */
+    record GetStatus(long id) implements ForController {}
+
+    /** Requests that need the admin right. Answered by {@link Reply.Done}. */
+    sealed interface Admin extends ForController {}
+
+    /** Switches to this job at an epoch boundary. */
+    record Deploy(long id, JobSpec job) implements Admin {}
+
+    /** Moves everything off a node, or lets it take partitions again. */
+    record Drain(long id, String node, boolean draining) implements Admin {}
+
+    /** Declares a machine gone for good, so that nothing waits for it. Needs no quorum. */
+    record Retire(long id, String node) implements Admin {}
+
+    /** Accepts the replayed state of partitions whose replay gave another digest. */
+    record AcceptReplay(long id) implements Admin {}
+
+    /** Answered by {@link Reply.CurrentJob}. Parameters may hold secrets, so it needs the admin right. */
+    record GetJob(long id) implements Admin {}
+}

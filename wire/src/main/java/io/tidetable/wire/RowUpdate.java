@@ -1,0 +1,75 @@
+package io.tidetable.wire;
+
+import java.util.BitSet;
+import java.util.List;
+
+/** A point update: a delete, or edits that take effect together. */
+public record RowUpdate(int table, byte[] key, boolean delete, List<Edit> edits) {
+    public static final Codec<RowUpdate> CODEC = Codec.of(RowUpdate.class);
+
+    /** Sets a field to a {@link Packed} value, or adds that value to an integer or double. */
+    public record Edit(int field, boolean add, byte[] value) {}
+
+    /**
+     * After this passes, applying the update cannot fail.
+     *
+     * @throws MalformedException naming what is wrong
+     */
+    public void check(Catalog catalog) {
+        checkKey(catalog, table, key);
+        if (delete != edits.isEmpty())
+            throw new MalformedException("an update either deletes the row or changes at least one field");
+        List<Catalog.Field> fields = catalog.tables().get(table).fields();
+        BitSet named = new BitSet();
+        for (Edit edit : edits) {
+            if (edit.field < 0 || edit.field >= fields.size())
+                throw new MalformedException("unknown field number " + edit.field);
+            Catalog.Field field = fields.get(edit.field);
+            if (named.get(edit.field)) throw invalid(field, "is named twice");
+            named.set(edit.field);
+            if (edit.add && field.type() != FieldType.INTEGER && field.type() != FieldType.DOUBLE)
+                throw invalid(field, "is not a number, so nothing can be added to it");
+            checkValue(field, edit.value);
+        }
+    }
+
+    /** @throws MalformedException if the table is unknown or the key is empty or too long */
+    public static void checkKey(Catalog catalog, int table, byte[] key) {
+        if (table < 0 || table >= catalog.tables().size())
+            throw new MalformedException("unknown table number " + table);
+        if (key.length == 0 || key.length > Limits.KEY_BYTES)
+            throw new MalformedException("a key takes 1 to " + Limits.KEY_BYTES + " bytes, not " + key.length);
+    }
+
+    private static void checkValue(Catalog.Field field, byte[] value) {
+        PackedReader in = new PackedReader(value, 0, value.length);
+        switch (field.type()) {
+            case INTEGER -> in.varint();
+            case DOUBLE -> in.skip(Double.BYTES);
+            case BOOLEAN -> {
+                if ((value[in.skip(1)] & ~1) != 0) throw invalid(field, "is true or false");
+            }
+            case CHOICE -> {
+                if (Long.compareUnsigned(in.varint(), field.choices().size()) >= 0)
+                    throw invalid(field, "is one of " + field.choices());
+            }
+            case STRING, BYTES -> {
+                int length = in.length();
+                if (length > field.size())
+                    throw invalid(field, "holds at most " + field.size() + " bytes, not " + length);
+                in.skip(length);
+            }
+            case FLOATS -> {
+                int count = in.length();
+                if (count != 0 && count != field.size())
+                    throw invalid(field, "holds " + field.size() + " floats, not " + count);
+                in.skip(count * Float.BYTES);
+            }
+        }
+        if (in.hasMore()) throw invalid(field, "has bytes after its value");
+    }
+
+    private static MalformedException invalid(Catalog.Field field, String problem) {
+        return new MalformedException("field '" + field.name() + "' " + problem);
+    }
+}

@@ -1,0 +1,87 @@
+package io.tidetable.wire;
+
+import java.util.List;
+
+/**
+ * The cluster at a glance.
+ *
+ * @param controller empty if the answering node reaches none; the rest is then its last knowledge
+ * @param lagMillis the age of the oldest input that the committed epoch may lack
+ * @param problems what is wrong or being waited for, in plain words; empty when healthy
+ * @param barrier the nodes that the open epoch is waiting for
+ * @param owners for each partition an index into {@code nodes}, or -1
+ */
+public record Status(
+        String cluster,
+        boolean healthy,
+        boolean serving,
+        String controller,
+        long epoch,
+        long lagMillis,
+        int intervalMillis,
+        int jobVersion,
+        List<String> problems,
+        List<String> barrier,
+        Partitions partitions,
+        List<NodeStatus> nodes,
+        List<Integer> owners,
+        List<EpochTiming> recentEpochs,
+        List<HotKey> hotKeys,
+        Counters counters) {
+
+    /**
+     * @param recovering being loaded, or starting a new log segment
+     * @param shortOfCopies whose history is not yet whole on all three of the trio
+     * @param recoveryMillis the estimated time to replay the node with the most debt
+     */
+    public record Partitions(int total, int recovering, int shortOfCopies, int moving, long recoveryMillis) {}
+
+    /** @param state up, slow, draining, drained, down or retired */
+    public record NodeStatus(
+            String id,
+            String address,
+            String state,
+            boolean voter,
+            String domain,
+            double weight,
+            int owned,
+            int inherited,
+            NodeLoad load) {}
+
+    /** @param replayDebtMillis processor time to replay what the node's checkpoints lack */
+    public record NodeLoad(
+            long rows,
+            long memoryBytes,
+            long diskBytes,
+            long backlogBytes,
+            long replayDebtMillis,
+            long checkpointsWritten,
+            long checkpointBytes,
+            long oldestCheckpointMillis) {}
+
+    /** The phases: gathering reports, running and saving lineage, and writing the control log. */
+    public record EpochTiming(
+            long epoch,
+            long timeMillis,
+            long events,
+            long updates,
+            int gatherMillis,
+            int runMillis,
+            int commitMillis) {}
+
+    /** @param share of the last epoch's records for its table */
+    public record HotKey(String table, String key, long records, double share) {}
+
+    /** Totals since this controller took over. */
+    public record Counters(
+            long epochs,
+            long abortedEpochs,
+            long events,
+            long updates,
+            long deadLetters,
+            long discardedAttempts,
+            long shadowsStarted,
+            long shadowTakeovers,
+            long partitionsMoved,
+            long nodesSetAside) {}
+}
