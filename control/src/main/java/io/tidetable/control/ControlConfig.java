@@ -1,0 +1,31 @@
+package io.tidetable.control;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * What a node's control log is told at start.
+ *
+ * @param node the node's name, which outlives restarts
+ * @param folder holds the control log and nothing else; it is made if missing
+ * @param address the node's advertised base address, as {@code host:port}
+ * @param seeds base addresses, five or more, the same list on every node; the first five found a new cluster
+ * @param onFatal called once, from any thread, when the node must stop; the message names the cause
+ */
+public record ControlConfig(
+        String node,
+        Path folder,
+        String bindHost,
+        String address,
+        List<String> seeds,
+        Optional<Tls> tls,
+        Consumer<Throwable> onFatal) {
+    /** PEM files for mutual TLS. The key is PKCS #8. */
+    public record Tls(Path authority, Path certificate, Path key) {}
+
+    public ControlConfig {
+        seeds = List.copyOf(seeds);
+    }
+}
