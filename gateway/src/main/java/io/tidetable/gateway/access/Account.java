@@ -1,0 +1,22 @@
+package io.tidetable.gateway.access;
+
+import java.util.Set;
+
+/** A caller whose credentials have been checked. */
+public record Account(String name, Set<Right> rights) {
+    /** A caller without credentials, on a cluster that is open on loopback. Deploying runs code, so it is no admin. */
+    public static final Account ANONYMOUS = new Account("anonymous", Set.of(Right.READ, Right.UPDATE, Right.INGEST));
+
+    public Account {
+        rights = Set.copyOf(rights);
+    }
+
+    public boolean may(Right right) {
+        return rights.contains(right);
+    }
+
+    /** The message for refusing this account. */
+    public String lacks(Right right) {
+        return "account '" + name + "' lacks the " + right.label() + " right";
+    }
+}
