@@ -1,0 +1,75 @@
+package io.tidetable.cli;
+
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code tidetable} command. It exits with 0 on success, 1 on failure and 2 on wrong usage. */
+@Command(
+        name = "tidetable",
+        description = "An epoch-versioned state table in a micro-batch engine.",
+        scope = ScopeType.INHERIT,
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.Version.class,
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class Main {
+    public static void main(String[] args) {
+        System.exit(commandLine().execute(args));
+    }
+
+    /** The whole command tree. Tests can give it their own output streams. */
+    public static CommandLine commandLine() {
+        return new CommandLine(new Main())
+                .setExpandAtFiles(false) // a key may start with @
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setUsageHelpAutoWidth(true)
+                .setParameterExceptionHandler((e, args) -> wrongUsage(e))
+                .setExecutionExceptionHandler((e, command, parsed) -> failed(e, command));
+    }
+
+    private static int wrongUsage(ParameterException e) {
+        CommandLine command = e.getCommandLine();
+        command.getErr().println("tidetable: " + e.getMessage());
+        UnmatchedArgumentException.printSuggestions(e, command.getErr());
+        command.getErr().println("Try '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        return ExitCode.USAGE;
+    }
+
+    private static int failed(Exception e, CommandLine command) {
+        command.getErr().println("tidetable: " + cause(e));
+        if (System.getenv("TIDETABLE_DEBUG") != null) e.printStackTrace(command.getErr());
+        return ExitCode.SOFTWARE;
+    }
+
+    private static String cause(Throwable e) {
+        boolean wrapper = e instanceof CompletionException
+                || e instanceof ExecutionException
+                || e instanceof UncheckedIOException;
+        if (wrapper && e.getCause() != null) return cause(e.getCause());
+        return switch (e) {
+            case NoSuchFileException missing -> "no such file: " + missing.getMessage();
+            case AccessDeniedException denied -> "permission denied: " + denied.getMessage();
+            default -> Objects.requireNonNullElse(e.getMessage(), e.toString());
+        };
+    }
+
+    static final class Version implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version = Main.class.getPackage().getImplementationVersion();
+            return new String[] {"tidetable " + Objects.requireNonNullElse(version, "(unpackaged)")};
+        }
+    }
+}
