@@ -1,0 +1,18 @@
+package io.tidetable.storage;
+
+/**
+ * How large files and transfers get. No format depends on them, so they may change between openings.
+ *
+ * @param journalBytes what is appended to the journal before it wants a snapshot
+ * @param fileBytes the size at which a file of pieces is closed; a store with little in it goes down to a sixteenth
+ * @param stepBytes the most that one read or write moves; a long write is synced every few steps
+ */
+public record Sizes(int journalBytes, int fileBytes, int stepBytes) {
+    public static final Sizes DEFAULTS = new Sizes(16 << 20, 64 << 20, 1 << 20);
+
+    public Sizes {
+        if (journalBytes <= 0 || fileBytes <= 0 || stepBytes <= 0) {
+            throw new IllegalArgumentException("storage sizes must be positive");
+        }
+    }
+}
