@@ -18,4 +18,7 @@
       <artifactId>tidetable-api</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <finalName>tidewater</finalName>
+  </build>
 </project>

@@ -1,0 +1,4 @@
+package io.tidetable.api;
+
+/** See {@link Schema#bool}. */
+public record BooleanField(String name, int id) implements Field {}

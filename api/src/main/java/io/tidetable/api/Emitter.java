@@ -1,0 +1,10 @@
+package io.tidetable.api;
+
+/** Passes records on. */
+public interface Emitter {
+    /** A record of the output's schema with every field at its default. Each call clears and returns the same one. */
+    MutableTuple blank();
+
+    /** Passes on a record of the output's schema, as it is now. */
+    void emit(Tuple record);
+}

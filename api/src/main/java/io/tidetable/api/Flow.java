@@ -1,0 +1,27 @@
+package io.tidetable.api;
+
+import java.util.function.Predicate;
+
+/** Records of one schema on their way through the job. To branch, use a flow twice: each use gets every record. */
+public interface Flow {
+    /** Fills in a blank record from another. */
+    @FunctionalInterface
+    interface Mapper {
+        void map(Tuple from, MutableTuple to);
+    }
+
+    /** Emits any number of records for one. */
+    @FunctionalInterface
+    interface FlatMapper {
+        void map(Tuple from, Emitter out);
+    }
+
+    Flow filter(Predicate<Tuple> keep);
+
+    Flow map(Schema to, Mapper mapper);
+
+    Flow flatMap(Schema to, FlatMapper mapper);
+
+    /** Sends each record to the row that this field names. A key takes 1 to 1,024 bytes. */
+    KeyedFlow keyBy(BinaryField key);
+}

@@ -1,0 +1,40 @@
+package io.tidetable.api;
+
+/**
+ * Records shuffled by key, ready for a stage. A stage has a name, for dead letters and status, and gives the flow of what
+ * it emits: records of its input's schema, unless it names another.
+ */
+public interface KeyedFlow {
+    /** If it throws, the row stays as it was, nothing is emitted, and the record becomes a dead letter. */
+    @FunctionalInterface
+    interface Fold {
+        void apply(Tuple record, Row row, Context context);
+    }
+
+    @FunctionalInterface
+    interface LookUp {
+        void apply(Tuple record, RowView row, Context context);
+    }
+
+    /** Adds one record to another of the same key. Order and grouping vary, so they must not matter to it. */
+    @FunctionalInterface
+    interface Merge {
+        void merge(MutableTuple into, Tuple from);
+    }
+
+    /**
+     * Makes the stage a combining one: each key's records are merged, by the senders first, and the stage gets one
+     * record per key and epoch. Without this, it gets every record, in order.
+     */
+    KeyedFlow combine(Merge merge);
+
+    /** Folds each record into its key's row. */
+    Flow fold(String stage, Table table, Fold fold);
+
+    Flow fold(String stage, Table table, Schema emits, Fold fold);
+
+    /** Shows each record its key's row, which it cannot change. */
+    Flow lookUp(String stage, Table table, LookUp lookUp);
+
+    Flow lookUp(String stage, Table table, Schema emits, LookUp lookUp);
+}

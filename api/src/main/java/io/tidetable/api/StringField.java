@@ -1,0 +1,4 @@
+package io.tidetable.api;
+
+/** See {@link Schema#string}. */
+public record StringField(String name, int id) implements BinaryField {}

@@ -1,0 +1,9 @@
+package io.tidetable.api;
+
+import java.time.Duration;
+
+/** Rows by key, which stages fold records into and clients read and update. */
+public interface Table extends Schema {
+    /** Makes each row vanish that long, in batch time, after its last write. */
+    Table expireAfter(Duration lifetime);
+}
