@@ -1,0 +1,21 @@
+package io.tidetable.client;
+
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Reply;
+
+/** The calls that need the admin right. They block. */
+public interface Admin {
+    /** Switches to this job at an epoch boundary. */
+    void deploy(JobSpec job);
+
+    Reply.CurrentJob job();
+
+    /** Starts moving everything off a node, or lets it take partitions again. */
+    void drain(String node, boolean draining);
+
+    /** Declares a machine gone for good. */
+    void retire(String node);
+
+    /** Accepts the state of partitions whose replay gave another digest (R15). */
+    void acceptReplay();
+}

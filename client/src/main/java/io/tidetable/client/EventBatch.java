@@ -1,0 +1,151 @@
+package io.tidetable.client;
+
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Limits;
+import java.util.Arrays;
+
+/**
+ * Events for one source, packed as they are written, with no object per event. Set fields by their {@link Schema#field}
+ * numbers, in any order, and then call {@link #endEvent}. A bad value throws {@link RefusedException}, after which
+ * {@link #discardEvent} leaves the earlier events as they were. One thread at a time.
+ */
+public final class EventBatch {
+    private static final int UNSET = -1;
+
+    private final Schema source;
+    private final Catalog.Field[] fields;
+    private final PackedWriter events = new PackedWriter();
+    private final PackedWriter values = new PackedWriter();
+    private final int[] starts;
+    private final int[] ends;
+    private int count;
+
+    public EventBatch(Schema source) {
+        this.source = source;
+        fields = source.fields().toArray(Catalog.Field[]::new);
+        starts = new int[fields.length];
+        ends = new int[fields.length];
+        discardEvent();
+    }
+
+    public EventBatch setLong(int field, long value) {
+        Catalog.Field target = begin(field);
+        if (target.type() == FieldType.INTEGER && value < target.least())
+            throw RefusedException.invalid(
+                    "field '" + target.name() + "' is " + target.least() + " or more, not " + value);
+        values.putLong(target, value);
+        return end(field);
+    }
+
+    public EventBatch setDouble(int field, double value) {
+        values.putDouble(begin(field), value);
+        return end(field);
+    }
+
+    public EventBatch setBoolean(int field, boolean value) {
+        values.putBoolean(begin(field), value);
+        return end(field);
+    }
+
+    /** A string, or a choice's name. */
+    public EventBatch setString(int field, CharSequence value) {
+        values.putText(begin(field), value);
+        return end(field);
+    }
+
+    /** A choice by its place among the field's choices. */
+    public EventBatch setChoice(int field, int index) {
+        values.putChoice(begin(field), index);
+        return end(field);
+    }
+
+    /** Bytes, or a string's UTF-8. */
+    public EventBatch setBytes(int field, byte[] bytes, int from, int length) {
+        values.putBytes(begin(field), bytes, from, length);
+        return end(field);
+    }
+
+    public EventBatch setFloats(int field, float[] value) {
+        values.putFloats(begin(field), value);
+        return end(field);
+    }
+
+    /** Any of the types of {@link Row#values}. */
+    public EventBatch set(int field, Object value) {
+        if (value instanceof Long || value instanceof Integer) return setLong(field, ((Number) value).longValue());
+        values.put(begin(field), value);
+        return end(field);
+    }
+
+    /** Adds the event. Fields that were not set have their defaults, unless they are required. */
+    public void endEvent() {
+        boolean inOrder = true;
+        for (int i = 0; i < fields.length; i++) {
+            if (starts[i] == UNSET) {
+                if (fields[i].required()) throw RefusedException.invalid("field '" + fields[i].name() + "' is missing");
+                values.putDefault(begin(i));
+                end(i);
+            }
+            inOrder &= starts[i] == (i == 0 ? 0 : ends[i - 1]);
+        }
+        beginRecord(values.size());
+        if (inOrder) events.raw(values.array(), 0, values.size());
+        else for (int i = 0; i < fields.length; i++) events.raw(values.array(), starts[i], ends[i] - starts[i]);
+        discardEvent();
+    }
+
+    /** Adds an event that is already {@link Packed}. One that the job cannot decode becomes a dead letter. */
+    public void addPacked(byte[] bytes, int from, int length) {
+        beginRecord(length);
+        events.raw(bytes, from, length);
+    }
+
+    /** Forgets the fields set since the last event. */
+    public void discardEvent() {
+        values.clear();
+        Arrays.fill(starts, UNSET);
+    }
+
+    public void clear() {
+        events.clear();
+        count = 0;
+        discardEvent();
+    }
+
+    public Schema source() {
+        return source;
+    }
+
+    public int count() {
+        return count;
+    }
+
+    /** Keep it under {@link Limits#BATCH_BYTES}. Some tens or hundreds of kilobytes make a good batch. */
+    public int sizeBytes() {
+        return events.size();
+    }
+
+    public byte[] toBytes() {
+        return events.toBytes();
+    }
+
+    private void beginRecord(int length) {
+        if (length > Limits.EVENT_BYTES)
+            throw RefusedException.invalid("an event takes at most " + Limits.EVENT_BYTES + " bytes, not " + length);
+        events.varint(length);
+        count++;
+    }
+
+    private Catalog.Field begin(int field) {
+        if (starts[field] != UNSET)
+            throw RefusedException.invalid("field '" + fields[field].name() + "' is named twice");
+        starts[field] = values.size();
+        return fields[field];
+    }
+
+    private EventBatch end(int field) {
+        ends[field] = values.size();
+        return this;
+    }
+}

@@ -1,0 +1,49 @@
+package io.tidetable.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends one stream's batches in order, several at a time, and keeps each until it is committed. It sends them again,
+ * through any node, as often as needed; each event is applied once. One thread at a time sends.
+ */
+public interface Producer extends AutoCloseable {
+    /** Stands in a {@link Reply.Mark} for offsets committed so long ago that the cluster no longer knows the epoch. */
+    long FORGOTTEN_EPOCH = -1;
+
+    /**
+     * @param resends batches sent more than once, for any reason
+     * @param hedges times that late acknowledgements made it turn to another node
+     */
+    record Counters(long committedOffset, long pendingBytes, long resends, long hedges) {}
+
+    String stream();
+
+    /** An empty batch for this producer's source. Clear it after a send, and use it again. */
+    EventBatch newBatch();
+
+    /** The offset of the next event to be sent. */
+    long nextOffset();
+
+    /**
+     * Copies the batch and queues it, first waiting while too many bytes are uncommitted. The futures complete in order,
+     * with a committed epoch that holds the batch. Once one fails, so do all later ones.
+     */
+    default CompletableFuture<Long> send(EventBatch batch) {
+        return send(batch, nextOffset() + batch.count());
+    }
+
+    /** As {@link #send(EventBatch)}, for a stream with gaps: the batch covers all offsets up to {@code to}. */
+    CompletableFuture<Long> send(EventBatch batch, long to);
+
+    /** Whether sending this batch now would not have to wait. */
+    boolean hasRoomFor(EventBatch batch);
+
+    /** Waits until everything sent is committed, and throws what stopped this producer, if anything did. */
+    void flush();
+
+    Counters counters();
+
+    /** Stops at once. What is not yet committed fails as unknown, so {@link #flush} first. */
+    @Override
+    void close();
+}

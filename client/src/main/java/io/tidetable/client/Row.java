@@ -1,0 +1,58 @@
+package io.tidetable.client;
+
+import io.tidetable.client.json.RowJson;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.PackedReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A row's values. A field never written is 0, false, empty or its first choice. */
+public record Row(Schema schema, byte[] packed) {
+    public long getLong(String field) {
+        return get(field, Long.class);
+    }
+
+    public double getDouble(String field) {
+        return get(field, Double.class);
+    }
+
+    public boolean getBoolean(String field) {
+        return get(field, Boolean.class);
+    }
+
+    /** A string, or a choice's name. */
+    public String getString(String field) {
+        return get(field, String.class);
+    }
+
+    public byte[] getBytes(String field) {
+        return get(field, byte[].class);
+    }
+
+    public float[] getFloats(String field) {
+        return get(field, float[].class);
+    }
+
+    /** Each field's value in schema order: a Long, Double, Boolean, String, byte[] or float[]. */
+    public List<Object> values() {
+        PackedReader in = new PackedReader(packed, 0, packed.length);
+        List<Object> values = new ArrayList<>(schema.fields().size());
+        for (Catalog.Field field : schema.fields()) values.add(Values.read(field, packed, in));
+        return values;
+    }
+
+    private <T> T get(String name, Class<T> type) {
+        int number = schema.field(name);
+        PackedReader in = new PackedReader(packed, 0, packed.length);
+        for (int i = 0; i < number; i++) Values.read(schema.fields().get(i), packed, in);
+        Catalog.Field field = schema.fields().get(number);
+        Object value = Values.read(field, packed, in);
+        if (!type.isInstance(value)) throw Values.wrongType(field, "a " + type.getSimpleName());
+        return type.cast(value);
+    }
+
+    @Override
+    public String toString() {
+        return RowJson.toText(this);
+    }
+}

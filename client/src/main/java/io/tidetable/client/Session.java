@@ -1,0 +1,55 @@
+package io.tidetable.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One client in the sense of P4: its epochs never go backward, and it sees its own acknowledged updates. A read of a key
+ * that it has just updated waits for that epoch, and no other read waits. Cheap to make, and safe to share.
+ */
+public interface Session {
+    CompletableFuture<ReadResult> getAsync(RowKey key);
+
+    /** Rows of any tables, all at one epoch. */
+    CompletableFuture<MultiReadResult> getAllAsync(List<RowKey> keys);
+
+    /** Completes once the update is on three disks. Fails with {@link RefusedException} or {@link OutcomeUnknownException}. */
+    CompletableFuture<Saved> updateAsync(Update update);
+
+    /** Moves this session to an epoch that holds everything that anyone had acknowledged before the call, and gives it. */
+    CompletableFuture<Long> syncAsync();
+
+    default ReadResult get(String table, String key) {
+        return get(RowKey.of(table, key));
+    }
+
+    ReadResult get(RowKey key);
+
+    MultiReadResult getAll(List<RowKey> keys);
+
+    Saved update(Update update);
+
+    default long sync() {
+        return Futures.await(syncAsync());
+    }
+
+    /** What this session has seen and done, as printable text of a fixed size, without commas. */
+    String token();
+
+    /**
+     * Takes in what other sessions have seen and done: tokens, separated by commas, in any order.
+     *
+     * @throws RefusedException INVALID for a malformed token, OTHER_CLUSTER for a foreign one; nothing is then merged
+     */
+    void merge(String tokens);
+
+    /** The same session, whose calls through this object have another deadline. */
+    Session withTimeout(Duration timeout);
+
+    /**
+     * The same session, whose reads through this object do not wait for its own updates but lay them over the row. Such
+     * a result says so, and is not a pure epoch. Updates known only from a token are still waited for.
+     */
+    Session withOverlay();
+}

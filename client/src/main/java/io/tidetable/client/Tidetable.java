@@ -1,0 +1,85 @@
+package io.tidetable.client;
+
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Status;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A client of one cluster: its connections and its map of who owns what. Safe to share between threads.
+ *
+ * <p>Futures complete on the client's network thread, so what is chained to them must not block. They fail with a
+ * {@link TidetableException}, which the blocking calls throw.
+ */
+public interface Tidetable extends AutoCloseable {
+    /** Returns once one of these {@code host:port} addresses has given the cluster's map. */
+    static Tidetable connect(String... addresses) {
+        return connect(ClientOptions.of(List.of(addresses)));
+    }
+
+    static Tidetable connect(ClientOptions options) {
+        return Futures.await(connectAsync(options));
+    }
+
+    static CompletableFuture<Tidetable> connectAsync(ClientOptions options) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** A session that has seen nothing yet. It costs no network traffic. */
+    Session session();
+
+    /**
+     * A session that goes on from tokens, separated by commas.
+     *
+     * @throws RefusedException INVALID for a malformed token, OTHER_CLUSTER for a foreign one
+     */
+    default Session session(String tokens) {
+        Session session = session();
+        session.merge(tokens);
+        return session;
+    }
+
+    /** The newest map that this client has seen, with the catalog. */
+    Reply.ClusterMap map();
+
+    /** Completes once a node has been asked for the map again, as is needed to see a table that was just deployed. */
+    CompletableFuture<Void> refresh();
+
+    /** @throws UnknownNameException if {@link #map} lacks it */
+    Schema table(String name);
+
+    /** @throws UnknownNameException if {@link #map} lacks it */
+    Schema source(String name);
+
+    /** A producer of a fresh stream. */
+    default Producer producer(String source) {
+        return producer(ProducerOptions.of(source));
+    }
+
+    Producer producer(ProducerOptions options);
+
+    /** Sends one batch, whose first event has that offset, through any node. Completes once it is committed. */
+    default CompletableFuture<Reply.Committed> send(String stream, long offset, EventBatch batch) {
+        return send(stream, offset, offset + batch.count(), batch);
+    }
+
+    /**
+     * Sends one batch that covers offsets {@code from} up to {@code to}, which may be more than it has events. The batch
+     * is copied before this returns. A gap, or a resend that differs, fails with {@link ConflictException}.
+     */
+    CompletableFuture<Reply.Committed> send(String stream, long from, long to, EventBatch batch);
+
+    /** The stream's next offset; 0 for one that has never been sent. */
+    CompletableFuture<Long> position(String source, String stream);
+
+    /** Pins an epoch that holds everything acknowledged so far, for scans. Blocks. */
+    Snapshot snapshot();
+
+    CompletableFuture<Status> status();
+
+    Admin admin();
+
+    /** Fails what is still under way, and closes the connections. */
+    @Override
+    void close();
+}

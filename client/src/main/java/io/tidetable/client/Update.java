@@ -1,0 +1,125 @@
+package io.tidetable.client;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A point update: edits that take effect together, or a delete. Immutable, and checked against the schema when sent.
+ * Each sending is a new update, unless it has an {@link #withKey idempotency key} or came from {@link
+ * OutcomeUnknownException#retry}.
+ */
+public final class Update {
+    /**
+     * What makes two sendings one update (R7).
+     *
+     * @param doubtful whether an earlier try may have taken effect
+     */
+    public record Identity(long high, long low, long born, boolean doubtful) {}
+
+    private record Edit(String field, boolean add, Object value, boolean isText) {}
+
+    private final RowKey row;
+    private final boolean delete;
+    private final List<Edit> edits;
+    private final @Nullable Identity identity;
+
+    private Update(RowKey row, boolean delete, List<Edit> edits, @Nullable Identity identity) {
+        this.row = row;
+        this.delete = delete;
+        this.edits = edits;
+        this.identity = identity;
+    }
+
+    public static Update of(String table, String key) {
+        return of(RowKey.of(table, key));
+    }
+
+    public static Update of(RowKey row) {
+        return new Update(row, false, List.of(), null);
+    }
+
+    /** @param value any of the types of {@link Row#values} */
+    public Update set(String field, Object value) {
+        return with(new Edit(field, false, value, false));
+    }
+
+    public Update add(String field, Number amount) {
+        return with(new Edit(field, true, amount, false));
+    }
+
+    /** Sets a value given as text, which is read by the field's type, as in {@link Values#parse}. */
+    public Update setText(String field, String text) {
+        return with(new Edit(field, false, text, true));
+    }
+
+    public Update addText(String field, String text) {
+        return with(new Edit(field, true, text, true));
+    }
+
+    public Update delete() {
+        return new Update(row, true, edits, identity);
+    }
+
+    /** Sendings to this row with this key are one update, for {@link Limits#CALLER_KEY_EPOCHS} epochs. */
+    public Update withKey(String idempotencyKey) {
+        return withKey(PackedWriter.utf8("an idempotency key", idempotencyKey));
+    }
+
+    public Update withKey(byte[] idempotencyKey) {
+        if (idempotencyKey.length == 0) throw RefusedException.invalid("an idempotency key cannot be empty");
+        var hash = Hashing.xxh3_128()
+                .hashStream()
+                .putString(row.table())
+                .putByteArray(row.key())
+                .putByteArray(idempotencyKey)
+                .get();
+        return withIdentity(new Identity(
+                hash.getMostSignificantBits(), hash.getLeastSignificantBits(), Request.Update.CALLER_KEY, false));
+    }
+
+    /** For sending again an update whose identity was stored. */
+    public Update withIdentity(Identity same) {
+        return new Update(row, delete, edits, same);
+    }
+
+    public RowKey row() {
+        return row;
+    }
+
+    public Optional<Identity> identity() {
+        return Optional.ofNullable(identity);
+    }
+
+    /**
+     * The update by field numbers, in their order, so that the same update always has the same body.
+     *
+     * @throws RefusedException if a field is unknown or a value does not fit it
+     */
+    public RowUpdate resolve(Schema table) {
+        List<RowUpdate.Edit> resolved = new ArrayList<>(edits.size());
+        PackedWriter out = new PackedWriter();
+        for (Edit edit : edits) {
+            int number = table.field(edit.field);
+            Catalog.Field field = table.fields().get(number);
+            out.clear();
+            out.put(field, edit.isText ? Values.parse(field, (String) edit.value) : edit.value);
+            resolved.add(new RowUpdate.Edit(number, edit.add, out.toBytes()));
+        }
+        resolved.sort(Comparator.comparingInt(RowUpdate.Edit::field));
+        return new RowUpdate(table.number(), row.key(), delete, resolved);
+    }
+
+    private Update with(Edit edit) {
+        List<Edit> more = new ArrayList<>(edits.size() + 1);
+        more.addAll(edits);
+        more.add(edit);
+        return new Update(row, delete, more, identity);
+    }
+}

@@ -1,0 +1,100 @@
+package io.tidetable.client;
+
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Locale;
+
+/** Field values as Java objects and as text. */
+public final class Values {
+    private Values() {}
+
+    /** The value at the reader's position in {@code bytes}, or the default if the reader is at its end. */
+    public static Object read(Catalog.Field field, byte[] bytes, PackedReader in) {
+        boolean present = in.hasMore();
+        return switch (field.type()) {
+            case INTEGER -> present ? Packed.unzigzag(in.varint()) : 0L;
+            case DOUBLE -> present ? slice(bytes, in, Double.BYTES).getDouble() : 0.0;
+            case BOOLEAN -> present && bytes[in.skip(1)] != 0;
+            case CHOICE -> choice(field, present ? in.varint() : 0);
+            case STRING -> {
+                int length = present ? in.length() : 0;
+                yield new String(bytes, in.skip(length), length, StandardCharsets.UTF_8);
+            }
+            case BYTES -> {
+                int from = in.skip(present ? in.length() : 0);
+                yield Arrays.copyOfRange(bytes, from, in.position());
+            }
+            case FLOATS -> {
+                int count = present ? in.length() : 0;
+                float[] floats = new float[Math.max(count, field.size())];
+                slice(bytes, in, count * Float.BYTES).asFloatBuffer().get(floats, 0, count);
+                yield floats;
+            }
+        };
+    }
+
+    /** Reads a value from text: bytes are Base64, and floats are separated by commas, with or without brackets. */
+    public static Object parse(Catalog.Field field, String text) {
+        try {
+            return switch (field.type()) {
+                case STRING, CHOICE -> text;
+                case INTEGER -> Long.parseLong(text.strip());
+                case DOUBLE -> parseDouble(text.strip());
+                case BYTES -> Base64.getDecoder().decode(text);
+                case BOOLEAN ->
+                    switch (text.strip().toLowerCase(Locale.ROOT)) {
+                        case "true", "1" -> true;
+                        case "false", "0" -> false;
+                        default -> throw new IllegalArgumentException();
+                    };
+                case FLOATS ->
+                    Arrays.stream(text.strip().replaceAll("^\\[|]$", "").split(",", -1))
+                            .map(part -> parseDouble(part.strip()))
+                            .toList();
+            };
+        } catch (IllegalArgumentException e) {
+            throw wrongType(field, UnknownNameException.quote(text));
+        }
+    }
+
+    /** The refusal of a value that does not fit its field. */
+    public static RefusedException wrongType(Catalog.Field field, String given) {
+        String wanted = switch (field.type()) {
+            case INTEGER -> "a 64-bit integer";
+            case DOUBLE -> "a number";
+            case BOOLEAN -> "true or false";
+            case STRING -> "a string";
+            case BYTES -> "bytes (as text, Base64)";
+            case FLOATS -> "a list of " + field.size() + " floats";
+            case CHOICE -> "one of " + field.choices();
+        };
+        return RefusedException.invalid("field '" + field.name() + "' takes " + wanted + ", not " + given);
+    }
+
+    /** Stricter than Java's own parser, which takes "1d" and turns 1e999 into infinity. */
+    private static double parseDouble(String text) {
+        double value = Double.parseDouble(text);
+        boolean plain = Double.isFinite(value)
+                ? !Character.isLetter(text.charAt(text.length() - 1))
+                : text.equals(Double.toString(value));
+        if (!plain) throw new NumberFormatException();
+        return value;
+    }
+
+    private static String choice(Catalog.Field field, long index) {
+        if (index < 0 || index >= field.choices().size())
+            throw new MalformedException("field '" + field.name() + "' has no choice number " + index);
+        return field.choices().get((int) index);
+    }
+
+    private static ByteBuffer slice(byte[] bytes, PackedReader in, int length) {
+        return ByteBuffer.wrap(bytes, in.skip(length), length).order(ByteOrder.LITTLE_ENDIAN);
+    }
+}

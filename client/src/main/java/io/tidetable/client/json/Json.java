@@ -1,0 +1,48 @@
+package io.tidetable.client.json;
+
+import io.tidetable.client.RefusedException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.json.JsonFactory;
+
+/** What this package's readers and writers share. */
+final class Json {
+    static final JsonFactory FACTORY = JsonFactory.builder()
+            .streamReadConstraints(
+                    StreamReadConstraints.builder().maxNestingDepth(64).build())
+            .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+            .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+            .rootValueSeparator("")
+            .build();
+
+    private Json() {}
+
+    static JsonParser parser(byte[] bytes, int from, int to) {
+        return FACTORY.createParser(ObjectReadContext.empty(), bytes, from, to - from);
+    }
+
+    static void expectObject(@Nullable JsonToken token, String what) {
+        if (token != JsonToken.START_OBJECT) throw RefusedException.invalid(what + " must be a JSON object");
+    }
+
+    static void expectEnd(JsonParser in) {
+        if (in.nextToken() != null) throw RefusedException.invalid("malformed JSON: more follows the object");
+    }
+
+    static RefusedException malformed(JacksonException cause) {
+        return RefusedException.invalid("malformed JSON: " + cause.getOriginalMessage());
+    }
+
+    /** The number at the parser, which must not be too large for a double. */
+    static double finiteDouble(JsonParser in) {
+        double value = in.getDoubleValue();
+        if (Double.isInfinite(value)) throw RefusedException.invalid("the number " + in.getString() + " is too large");
+        return value;
+    }
+}
