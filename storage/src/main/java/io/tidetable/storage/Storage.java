@@ -6,40 +6,97 @@ import io.tidetable.core.port.PieceStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** One node's data folder: the update journal, the pieces and the cluster's mark. */
 public final class Storage implements Closeable {
-    private Storage() {}
+    /** Small direct reads wait on the device, not the processor, so there are more readers than cores. */
+    private static final int READERS = 16;
+
+    private static final long IDLE_THREAD_SECONDS = 60;
+
+    private final Folder folder;
+    private final FileJournal journal;
+    private final LoggedPieces pieces;
+    private final List<ExecutorService> ownThreads;
+
+    private Storage(Disk disk, Sizes sizes, Threads threads, long seed, List<ExecutorService> ownThreads)
+            throws IOException {
+        this.ownThreads = ownThreads;
+        var tasks = new Tasks(threads);
+        try {
+            disk.syncFolder();
+            folder = new Folder(disk, sizes, threads, tasks, new Buffers(disk, sizes), new Mark(disk, tasks, seed));
+            journal = new FileJournal(folder);
+            pieces = new LoggedPieces(folder, journal);
+        } catch (IOException | RuntimeException e) {
+            close(tasks, ownThreads, disk);
+            throw e;
+        }
+    }
 
     /** Opens a real folder, with threads of its own that end at {@link #close}. */
     public static Storage open(Path folder, Executor protocol, Consumer<Throwable> failed) throws IOException {
-        throw new UnsupportedOperationException();
+        FileDisk disk = FileDisk.lock(folder);
+        ExecutorService journal = pool("journal", 1);
+        ExecutorService lineage = pool("lineage", 1);
+        ExecutorService checkpoints = pool("checkpoints", 1);
+        ExecutorService readers = pool("piece-reader", READERS);
+        var threads = new Threads(protocol, journal, lineage, checkpoints, readers, readers, failed);
+        long seed = new SecureRandom().nextLong();
+        return new Storage(disk, Sizes.DEFAULTS, threads, seed, List.of(journal, lineage, checkpoints, readers));
     }
 
     /**
-     * Verifies all that the disk holds, and writes nothing. The disk is closed with the storage.
+     * Verifies all that the disk holds, and needs no free space for that. The disk is closed with the storage.
      *
      * @param seed random bits that tell a new disk's files from any other's
      */
     public static Storage open(Disk disk, Sizes sizes, Threads threads, long seed) throws IOException {
-        throw new UnsupportedOperationException();
+        return new Storage(disk, sizes, threads, seed, List.of());
+    }
+
+    private static ExecutorService pool(String name, int threads) {
+        var pool = new ThreadPoolExecutor(
+                threads,
+                threads,
+                IDLE_THREAD_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
     public Journal journal() {
-        throw new UnsupportedOperationException();
+        return journal;
     }
 
     public PieceStore pieces() {
-        throw new UnsupportedOperationException();
+        return pieces;
     }
 
     public ClusterMark mark() {
-        throw new UnsupportedOperationException();
+        return folder.mark();
     }
 
     /** Waits for the transfers under way, and drops the rest with their callbacks. */
     @Override
-    public void close() throws IOException {}
+    public void close() throws IOException {
+        close(folder.tasks(), ownThreads, folder.disk());
+    }
+
+    private static void close(Tasks tasks, List<ExecutorService> ownThreads, Disk disk) throws IOException {
+        tasks.close();
+        ownThreads.forEach(ExecutorService::close);
+        disk.close();
+    }
 }

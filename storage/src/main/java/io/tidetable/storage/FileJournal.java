@@ -1,0 +1,115 @@
+package io.tidetable.storage;
+
+import io.tidetable.core.port.Journal;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Group commit: whatever was appended during one sync goes into the next. */
+final class FileJournal implements Journal {
+    static final List<String> FILES = List.of("journal-a", "journal-b");
+
+    /** A snapshot has no callback. */
+    private record Entry(byte[] record, @Nullable Runnable synced) {}
+
+    private final Folder folder;
+    private final JournalFiles files;
+
+    // The protocol thread's.
+    private @Nullable List<byte[]> recovered;
+    private long snapshotBytes;
+    private long appendedBytes;
+
+    // Guarded by this.
+    private List<Entry> queue = new ArrayList<>();
+    private long queuedBytes;
+    private boolean draining;
+
+    /** The journal thread's. The first write copies these into a new generation, and so never follows a torn tail. */
+    private @Nullable List<byte[]> carried;
+
+    FileJournal(Folder folder) throws IOException {
+        this.folder = folder;
+        this.files = new JournalFiles(folder);
+        List<byte[]> records = files.open();
+        recovered = records;
+        carried = List.copyOf(records);
+        for (byte[] record : records) appendedBytes += record.length;
+    }
+
+    @Override
+    public List<byte[]> recover() {
+        List<byte[]> records = recovered;
+        if (records == null) throw new IllegalStateException("the journal was already recovered");
+        recovered = null;
+        return records;
+    }
+
+    @Override
+    public void append(byte[] record, Runnable synced) {
+        appendedBytes += Frame.roundUp(
+                (long) record.length + Frame.FIXED_BYTES, folder.disk().blockBytes());
+        enqueue(new Entry(record, synced));
+    }
+
+    /** Waits for as many bytes as the last snapshot had, so that large snapshots at most double what is written. */
+    @Override
+    public boolean wantsSnapshot() {
+        return appendedBytes >= Math.max(folder.sizes().journalBytes(), snapshotBytes);
+    }
+
+    @Override
+    public void snapshot(byte[] record) {
+        snapshotBytes = record.length;
+        appendedBytes = 0;
+        enqueue(new Entry(record, null));
+    }
+
+    long diskBytes() {
+        return files.diskBytes();
+    }
+
+    private synchronized void enqueue(Entry entry) {
+        queue.add(entry);
+        queuedBytes += entry.record().length;
+        folder.checkQueue(queuedBytes);
+        if (!draining) drainLater();
+    }
+
+    private synchronized void drainLater() {
+        draining = !queue.isEmpty();
+        if (draining) folder.tasks().run(folder.threads().journal(), this::drain);
+    }
+
+    private synchronized List<Entry> takeGroup() {
+        List<Entry> group = queue;
+        queue = new ArrayList<>();
+        queuedBytes = 0;
+        return group;
+    }
+
+    private void drain() throws IOException {
+        List<byte[]> records = new ArrayList<>();
+        List<Runnable> callbacks = new ArrayList<>();
+        int base = -1;
+        if (carried != null) {
+            records.addAll(carried);
+            base = records.size();
+            carried = null;
+        }
+        for (Entry entry : takeGroup()) {
+            if (entry.synced() != null) {
+                callbacks.add(entry.synced());
+            } else {
+                records.clear();
+                base = 1;
+            }
+            records.add(entry.record());
+        }
+        if (base >= 0) files.switchFile(base);
+        files.write(records);
+        folder.tasks().post(() -> callbacks.forEach(Runnable::run));
+        drainLater();
+    }
+}

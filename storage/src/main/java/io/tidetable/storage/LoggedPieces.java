@@ -1,0 +1,126 @@
+package io.tidetable.storage;
+
+import io.tidetable.core.port.Piece;
+import io.tidetable.core.port.PieceId;
+import io.tidetable.core.port.PieceStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** The piece store: a log for lineage and one for checkpoints, and parallel reads of both. */
+final class LoggedPieces implements PieceStore {
+    /** A reader's task ends at this many requests, or at a step's bytes. */
+    private static final int RUNS_PER_TASK = 8;
+
+    private final Folder folder;
+    private final FileJournal journal;
+    private final Map<PieceId.Kind, PieceLog> logs = new EnumMap<>(PieceId.Kind.class);
+
+    LoggedPieces(Folder folder, FileJournal journal) throws IOException {
+        this.folder = folder;
+        this.journal = journal;
+        for (PieceId.Kind kind : PieceId.Kind.values()) {
+            Threads threads = folder.threads();
+            logs.put(
+                    kind,
+                    new PieceLog(
+                            folder, kind, kind == PieceId.Kind.LINEAGE ? threads.lineage() : threads.checkpoints()));
+            log(kind).open();
+            log(kind).segments().tidy();
+        }
+    }
+
+    private PieceLog log(PieceId.Kind kind) {
+        return Objects.requireNonNull(logs.get(kind));
+    }
+
+    @Override
+    public void put(List<Piece> pieces, Runnable synced) {
+        if (pieces.isEmpty()) {
+            folder.tasks().post(synced);
+            return;
+        }
+        PieceId.Kind kind = pieces.getFirst().id().kind();
+        for (Piece piece : pieces) {
+            if (piece.id().kind() != kind) throw new IllegalArgumentException("one put mixes lineage and checkpoints");
+            if (piece.id().partition() < 0) throw new IllegalArgumentException("no such partition: " + piece.id());
+        }
+        log(kind).put(pieces, synced);
+    }
+
+    @Override
+    public List<Held> inventory(int partition) {
+        List<Held> held = new ArrayList<>();
+        for (PieceLog log : logs.values()) {
+            PartitionIndex rows = log.index().partition(partition);
+            for (int row = 0; row < rows.size(); row++) held.add(new Held(rows.id(row), rows.bytes(row)));
+        }
+        return held;
+    }
+
+    @Override
+    public void read(List<PieceId> ids, Consumer<List<Piece>> then) {
+        List<Place> places = new ArrayList<>(ids.size());
+        for (PieceId id : ids) {
+            Place place = log(id.kind()).index().find(id);
+            if (place != null) places.add(place);
+        }
+        int stepBytes = folder.sizes().stepBytes();
+        List<List<Run>> shares = new ArrayList<>();
+        long shareBytes = 0;
+        for (Run run : Run.merge(places, stepBytes)) {
+            if (shares.isEmpty() || shareBytes >= stepBytes || shares.getLast().size() == RUNS_PER_TASK) {
+                shares.add(new ArrayList<>());
+                shareBytes = 0;
+            }
+            shares.getLast().add(run);
+            shareBytes += run.bytes();
+        }
+        for (Place place : places) place.segment().pins++;
+
+        Map<Place, Piece> found = new ConcurrentHashMap<>(places.size());
+        Runnable finish = () -> folder.tasks().post(() -> then.accept(collect(places, found)));
+        var unfinished = new AtomicInteger(shares.size());
+        if (shares.isEmpty()) finish.run();
+        for (List<Run> share : shares) {
+            folder.tasks().run(folder.threads().readers(), () -> {
+                for (Run run : share) run.read(folder.buffers(), found);
+                if (unfinished.decrementAndGet() == 0) finish.run();
+            });
+        }
+    }
+
+    private List<Piece> collect(List<Place> places, Map<Place, Piece> found) {
+        List<Piece> pieces = new ArrayList<>(places.size());
+        for (Place place : places) {
+            PieceLog log = log(place.id().kind());
+            Piece piece = found.get(place);
+            if (piece == null) log.index().forget(place);
+            else pieces.add(piece);
+            if (--place.segment().pins == 0 && place.segment().liveBytes == 0) log.planSoon();
+        }
+        return pieces;
+    }
+
+    @Override
+    public void drop(int partition, Predicate<PieceId> unwanted) {
+        for (PieceLog log : logs.values()) {
+            if (log.index().partition(partition).removeIf(unwanted)) log.planSoon();
+        }
+    }
+
+    /** With the journal's files. */
+    @Override
+    public long diskBytes() {
+        long bytes = journal.diskBytes();
+        for (PieceLog log : logs.values()) bytes += log.segments().diskBytes();
+        return bytes;
+    }
+}

@@ -1,0 +1,196 @@
+package io.tidetable.storage;
+
+import io.tidetable.core.port.Piece;
+import io.tidetable.core.port.PieceId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends the pieces of one kind. The protocol thread keeps the index and plans one round at a time: a step of compaction,
+ * then the waiting puts, under one sync. So on disk the later copy of a piece is always the newer one.
+ */
+final class PieceLog {
+    /** Bounds how long the first put of a round waits for the others. */
+    private static final int STEPS_PER_ROUND = 8;
+
+    private record Put(List<Piece> pieces, long bytes, Runnable synced) {}
+
+    private final Folder folder;
+    private final PieceId.Kind kind;
+    private final Executor writer;
+    private final PieceIndex index;
+    private final Segments segments;
+    private final Deque<Put> queue = new ArrayDeque<>();
+    private long queuedBytes;
+    private @Nullable Compaction compaction;
+    private boolean writing;
+    private boolean planPosted;
+    /** Compaction waits for this, so that a store opened on a full disk lives to serve reads and drops. */
+    private boolean hasWritten;
+
+    PieceLog(Folder folder, PieceId.Kind kind, Executor writer) {
+        this.folder = folder;
+        this.kind = kind;
+        this.writer = writer;
+        this.index = new PieceIndex(kind);
+        this.segments = new Segments(folder, kind);
+    }
+
+    /** Verifies every file, and indexes the intact pieces. */
+    void open() throws IOException {
+        Deque<CompletableFuture<List<Place>>> scans = new ArrayDeque<>();
+        for (Segment segment : segments.discover()) {
+            scans.add(CompletableFuture.supplyAsync(
+                    () -> scan(segment), folder.threads().opening()));
+        }
+        try {
+            while (!scans.isEmpty()) scans.remove().join().forEach(index::put);
+        } catch (CompletionException e) {
+            throw new IOException("cannot read the data folder: " + e.getMessage(), e);
+        }
+    }
+
+    private List<Place> scan(Segment segment) {
+        List<Place> places = new ArrayList<>();
+        try {
+            segment.open(folder.disk());
+            // The last process may have died before its sync, and what is listed counts as durable.
+            segment.file().sync();
+            segment.diskBytes = segment.file().size();
+            try (var reader = new FrameReader(folder.buffers(), segment.file(), segment.marker)) {
+                reader.scan(frame -> places.add(Place.of(frame, kind, segment)));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(segment.name + ": " + e.getMessage(), e);
+        }
+        return places;
+    }
+
+    PieceIndex index() {
+        return index;
+    }
+
+    Segments segments() {
+        return segments;
+    }
+
+    void put(List<Piece> pieces, Runnable synced) {
+        long bytes = 0;
+        for (Piece piece : pieces) bytes += piece.bytes();
+        queue.add(new Put(List.copyOf(pieces), bytes, synced));
+        queuedBytes += bytes;
+        folder.checkQueue(queuedBytes);
+        if (!writing) plan();
+    }
+
+    /** Frees what has died, once for a whole burst of calls. */
+    void planSoon() {
+        if (planPosted) return;
+        planPosted = true;
+        folder.tasks().post(() -> {
+            planPosted = false;
+            plan();
+        });
+    }
+
+    private void plan() {
+        segments.tidy();
+        if (writing) return;
+        if (hasWritten && (compaction == null || compaction.finished())) {
+            Segment victim = segments.toCompact();
+            compaction = victim == null ? null : new Compaction(index, victim);
+        }
+        int stepBytes = folder.sizes().stepBytes();
+        List<Place> moves = compaction == null ? List.of() : compaction.step(stepBytes);
+        List<Put> puts = new ArrayList<>();
+        for (long bytes = 0; !queue.isEmpty() && bytes < (long) STEPS_PER_ROUND * stepBytes; ) {
+            puts.add(queue.remove());
+            bytes += puts.getLast().bytes();
+            queuedBytes -= puts.getLast().bytes();
+        }
+        if (!moves.isEmpty() || !puts.isEmpty()) new Round(moves, puts, segments.active()).start();
+        else if (compaction != null) planSoon();
+    }
+
+    private final class Round {
+        private final List<Place> moves;
+        private final List<Put> puts;
+        private final Segment target;
+        private final Map<Place, Place> moved = new HashMap<>();
+        private final List<Place> added = new ArrayList<>();
+        private long end;
+
+        Round(List<Place> moves, List<Put> puts, Segment target) {
+            this.moves = moves;
+            this.puts = puts;
+            this.target = target;
+            this.end = target.end;
+        }
+
+        void start() {
+            writing = true;
+            pin(1);
+            folder.tasks().run(writer, this::write);
+        }
+
+        private void pin(int change) {
+            target.pins += change;
+            if (!moves.isEmpty()) moves.getFirst().segment().pins += change;
+        }
+
+        private void write() throws IOException {
+            if (!target.isOpen()) {
+                target.open(folder.disk());
+                // Before any frame: one with this marker must never lie in a file with a lower number.
+                folder.disk().syncFolder();
+            }
+            Map<Place, Piece> survivors = new LinkedHashMap<>();
+            for (Run run : Run.merge(moves, folder.sizes().stepBytes())) run.read(folder.buffers(), survivors);
+            try (var frames = new FrameWriter(folder.buffers(), target.file(), target.marker, end)) {
+                for (var survivor : survivors.entrySet()) {
+                    moved.put(survivor.getKey(), Place.write(survivor.getValue(), target, frames));
+                }
+                for (Put put : puts) {
+                    for (Piece piece : put.pieces()) added.add(Place.write(piece, target, frames));
+                }
+                end = frames.endGroup();
+                frames.sync();
+            }
+            folder.tasks().post(this::publish);
+        }
+
+        private void publish() {
+            target.end = end;
+            target.diskBytes = Math.max(target.diskBytes, end);
+            for (Place old : moves) {
+                Place fresh = moved.get(old);
+                if (fresh == null) index.forget(old);
+                else if (index.holds(old)) index.put(fresh);
+                else target.dense = false;
+            }
+            // Each put appears only with its own callback, so an earlier callback's drop cannot take it.
+            Iterator<Place> places = added.iterator();
+            for (Put put : puts) {
+                for (int i = 0; i < put.pieces().size(); i++) index.put(places.next());
+                target.dense = false;
+                put.synced().run();
+            }
+            pin(-1);
+            writing = false;
+            hasWritten = true;
+            plan();
+        }
+    }
+}

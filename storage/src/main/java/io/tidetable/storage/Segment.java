@@ -1,0 +1,70 @@
+package io.tidetable.storage;
+
+import io.tidetable.core.port.PieceId;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of pieces, under one name. Its counts belong to the protocol thread, which hands it to a writer or to readers
+ * and takes it back.
+ */
+final class Segment {
+    private static final Pattern NAME = Pattern.compile("(lineage|checkpoint)-[0-9]{12}");
+
+    final String name;
+    final long marker;
+
+    /** The file's size. */
+    long diskBytes;
+    /** Where the next group goes. */
+    long end;
+    /** The frames that the index points to. */
+    long liveBytes;
+    /** Transfers under way, which keep the file from being reused. */
+    int pins;
+    /** Holds only what compaction wrote, all of it live. Compacting it again would gain nothing. */
+    boolean dense;
+
+    private Disk.@Nullable File file;
+    private @Nullable Segment recycled;
+
+    Segment(String name, long marker) {
+        this.name = name;
+        this.marker = marker;
+    }
+
+    static boolean isName(String name) {
+        return NAME.matcher(name).matches();
+    }
+
+    static String prefix(PieceId.Kind kind) {
+        return kind.name().toLowerCase(Locale.ROOT) + "-";
+    }
+
+    /** Makes {@link #open} take over a dead segment's file. */
+    void recycle(Segment dead) {
+        recycled = dead;
+        diskBytes = dead.diskBytes;
+    }
+
+    void open(Disk disk) throws IOException {
+        if (recycled == null) {
+            file = disk.open(name);
+        } else {
+            disk.rename(recycled.name, name);
+            file = recycled.file();
+            recycled = null;
+        }
+    }
+
+    boolean isOpen() {
+        return file != null;
+    }
+
+    Disk.File file() {
+        return Objects.requireNonNull(file);
+    }
+}

@@ -1,0 +1,116 @@
+package io.tidetable.storage;
+
+import io.tidetable.core.port.PieceId;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one kind of piece, on the protocol thread. A file is active, then sealed, then dead: a spare to be recycled
+ * under a higher number, or deleted. File size, spares and garbage all scale with the live bytes.
+ */
+final class Segments {
+    private final Folder folder;
+    private final String prefix;
+    private final List<Segment> sealed = new ArrayList<>();
+    private final Deque<Segment> spares = new ArrayDeque<>();
+    private @Nullable Segment active;
+    private long activeRecycledBytes;
+    private long lastNumber;
+    private long liveBytes;
+    private volatile long diskBytes;
+
+    Segments(Folder folder, PieceId.Kind kind) {
+        this.folder = folder;
+        this.prefix = Segment.prefix(kind);
+    }
+
+    /** The files on disk, oldest first and not yet opened. None is appended to again, since its tail may be torn. */
+    List<Segment> discover() throws IOException {
+        for (String name : folder.mark().trustedFiles()) {
+            if (!Segment.isName(name) || !name.startsWith(prefix)) continue;
+            lastNumber = Long.parseLong(name.substring(prefix.length()));
+            sealed.add(new Segment(name, folder.mark().marker(name)));
+        }
+        return List.copyOf(sealed);
+    }
+
+    /** A new one is opened by its first writer. */
+    Segment active() {
+        if (active == null) {
+            String name = String.format(Locale.ROOT, "%s%012d", prefix, ++lastNumber);
+            active = new Segment(name, folder.mark().marker(name));
+            active.dense = true;
+            if (!spares.isEmpty()) active.recycle(spares.remove());
+            activeRecycledBytes = active.diskBytes;
+        }
+        return active;
+    }
+
+    /** Seals a full file and frees the dead ones. */
+    void tidy() {
+        liveBytes = active == null ? 0 : active.liveBytes;
+        for (Segment segment : sealed) liveBytes += segment.liveBytes;
+        long fileBytes = fileBytes();
+        long full = Math.clamp(
+                activeRecycledBytes,
+                fileBytes,
+                Math.min(2 * fileBytes, folder.sizes().fileBytes()));
+        if (active != null && active.pins == 0 && active.end >= full) {
+            sealed.add(active);
+            active = null;
+        }
+        sealed.removeIf(segment -> segment.liveBytes == 0 && segment.pins == 0 && spares.add(segment));
+        long spareBytes = diskBytes(spares);
+        while (spareBytes > Math.max(2 * fileBytes, liveBytes / 4)) {
+            Segment surplus = spares.removeLast();
+            spareBytes -= surplus.diskBytes;
+            folder.tasks().run(folder.threads().readers(), () -> {
+                surplus.file().close();
+                folder.disk().delete(surplus.name);
+            });
+        }
+        diskBytes = diskBytes(sealed) + spareBytes + (active == null ? 0 : active.diskBytes);
+    }
+
+    /**
+     * The emptiest file, if sealed files take over 1.75 times their live bytes. Lineage that dies evenly settles at twice
+     * by itself, so this copies only a small tail of it, and whatever outlives its neighbours.
+     */
+    @Nullable
+    Segment toCompact() {
+        long sealedLiveBytes = 0;
+        Segment emptiest = null;
+        for (Segment segment : sealed) {
+            sealedLiveBytes += segment.liveBytes;
+            if (segment.dense || segment.liveBytes == 0 || fill(segment) > 4.0 / 7) continue;
+            if (emptiest == null || fill(segment) < fill(emptiest)) emptiest = segment;
+        }
+        return diskBytes(sealed) > sealedLiveBytes * 7 / 4 + fileBytes() ? emptiest : null;
+    }
+
+    /** As of the last {@link #tidy}. Any thread. */
+    long diskBytes() {
+        return diskBytes;
+    }
+
+    private long fileBytes() {
+        int most = folder.sizes().fileBytes();
+        return Math.clamp(liveBytes / 8, Math.max(1, most / 16), most);
+    }
+
+    private static double fill(Segment segment) {
+        return (double) segment.liveBytes / segment.diskBytes;
+    }
+
+    private static long diskBytes(Collection<Segment> segments) {
+        long bytes = 0;
+        for (Segment segment : segments) bytes += segment.diskBytes;
+        return bytes;
+    }
+}

@@ -1,0 +1,62 @@
+package io.tidetable.storage;
+
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+
+/** Runs I/O and its callbacks, until the first failure or the close. After either, nothing touches the disk again. */
+final class Tasks {
+    interface Io {
+        void run() throws IOException;
+    }
+
+    private final Threads threads;
+    private final AtomicBoolean stopped = new AtomicBoolean();
+    private final ReadWriteLock underWay = new ReentrantReadWriteLock();
+    private volatile boolean closed;
+
+    Tasks(Threads threads) {
+        this.threads = threads;
+    }
+
+    void run(Executor executor, Io io) {
+        if (stopped.get()) return;
+        executor.execute(() -> {
+            underWay.readLock().lock();
+            try {
+                if (!stopped.get()) io.run();
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
+                fail(e);
+            } finally {
+                underWay.readLock().unlock();
+            }
+        });
+    }
+
+    /** Calls back on the protocol thread. */
+    void post(Runnable callback) {
+        threads.protocol().execute(() -> {
+            if (!stopped.get()) callback.run();
+        });
+    }
+
+    void fail(Throwable cause) {
+        if (stopped.getAndSet(true)) return;
+        threads.protocol().execute(() -> {
+            if (!closed) threads.failed().accept(cause);
+        });
+    }
+
+    /** Returns once no I/O is under way. */
+    void close() {
+        stopped.set(true);
+        underWay.writeLock().lock();
+        try {
+            closed = true;
+        } finally {
+            underWay.writeLock().unlock();
+        }
+    }
+}

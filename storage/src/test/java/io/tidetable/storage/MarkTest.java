@@ -1,0 +1,70 @@
+package io.tidetable.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+class MarkTest {
+    private static Rig used(long seed) throws IOException {
+        var rig = new Rig(seed);
+        rig.storage.journal().append(new byte[] {1}, () -> {});
+        rig.storage.pieces().put(List.of(rig.piece(Rig.lineage(0, 1))), () -> {});
+        rig.settle();
+        return rig;
+    }
+
+    private static void assertEmpty(Rig rig) {
+        assertThat(rig.storage.journal().recover()).isEmpty();
+        assertThat(rig.held(1)).isEmpty();
+    }
+
+    @Test
+    void aClaimSurvivesAPowerCutAndCannotBeChanged() throws IOException {
+        var rig = new Rig(1);
+        rig.storage.close();
+        rig.disk.cutPower();
+        rig.open();
+        assertThat(rig.storage.mark().cluster()).isEqualTo(Rig.CLUSTER);
+        assertThatThrownBy(() -> rig.storage.mark().claim(7)).hasMessageContaining("belongs to cluster 42");
+    }
+
+    @Test
+    void aDamagedMarkOpensAsEmptyAndTheNextClaimClearsTheOldFiles() throws IOException {
+        var rig = used(2);
+        rig.reopenAfter(files -> {
+            files.get(Mark.FILE)[15] ^= 1;
+            files.put("notes.txt", new byte[3]);
+        });
+        assertThat(rig.storage.mark().cluster()).isZero();
+        assertEmpty(rig);
+
+        rig.storage.mark().claim(Rig.CLUSTER);
+        assertThat(rig.disk.list()).containsExactly(Mark.FILE, "notes.txt");
+    }
+
+    @Test
+    void anotherDisksFilesAreNeverMixedIn() throws IOException {
+        var foreign = used(3).disk.contents();
+        foreign.remove(Mark.FILE);
+        var rig = new Rig(4);
+        rig.reopenAfter(files -> files.putAll(foreign));
+        assertEmpty(rig);
+    }
+
+    @Test
+    void anotherFormatVersionIsAClearError() throws IOException {
+        var rig = used(5);
+        assertThatThrownBy(() -> rig.reopenAfter(files -> {
+                    var mark = ByteBuffer.wrap(files.get(Mark.FILE)).putInt(8, 2);
+                    var crc = new CRC32C();
+                    crc.update(files.get(Mark.FILE), 0, 28);
+                    mark.putInt(28, (int) crc.getValue());
+                }))
+                .hasMessageContaining("format version 2");
+    }
+}

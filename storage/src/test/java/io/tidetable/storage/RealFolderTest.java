@@ -1,0 +1,95 @@
+package io.tidetable.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.core.port.Piece;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class RealFolderTest {
+    @TempDir
+    Path folder;
+
+    /** The test's own thread is the protocol thread. */
+    private final BlockingQueue<Runnable> protocol = new LinkedBlockingQueue<>();
+
+    private Storage open() throws IOException {
+        return Storage.open(folder.resolve("data/storage"), protocol::add, failure -> {
+            throw new AssertionError(failure);
+        });
+    }
+
+    private void await(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) protocol.take().run();
+    }
+
+    @Test
+    void keepsRecordsAndPiecesAcrossOpeningsAndACutFile() throws Exception {
+        var random = new SplittableRandom(1);
+        List<Piece> pieces = new ArrayList<>();
+        for (int size : new int[] {0, 1, 4096, 15_000, 9_000_001, 100, 20_000}) {
+            byte[] bytes = new byte[size];
+            random.nextBytes(bytes);
+            pieces.add(new Piece(Rig.lineage(0, pieces.size() + 1), List.of(bytes)));
+        }
+        byte[] record = pieces.get(4).sections().getFirst();
+        try (Storage storage = open()) {
+            var synced = new AtomicInteger();
+            storage.mark().claim(9);
+            storage.pieces().put(pieces, synced::incrementAndGet);
+            storage.journal().snapshot(record);
+            storage.journal().append(new byte[] {7}, synced::incrementAndGet);
+            await(() -> synced.get() == 2);
+        }
+        try (var file =
+                FileChannel.open(folder.resolve("data/storage/lineage-000000000001"), StandardOpenOption.WRITE)) {
+            file.truncate(file.size() - 10_001);
+        }
+        try (Storage storage = open()) {
+            assertThat(storage.journal().recover()).containsExactly(record, new byte[] {7});
+            List<Piece> read = new ArrayList<>();
+            storage.pieces().read(pieces.stream().map(Piece::id).toList(), read::addAll);
+            await(() -> !read.isEmpty());
+            assertThat(read).hasSize(6);
+            for (int i = 0; i < read.size(); i++) {
+                assertThat(read.get(i).sections())
+                        .containsExactly(pieces.get(i).sections().getFirst());
+            }
+        }
+    }
+
+    @Test
+    void theFolderIsLockedAgainstThisProcessAndOthers() throws Exception {
+        try (Storage storage = open()) {
+            assertThatThrownBy(this::open).hasMessageContaining("already open");
+            String java = ProcessHandle.current().info().command().orElseThrow();
+            String path = folder.resolve("data/storage").toString();
+            Process other = new ProcessBuilder(
+                            java, "-cp", System.getProperty("java.class.path"), Locker.class.getName(), path)
+                    .redirectErrorStream(true)
+                    .start();
+            assertThat(other.inputReader().lines()).anyMatch(line -> line.contains("in use by another process"));
+            assertThat(storage.mark().cluster()).isZero();
+        }
+    }
+
+    static final class Locker {
+        static void main(String[] args) throws IOException {
+            FileDisk.lock(Path.of(args[0])).close();
+        }
+    }
+}

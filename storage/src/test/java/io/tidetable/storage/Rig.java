@@ -1,0 +1,116 @@
+package io.tidetable.storage;
+
+import io.tidetable.core.port.Piece;
+import io.tidetable.core.port.PieceId;
+import io.tidetable.core.port.PieceStore;
+import io.tidetable.storage.memory.MemoryDisk;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Storage on a memory disk with tiny files, whose tasks run one at a time in an order drawn from a seed. */
+final class Rig {
+    static final long CLUSTER = 42;
+
+    final SplittableRandom random;
+    final MemoryDisk disk;
+    final Sizes sizes;
+    final List<Throwable> failures = new ArrayList<>();
+    private final Deque<Runnable> protocol = new ArrayDeque<>();
+    private final List<Runnable> io = new ArrayList<>();
+    Storage storage;
+
+    Rig(long seed) throws IOException {
+        random = new SplittableRandom(seed);
+        disk = new MemoryDisk(random.split(), 8 << random.nextInt(5));
+        sizes = new Sizes(random.nextInt(100, 3000), random.nextInt(200, 8000), random.nextInt(8, 1500));
+        open();
+        storage.mark().claim(CLUSTER);
+    }
+
+    void open() throws IOException {
+        failures.clear();
+        var threads = new Threads(protocol::add, io::add, io::add, io::add, io::add, Runnable::run, failures::add);
+        storage = Storage.open(disk, sizes, threads, random.nextLong());
+    }
+
+    /** Ends the process at once, and half the time the power with it. Tasks left over from it stay queued. */
+    void crash() throws IOException {
+        storage.close();
+        if (random.nextBoolean()) disk.cutPower();
+        disk.repair();
+    }
+
+    void reopenAfter(Consumer<NavigableMap<String, byte[]>> changeFiles) throws IOException {
+        settle();
+        storage.close();
+        var contents = disk.contents();
+        changeFiles.accept(contents);
+        disk.restore(contents);
+        open();
+    }
+
+    boolean step() {
+        if (!protocol.isEmpty() && (io.isEmpty() || random.nextBoolean()))
+            protocol.remove().run();
+        else if (!io.isEmpty()) io.remove(random.nextInt(io.size())).run();
+        else return false;
+        return true;
+    }
+
+    /** Fails if storage never goes idle. */
+    void settle() {
+        for (int steps = 0; step(); steps++) {
+            if (steps > 1_000_000) throw new AssertionError("storage is still busy");
+        }
+    }
+
+    byte[] bytes(int most) {
+        byte[] bytes = new byte[random.nextInt(most + 1)];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+
+    Piece piece(PieceId id) {
+        int most = random.nextInt(20) == 0 ? 3000 : 100;
+        return new Piece(
+                id, Stream.generate(() -> bytes(most)).limit(random.nextInt(4)).toList());
+    }
+
+    List<PieceId> held(int partitions) {
+        return IntStream.range(0, partitions)
+                .mapToObj(storage.pieces()::inventory)
+                .flatMap(List::stream)
+                .map(PieceStore.Held::id)
+                .toList();
+    }
+
+    List<Piece> read(List<PieceId> ids) {
+        List<Piece> pieces = new ArrayList<>();
+        storage.pieces().read(ids, pieces::addAll);
+        settle();
+        return pieces;
+    }
+
+    static PieceId lineage(int partition, long epoch) {
+        return new PieceId(partition, 1, PieceId.Kind.LINEAGE, epoch - 1, epoch, 0, true);
+    }
+
+    /** Comparable with equals, as a piece is not. */
+    static String text(Piece piece) {
+        return piece.id()
+                + piece.sections().stream()
+                        .map(HexFormat.of()::formatHex)
+                        .toList()
+                        .toString()
+                + piece.sections().size();
+    }
+}
