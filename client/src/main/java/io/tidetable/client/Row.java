@@ -8,6 +8,13 @@ import java.util.List;
 
 /** A row's values. A field never written is 0, false, empty or its first choice. */
 public record Row(Schema schema, byte[] packed) {
+    /** The row with these {@link #values}. */
+    public static Row of(Schema schema, List<Object> values) {
+        PackedWriter out = new PackedWriter();
+        for (int i = 0; i < values.size(); i++) out.put(schema.fields().get(i), values.get(i));
+        return new Row(schema, out.toBytes());
+    }
+
     public long getLong(String field) {
         return get(field, Long.class);
     }

@@ -30,9 +30,7 @@ public interface Session {
 
     Saved update(Update update);
 
-    default long sync() {
-        return Futures.await(syncAsync());
-    }
+    long sync();
 
     /** What this session has seen and done, as printable text of a fixed size, without commas. */
     String token();

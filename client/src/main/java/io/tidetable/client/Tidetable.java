@@ -1,5 +1,6 @@
 package io.tidetable.client;
 
+import io.tidetable.client.internal.Client;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Status;
 import java.util.List;
@@ -22,7 +23,7 @@ public interface Tidetable extends AutoCloseable {
     }
 
     static CompletableFuture<Tidetable> connectAsync(ClientOptions options) {
-        throw new UnsupportedOperationException();
+        return Client.connect(options);
     }
 
     /** A session that has seen nothing yet. It costs no network traffic. */

@@ -1,0 +1,230 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.OutcomeUnknownException;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.TidetableException;
+import io.tidetable.client.UnknownNameException;
+import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request, tried until it succeeds, is refused for good, or runs out of time. Once a try of a write may have
+ * arrived without a clear answer, every failure is reported as unknown (R7). Event loop only, once submitted.
+ */
+abstract class Call<T> implements Exchange {
+    /** How much longer than expected a reply may take before its node is doubted. */
+    static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final int BACKOFF_DOUBLINGS = 6;
+    /** A retry with less time than this would mostly turn a clear refusal into an unknown outcome. */
+    private static final long LEAST_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    final Dispatcher dispatcher;
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private long deadlineNanos;
+    private long dueNanos;
+    private int failures;
+    private String address = "";
+    private @Nullable RefusedException lastFailure;
+    private boolean doubtful;
+    private boolean awaitsMap;
+    private long mapsSeenAtUnknownName = -1;
+
+    Call(Dispatcher dispatcher) {
+        this.dispatcher = dispatcher;
+    }
+
+    /**
+     * Prepares a try, and gives the node to send it to, or null if that needs a fresh map.
+     *
+     * @throws RefusedException as a node would refuse it
+     */
+    abstract @Nullable String route(long now);
+
+    /** Takes a reply that is neither a refusal nor unknown, and succeeds, fails or retries. */
+    abstract void onAnswer(Reply reply);
+
+    /** Whether a late try at that node should be given up for another. */
+    abstract boolean leaves(String node);
+
+    Links.Lane lane() {
+        return Links.Lane.POINT;
+    }
+
+    /** What to report when a try may have taken effect; null for a call that changes nothing. */
+    @Nullable
+    OutcomeUnknownException unknown(String cause) {
+        return null;
+    }
+
+    /** Runs before the result is published. */
+    void onEnd() {}
+
+    boolean retries(Refusal reason) {
+        return passes(reason);
+    }
+
+    /** Whether a refusal says nothing against the request itself. */
+    static boolean passes(Refusal reason) {
+        return reason == Refusal.NOT_OWNER || reason == Refusal.UNAVAILABLE || reason == Refusal.BUSY;
+    }
+
+    final void begin(long deadline) {
+        deadlineNanos = deadline;
+    }
+
+    final CompletableFuture<T> result() {
+        return result;
+    }
+
+    final void attempt(long now) {
+        awaitsMap = false;
+        if (dispatcher.closed()) fail(Dispatcher.closedRefusal());
+        else if (deadlineNanos - now <= (lastFailure == null ? 0 : LEAST_RETRY_NANOS)) fail(timedOut());
+        else {
+            try {
+                send(now);
+            } catch (UnknownNameException e) {
+                onUnknownName(e);
+            } catch (RefusedException e) {
+                onRefusal(e);
+            } catch (MalformedException e) {
+                fail(RefusedException.invalid(String.valueOf(e.getMessage())));
+            }
+        }
+    }
+
+    @Override
+    public final void onReply(Reply reply) {
+        if (reply instanceof Reply.Refused refused)
+            onRefusal(new RefusedException(refused.reason(), refused.message()));
+        else if (reply instanceof Reply.Unknown unknown) onDoubt(true, unknown.message());
+        else {
+            try {
+                onAnswer(reply);
+            } catch (ClassCastException | MalformedException e) {
+                doubtful = true;
+                fail(RefusedException.invalid(address + " gave an answer that makes no sense: " + e.getMessage()));
+            }
+        }
+    }
+
+    @Override
+    public final void onLost(boolean written, String why) {
+        dispatcher.links().suspect(address, System.nanoTime());
+        onDoubt(written, why);
+    }
+
+    @Override
+    public boolean late(long waitedNanos) {
+        return waitedNanos > GRACE_NANOS;
+    }
+
+    @Override
+    public final boolean abandons(long now, boolean late) {
+        return now - deadlineNanos >= 0 || (late && leaves(address));
+    }
+
+    final boolean due(long now) {
+        return now - dueNanos >= 0;
+    }
+
+    final boolean awaitsMap() {
+        return awaitsMap;
+    }
+
+    final int failures() {
+        return failures;
+    }
+
+    final long remainingNanos(long now) {
+        return deadlineNanos - now;
+    }
+
+    final boolean doubtful() {
+        return doubtful;
+    }
+
+    final void doubt() {
+        doubtful = true;
+    }
+
+    final void succeed(T value) {
+        end();
+        result.complete(value);
+    }
+
+    final void fail(RefusedException refusal) {
+        finish(Objects.requireNonNullElse(doubtful ? unknown(String.valueOf(refusal.getMessage())) : null, refusal));
+    }
+
+    /** Fails with exactly this, whatever came before. */
+    final void finish(TidetableException failure) {
+        end();
+        result.completeExceptionally(failure);
+    }
+
+    final void retryWithFreshMap() {
+        awaitsMap = true;
+        retry(true);
+    }
+
+    private void send(long now) {
+        String node = route(now);
+        if (node == null) retryWithFreshMap();
+        else {
+            address = node;
+            dispatcher.send(node, lane(), this, now);
+        }
+    }
+
+    /** The name may have been deployed since the map was fetched, so the refusal stands only after a newer one. */
+    private void onUnknownName(UnknownNameException refusal) {
+        long mapsSeen = dispatcher.view().mapsSeen();
+        if (mapsSeenAtUnknownName < 0) mapsSeenAtUnknownName = mapsSeen;
+        lastFailure = refusal;
+        if (mapsSeen > mapsSeenAtUnknownName) fail(refusal);
+        else retryWithFreshMap();
+    }
+
+    private void onRefusal(RefusedException refusal) {
+        lastFailure = refusal;
+        if (retries(refusal.reason())) retry(refusal.reason() != Refusal.BUSY);
+        else fail(refusal);
+    }
+
+    private void onDoubt(boolean mayHaveArrived, String why) {
+        doubtful |= mayHaveArrived;
+        lastFailure = new RefusedException(Refusal.UNAVAILABLE, why);
+        retry(true);
+    }
+
+    private void retry(boolean fetchMap) {
+        long now = System.nanoTime();
+        if (dispatcher.closed()) fail(Dispatcher.closedRefusal());
+        else if (now - deadlineNanos >= 0) fail(timedOut());
+        else {
+            dueNanos =
+                    now + Math.min(FIRST_BACKOFF_NANOS << Math.min(failures++, BACKOFF_DOUBLINGS), deadlineNanos - now);
+            dispatcher.park(this);
+            if (fetchMap) dispatcher.wantMap(now);
+        }
+    }
+
+    private RefusedException timedOut() {
+        return lastFailure != null
+                ? lastFailure
+                : new RefusedException(Refusal.UNAVAILABLE, "no node answered in time");
+    }
+
+    private void end() {
+        dispatcher.onCallEnded();
+        onEnd();
+    }
+}

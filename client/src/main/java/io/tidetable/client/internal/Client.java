@@ -1,0 +1,132 @@
+package io.tidetable.client.internal;
+
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidetable.client.Admin;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Producer;
+import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Session;
+import io.tidetable.client.Snapshot;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.Status;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The implementation of {@link Tidetable}. Nothing in this package is for users. */
+public final class Client implements Tidetable {
+    /** A node that reaches no controller takes about this long to fall back on its own view. */
+    private static final Duration STATUS_WAIT = Duration.ofSeconds(2);
+
+    private final ClientOptions.Network network;
+    private final Dispatcher dispatcher;
+    private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private Client(ClientOptions options) {
+        network = Objects.requireNonNullElseGet(options.network(), Client::ownNetwork);
+        dispatcher = new Dispatcher(options, network);
+    }
+
+    public static CompletableFuture<Tidetable> connect(ClientOptions options) {
+        options.addresses().forEach(Link::parse);
+        Client client = new Client(options);
+        return client.refresh().<Tidetable>thenApply(done -> client).whenComplete((connected, failure) -> {
+            if (failure != null) client.close();
+        });
+    }
+
+    @Override
+    public Session session() {
+        return new ClientSession(dispatcher);
+    }
+
+    @Override
+    public Reply.ClusterMap map() {
+        return dispatcher.view().topology().map();
+    }
+
+    @Override
+    public CompletableFuture<Void> refresh() {
+        return dispatcher
+                .submit(new NodeCall<>(dispatcher, Reply.ClusterMap.class, Request.GetMap::new))
+                .thenAccept(map -> {});
+    }
+
+    @Override
+    public Schema table(String name) {
+        return dispatcher.view().topology().table(name);
+    }
+
+    @Override
+    public Schema source(String name) {
+        return dispatcher.view().topology().source(name);
+    }
+
+    @Override
+    public Producer producer(ProducerOptions options) {
+        if (closed.get()) throw Dispatcher.closedRefusal();
+        Producer producer = new StreamProducer(dispatcher, options, producers::remove);
+        producers.add(producer);
+        return producer;
+    }
+
+    @Override
+    public CompletableFuture<Reply.Committed> send(String stream, long from, long to, EventBatch batch) {
+        try {
+            return dispatcher.submit(new SendCall(dispatcher, StreamBatch.of(stream, from, to, batch)));
+        } catch (RefusedException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Long> position(String source, String stream) {
+        return send(stream, 0, new EventBatch(source(source))).thenApply(Reply.Committed::nextOffset);
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        return PinnedSnapshot.take(this, dispatcher);
+    }
+
+    @Override
+    public CompletableFuture<Status> status() {
+        var call = new NodeCall<>(dispatcher, Reply.StatusReport.class, Request.GetStatus::new);
+        return dispatcher.submit(call.taking(STATUS_WAIT)).thenApply(Reply.StatusReport::status);
+    }
+
+    @Override
+    public Admin admin() {
+        return new ClientAdmin(dispatcher);
+    }
+
+    @Override
+    public void close() {
+        if (closed.getAndSet(true) || dispatcher.loop().isShuttingDown()) return;
+        producers.forEach(Producer::close);
+        dispatcher.close();
+        if (dispatcher.options().network() == null) {
+            // The quiet period lets a call that raced with this one still be refused on the loop.
+            var unused = network.loops().shutdownGracefully(100, 1000, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private static ClientOptions.Network ownNetwork() {
+        var threads = new DefaultThreadFactory("tidetable-client", true);
+        return new ClientOptions.Network(
+                new MultiThreadIoEventLoopGroup(1, threads, NioIoHandler.newFactory()), NioSocketChannel.class);
+    }
+}

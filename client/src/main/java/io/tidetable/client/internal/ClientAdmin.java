@@ -1,0 +1,58 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.Admin;
+import io.tidetable.client.RefusedException;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.time.Duration;
+import java.util.function.LongFunction;
+
+/** Admin calls, which any node passes on to the controller. */
+final class ClientAdmin implements Admin {
+    /** Every node loads a jar before the switch, which takes longer than other calls. */
+    private static final Duration DEPLOY_TIMEOUT = Duration.ofMinutes(1);
+
+    private final Dispatcher dispatcher;
+
+    ClientAdmin(Dispatcher dispatcher) {
+        this.dispatcher = dispatcher;
+    }
+
+    @Override
+    public void deploy(JobSpec job) {
+        if (job.jar().length > Limits.JAR_BYTES)
+            throw RefusedException.invalid(
+                    "a job's jar takes at most " + Limits.JAR_BYTES + " bytes, not " + job.jar().length);
+        change(id -> new Request.Deploy(id, job), DEPLOY_TIMEOUT);
+    }
+
+    @Override
+    public Reply.CurrentJob job() {
+        var call = new NodeCall<>(dispatcher, Reply.CurrentJob.class, Request.GetJob::new);
+        return dispatcher.await(() ->
+                dispatcher.submit(call.taking(dispatcher.options().timeout().dividedBy(2))));
+    }
+
+    @Override
+    public void drain(String node, boolean draining) {
+        change(id -> new Request.Drain(id, node, draining), dispatcher.options().timeout());
+    }
+
+    @Override
+    public void retire(String node) {
+        change(id -> new Request.Retire(id, node), dispatcher.options().timeout());
+    }
+
+    @Override
+    public void acceptReplay() {
+        change(Request.AcceptReplay::new, dispatcher.options().timeout());
+    }
+
+    private void change(LongFunction<Request> request, Duration timeout) {
+        var call =
+                new NodeCall<>(dispatcher, Reply.Done.class, request).writing().taking(timeout.dividedBy(2));
+        dispatcher.await(() -> dispatcher.submit(call, timeout, false));
+    }
+}

@@ -1,0 +1,190 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.MultiReadResult;
+import io.tidetable.client.ReadResult;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Row;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Saved;
+import io.tidetable.client.Session;
+import io.tidetable.client.Update;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A view of a session's state, with a deadline and a choice of overlay. */
+final class ClientSession implements Session {
+    /** How far behind the newest known epoch every working node can be taken to be. */
+    private static final int SETTLED_EPOCHS = 2;
+
+    private final Dispatcher dispatcher;
+    private final SessionState state;
+    private final AtomicInteger callsUnderWay;
+    private final Duration timeout;
+    private final boolean overlay;
+
+    ClientSession(Dispatcher dispatcher) {
+        this(
+                dispatcher,
+                new SessionState(),
+                new AtomicInteger(),
+                dispatcher.options().timeout(),
+                false);
+    }
+
+    private ClientSession(
+            Dispatcher dispatcher, SessionState state, AtomicInteger callsUnderWay, Duration timeout, boolean overlay) {
+        this.dispatcher = dispatcher;
+        this.state = state;
+        this.callsUnderWay = callsUnderWay;
+        this.timeout = timeout;
+        this.overlay = overlay;
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> getAsync(RowKey key) {
+        return read(key, true);
+    }
+
+    @Override
+    public ReadResult get(RowKey key) {
+        return dispatcher.await(() -> read(key, false));
+    }
+
+    @Override
+    public CompletableFuture<MultiReadResult> getAllAsync(List<RowKey> keys) {
+        return readAll(List.copyOf(keys), true);
+    }
+
+    @Override
+    public MultiReadResult getAll(List<RowKey> keys) {
+        return dispatcher.await(() -> readAll(List.copyOf(keys), false));
+    }
+
+    @Override
+    public CompletableFuture<Saved> updateAsync(Update update) {
+        return write(update, true);
+    }
+
+    @Override
+    public Saved update(Update update) {
+        return dispatcher.await(() -> write(update, false));
+    }
+
+    @Override
+    public CompletableFuture<Long> syncAsync() {
+        Duration wait = Duration.ofNanos(4 * dispatcher.view().topology().intervalNanos());
+        var call = new NodeCall<>(dispatcher, Reply.AtEpoch.class, id -> new Request.Sync(id, (int) wait.toMillis()));
+        return dispatcher.submit(call.taking(wait), timeout, false).thenApply(reply -> {
+            state.onRead(reply.epoch());
+            return reply.epoch();
+        });
+    }
+
+    @Override
+    public long sync() {
+        return dispatcher.await(this::syncAsync);
+    }
+
+    @Override
+    public String token() {
+        return state.token().print(dispatcher.view().topology().cluster());
+    }
+
+    @Override
+    public void merge(String tokens) {
+        long cluster = dispatcher.view().topology().cluster();
+        state.merge(Arrays.stream(tokens.split(",", -1))
+                .map(String::strip)
+                .filter(text -> !text.isEmpty())
+                .map(text -> Token.parse(text, cluster))
+                .reduce(Token.EMPTY, Token::merge));
+    }
+
+    @Override
+    public Session withTimeout(Duration limit) {
+        return new ClientSession(dispatcher, state, callsUnderWay, limit, overlay);
+    }
+
+    @Override
+    public Session withOverlay() {
+        return new ClientSession(dispatcher, state, callsUnderWay, timeout, true);
+    }
+
+    /** Counts a call in, and says whether it may be held: only if its caller shows that it does not wait for each answer. */
+    private boolean begin(boolean async) {
+        return callsUnderWay.getAndIncrement() > 0 && async;
+    }
+
+    private CompletableFuture<ReadResult> read(RowKey key, boolean async) {
+        SessionState.Need need = state.need(key, overlay);
+        var call = new ReadCall(dispatcher, key, need.epoch(), false) {
+            @Override
+            ReadResult present(ReadResult pure) {
+                return observe(key, need, pure);
+            }
+
+            @Override
+            void onEnd() {
+                callsUnderWay.decrementAndGet();
+            }
+        };
+        return dispatcher.submit(call, timeout, begin(async));
+    }
+
+    private CompletableFuture<MultiReadResult> readAll(List<RowKey> keys, boolean async) {
+        if (keys.isEmpty() || keys.size() > MultiRead.MAX_KEYS)
+            return CompletableFuture.failedFuture(
+                    RefusedException.invalid("a read takes 1 to " + MultiRead.MAX_KEYS + " keys, not " + keys.size()));
+        List<SessionState.Need> needs =
+                keys.stream().map(key -> state.need(key, overlay)).toList();
+        long least = needs.stream().mapToLong(SessionState.Need::epoch).max().orElseThrow();
+        return new MultiRead(dispatcher, keys, least, timeout, begin(async))
+                .start()
+                .whenComplete((results, failure) -> callsUnderWay.decrementAndGet())
+                .thenApply(pure -> join(IntStream.range(0, keys.size())
+                        .mapToObj(i -> observe(keys.get(i), needs.get(i), pure.get(i)))
+                        .toList()));
+    }
+
+    private static MultiReadResult join(List<ReadResult> results) {
+        List<@Nullable Row> rows = new ArrayList<>();
+        results.forEach(result -> rows.add(result.row()));
+        return new MultiReadResult(
+                results.get(0).epoch(),
+                results.stream().anyMatch(ReadResult::stale),
+                results.stream().anyMatch(ReadResult::overlaid),
+                rows);
+    }
+
+    private ReadResult observe(RowKey key, SessionState.Need need, ReadResult pure) {
+        state.onRead(pure.epoch());
+        if (need.overlay().isEmpty()) return pure;
+        return Overlay.apply(pure, dispatcher.view().topology().table(key.table()), need.overlay());
+    }
+
+    private CompletableFuture<Saved> write(Update update, boolean async) {
+        var call = new UpdateCall(dispatcher, update) {
+            @Override
+            void onSaved(RowUpdate body, Saved saved) {
+                state.onSaved(
+                        new SessionState.Own(update.row(), body, saved),
+                        dispatcher.view().epoch() - SETTLED_EPOCHS);
+            }
+
+            @Override
+            void onEnd() {
+                callsUnderWay.decrementAndGet();
+            }
+        };
+        return dispatcher.submit(call, timeout, begin(async));
+    }
+}

@@ -1,0 +1,78 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.wire.Reply;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a client knows of its cluster. Only nodes' replies change it, never a token. Written on the event loop alone. */
+final class ClusterView {
+    private final List<String> seeds;
+    private volatile @Nullable Topology topology;
+    private volatile long epoch;
+    private List<String> contacts;
+    private long epochSeenNanos;
+    private long mapsSeen;
+
+    ClusterView(List<String> seeds) {
+        this.seeds = seeds;
+        this.contacts = seeds;
+    }
+
+    Topology topology() {
+        return Objects.requireNonNull(topology, "not connected");
+    }
+
+    /** The highest epoch that is known to have committed. */
+    long epoch() {
+        return epoch;
+    }
+
+    long epochAgeNanos(long now) {
+        return now - epochSeenNanos;
+    }
+
+    long mapsSeen() {
+        return mapsSeen;
+    }
+
+    /** The seeds, in the order given, and then the other members. */
+    List<String> contacts() {
+        return contacts;
+    }
+
+    /** The members, or the seeds while none are known. */
+    List<String> members() {
+        return topology().addresses().isEmpty() ? seeds : topology().addresses();
+    }
+
+    /** A committed epoch that a node has just given as current. */
+    void sawEpoch(long current, long now) {
+        if (current > epoch) epoch = current;
+        epochSeenNanos = now;
+    }
+
+    /** Keeps the newest map: a node that is cut off still hands out its last one. Says whether this one was news. */
+    boolean sawMap(Reply.ClusterMap map, long now) {
+        Reply.ClusterMap known = topology == null ? null : topology.map();
+        if (known != null && known.cluster() != map.cluster()) return false;
+        mapsSeen++;
+        sawEpoch(map.epoch(), now);
+        if (known != null && !supersedes(map, known)) return false;
+        Topology next = new Topology(map);
+        topology = next;
+        contacts = Stream.concat(seeds.stream(), next.addresses().stream())
+                .distinct()
+                .toList();
+        return true;
+    }
+
+    private static boolean supersedes(Reply.ClusterMap map, Reply.ClusterMap known) {
+        if (map.generation() != known.generation()) return map.generation() > known.generation();
+        if (map.catalog().version() != known.catalog().version())
+            return map.catalog().version() > known.catalog().version();
+        return map.epoch() >= known.epoch()
+                && !(map.nodes().equals(known.nodes()) && map.owners().equals(known.owners()));
+    }
+}

@@ -1,0 +1,149 @@
+package io.tidetable.client.internal;
+
+import io.netty.channel.EventLoop;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Futures;
+import io.tidetable.client.RefusedException;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Runs a client's calls on its one event loop, so that none of their state needs a lock. One timer, which runs only
+ * while something is under way, looks after all deadlines and retries.
+ */
+final class Dispatcher {
+    private static final long SWEEP_MILLIS = 20;
+    private static final int MAX_CALLS = 200_000;
+
+    private final ClientOptions options;
+    private final EventLoop loop;
+    private final Links links;
+    private final ClusterView view;
+    private final Outbox outbox;
+    private final MapFetcher maps = new MapFetcher(this);
+    private final AtomicInteger callsUnderWay = new AtomicInteger();
+    private List<Call<?>> parked = new ArrayList<>();
+    private boolean sweepSet;
+    private volatile boolean closed;
+
+    Dispatcher(ClientOptions options, ClientOptions.Network network) {
+        this.options = options;
+        loop = network.loops().next();
+        links = new Links(options, loop, network.channelType());
+        view = new ClusterView(options.addresses());
+        outbox = new Outbox(loop, options.gather());
+    }
+
+    static RefusedException closedRefusal() {
+        return new RefusedException(Refusal.UNAVAILABLE, "the client is closed");
+    }
+
+    /** Any thread. */
+    <T> CompletableFuture<T> submit(Call<T> call, Duration timeout, boolean patient) {
+        long now = System.nanoTime();
+        call.begin(now + timeout.toNanos());
+        if (callsUnderWay.incrementAndGet() > MAX_CALLS)
+            call.fail(new RefusedException(Refusal.BUSY, "this client has " + MAX_CALLS + " calls under way"));
+        else if (closed) call.fail(closedRefusal());
+        else outbox.add(call, patient, now);
+        return call.result();
+    }
+
+    /** Any thread. */
+    <T> CompletableFuture<T> submit(Call<T> call) {
+        return submit(call, options.timeout(), false);
+    }
+
+    /** Any thread but the event loop, where it would wait for itself. */
+    <T> T await(Supplier<CompletableFuture<T>> call) {
+        if (loop.inEventLoop())
+            throw new IllegalStateException("a blocking call on the client's network thread; use the asynchronous one");
+        return Futures.await(call.get());
+    }
+
+    void onCallEnded() {
+        callsUnderWay.decrementAndGet();
+    }
+
+    void send(String address, Links.Lane lane, Exchange exchange, long now) {
+        links.to(address, lane, now).send(exchange, now);
+        sweepSoon();
+    }
+
+    /** Holds a call until it is due again, or the map changes. */
+    void park(Call<?> call) {
+        parked.add(call);
+        sweepSoon();
+    }
+
+    void wantMap(long now) {
+        if (!closed) maps.want(now);
+    }
+
+    void onMap(Reply.ClusterMap map) {
+        long now = System.nanoTime();
+        boolean news = view.sawMap(map, now);
+        wake(call -> news || call.awaitsMap(), now);
+    }
+
+    /** Any thread. */
+    void close() {
+        closed = true;
+        loop.execute(() -> {
+            links.close();
+            outbox.drain();
+            wake(call -> true, System.nanoTime());
+        });
+    }
+
+    boolean closed() {
+        return closed;
+    }
+
+    ClientOptions options() {
+        return options;
+    }
+
+    EventLoop loop() {
+        return loop;
+    }
+
+    Links links() {
+        return links;
+    }
+
+    ClusterView view() {
+        return view;
+    }
+
+    private void sweepSoon() {
+        if (sweepSet) return;
+        sweepSet = true;
+        var unused = loop.schedule(this::sweep, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void sweep() {
+        sweepSet = false;
+        long now = System.nanoTime();
+        if (links.sweep(now)) wantMap(now);
+        wake(call -> call.due(now), now);
+        if (!parked.isEmpty() || !links.idle()) sweepSoon();
+    }
+
+    private void wake(Predicate<Call<?>> which, long now) {
+        List<Call<?>> waiting = parked;
+        parked = new ArrayList<>();
+        for (Call<?> call : waiting) {
+            if (which.test(call)) call.attempt(now);
+            else parked.add(call);
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+
+/** A request that a {@link Link} carries. It gets one reply or one loss, unless it is withdrawn first. Event loop only. */
+interface Exchange {
+    Request request(long id);
+
+    void onReply(Reply reply);
+
+    /** @param written whether the node may have got the request */
+    void onLost(boolean written, String why);
+
+    /** Whether the reply is overdue, given how long it has been awaited. */
+    boolean late(long waitedNanos);
+
+    /** Asked now and then. If so, the link withdraws the request and reports it lost. */
+    boolean abandons(long now, boolean late);
+}

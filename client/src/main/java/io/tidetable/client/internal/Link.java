@@ -1,0 +1,231 @@
+package io.tidetable.client.internal;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.collection.LongObjectHashMap;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Credentials;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to one node, used once. Requests wait until the hello is answered, so one that is lost before then
+ * is known not to have arrived. What is sent in one turn of the event loop leaves in one write.
+ */
+final class Link extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long HELLO_ID = 0;
+
+    private record Pending(long id, Exchange exchange, long sentNanos) {}
+
+    private final String address;
+    private final ClientOptions options;
+    private final EventLoop loop;
+    private final LongObjectHashMap<Pending> pending = new LongObjectHashMap<>();
+    private final List<Pending> unwritten = new ArrayList<>();
+    private @Nullable Channel channel;
+    private @Nullable ByteBuf out;
+    private @Nullable String failure;
+    private long failedNanos;
+    private boolean ready;
+    private boolean answered = true;
+    private long unansweredSince;
+    private long lastId = HELLO_ID;
+
+    Link(String address, ClientOptions options, EventLoop loop) {
+        this.address = address;
+        this.options = options;
+        this.loop = loop;
+    }
+
+    /** @throws IllegalArgumentException unless it is {@code host:port} */
+    static InetSocketAddress parse(String address) {
+        if (!address.matches(".+:\\d{1,5}"))
+            throw new IllegalArgumentException("'" + address + "' is not an address of the form HOST:PORT");
+        int colon = address.lastIndexOf(':');
+        String host = address.substring(0, colon).replaceAll("^\\[|]$", "");
+        return InetSocketAddress.createUnresolved(host, Integer.parseInt(address.substring(colon + 1)));
+    }
+
+    void connect(Class<? extends SocketChannel> channelType) {
+        InetSocketAddress remote = parse(address);
+        ChannelFuture connecting = new Bootstrap()
+                .group(loop)
+                .channel(channelType)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .handler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel socket) {
+                        SslContext tls = options.tls();
+                        if (tls != null)
+                            socket.pipeline()
+                                    .addLast(tls.newHandler(socket.alloc(), remote.getHostString(), remote.getPort()));
+                        socket.pipeline()
+                                .addLast(
+                                        new LengthFieldBasedFrameDecoder(Limits.FRAME_BYTES + 4, 0, 4, 0, 4),
+                                        Link.this);
+                    }
+                })
+                .connect(remote);
+        channel = connecting.channel();
+        var unused = connecting.addListener(done -> {
+            if (!done.isSuccess()) fail(describe(done.cause()));
+        });
+    }
+
+    /** Never answers the exchange before it returns. */
+    void send(Exchange exchange, long now) {
+        if (failure != null) {
+            String why = failure;
+            loop.execute(() -> exchange.onLost(false, why));
+            return;
+        }
+        Pending entry = new Pending(++lastId, exchange, now);
+        pending.put(entry.id, entry);
+        if (answered) unansweredSince = now;
+        answered = false;
+        if (ready) write(exchange.request(entry.id));
+        else unwritten.add(entry);
+    }
+
+    /** Withdraws what has been given up, and ends a connection that has long been silent. Says whether anything is late. */
+    boolean sweep(long now) {
+        boolean anyLate = false;
+        List<Pending> abandoned = new ArrayList<>();
+        for (Pending entry : pending.values()) {
+            boolean late = entry.exchange.late(now - entry.sentNanos);
+            anyLate |= late;
+            if (entry.exchange.abandons(now, late)) abandoned.add(entry);
+        }
+        abandoned.forEach(entry -> pending.remove(entry.id));
+        abandoned.forEach(entry -> entry.exchange.onLost(ready, address + " did not answer"));
+        if (!anyLate) return false;
+        if (answered) unansweredSince = now;
+        answered = false;
+        if (now - unansweredSince > SILENCE_NANOS) fail("it is silent");
+        return true;
+    }
+
+    String address() {
+        return address;
+    }
+
+    boolean idle() {
+        return pending.isEmpty();
+    }
+
+    boolean failed() {
+        return failure != null;
+    }
+
+    long failedNanos() {
+        return failedNanos;
+    }
+
+    void fail(String cause) {
+        String why = "cannot reach " + address + ": " + cause;
+        end(why).forEach(entry -> entry.exchange.onLost(ready, why));
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        buffer().writeInt(Request.MAGIC);
+        Credentials credentials = options.credentials();
+        write(new Request.Hello(HELLO_ID, Limits.WIRE_VERSION, credentials.account(), credentials.secret()));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+        Reply reply = Reply.CODEC.read(frame);
+        answered = true;
+        if (!ready) {
+            onHello(reply);
+            return;
+        }
+        Pending entry = pending.remove(reply.id());
+        if (entry != null) entry.exchange.onReply(reply);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        fail(
+                ready
+                        ? "the connection closed"
+                        : "it closed the connection at once; check the port and whether it uses TLS");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(describe(cause));
+    }
+
+    private void onHello(Reply reply) {
+        if (reply instanceof Reply.Refused refused) {
+            end(refused.message()).forEach(entry -> entry.exchange.onReply(refused));
+            return;
+        }
+        ready = true;
+        for (Pending entry : unwritten) if (pending.containsKey(entry.id)) write(entry.exchange.request(entry.id));
+        unwritten.clear();
+    }
+
+    private List<Pending> end(String why) {
+        if (failure != null) return List.of();
+        failure = why;
+        failedNanos = System.nanoTime();
+        if (channel != null) {
+            var unused = channel.close();
+        }
+        List<Pending> lost = new ArrayList<>(pending.values());
+        lost.sort(Comparator.comparingLong(Pending::id));
+        pending.clear();
+        unwritten.clear();
+        return lost;
+    }
+
+    private void write(Request request) {
+        ByteBuf buffer = buffer();
+        int start = buffer.writerIndex();
+        Request.CODEC.write(buffer.writeInt(0), request);
+        buffer.setInt(start, buffer.writerIndex() - start - Integer.BYTES);
+        // Large requests get a buffer each, rather than one that is copied as it grows.
+        if (buffer.readableBytes() > 1 << 16) flush();
+    }
+
+    private ByteBuf buffer() {
+        if (out == null) {
+            out = Objects.requireNonNull(channel).alloc().ioBuffer(512);
+            loop.execute(this::flush);
+        }
+        return out;
+    }
+
+    private void flush() {
+        if (out == null || channel == null) return;
+        ByteBuf full = out;
+        out = null;
+        var unused = channel.writeAndFlush(full);
+    }
+
+    private static String describe(Throwable cause) {
+        return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    }
+}

@@ -1,0 +1,63 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.Futures;
+import io.tidetable.client.ReadResult;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowKey;
+import io.tidetable.wire.Refusal;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Reads several rows at one epoch. It asks each owner for its newest, which is mostly the same everywhere, and then asks
+ * those that were behind for exactly the highest. If that epoch has gone by then, it starts again.
+ */
+final class MultiRead {
+    static final int MAX_KEYS = 10_000;
+
+    private final Dispatcher dispatcher;
+    private final List<RowKey> keys;
+    private final long leastEpoch;
+    private final long deadlineNanos;
+    private final boolean patient;
+
+    MultiRead(Dispatcher dispatcher, List<RowKey> keys, long leastEpoch, Duration timeout, boolean patient) {
+        this.dispatcher = dispatcher;
+        this.keys = keys;
+        this.leastEpoch = leastEpoch;
+        this.deadlineNanos = System.nanoTime() + timeout.toNanos();
+        this.patient = patient;
+    }
+
+    CompletableFuture<List<ReadResult>> start() {
+        return all(i -> read(i, leastEpoch, false))
+                .thenCompose(this::align)
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof RefusedException refusal
+                                && refusal.reason() == Refusal.EPOCH_GONE
+                                && deadlineNanos - System.nanoTime() > 0
+                        ? start()
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<List<ReadResult>> align(List<ReadResult> newest) {
+        long epoch = newest.stream().mapToLong(ReadResult::epoch).max().orElseThrow();
+        return all(i -> newest.get(i).epoch() == epoch
+                ? CompletableFuture.completedFuture(newest.get(i))
+                : read(i, epoch, true));
+    }
+
+    private CompletableFuture<ReadResult> read(int index, long epoch, boolean exact) {
+        Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());
+        return dispatcher.submit(new ReadCall(dispatcher, keys.get(index), epoch, exact), remaining, patient);
+    }
+
+    private CompletableFuture<List<ReadResult>> all(IntFunction<CompletableFuture<ReadResult>> read) {
+        List<CompletableFuture<ReadResult>> reads =
+                IntStream.range(0, keys.size()).mapToObj(read).toList();
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> reads.stream().map(CompletableFuture::join).toList());
+    }
+}

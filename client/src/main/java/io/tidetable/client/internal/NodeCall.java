@@ -1,0 +1,87 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.OutcomeUnknownException;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.time.Duration;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A request that is not about a row, to any node or to a given one. */
+final class NodeCall<T extends Reply> extends Call<T> {
+    private final Class<T> answer;
+    private final LongFunction<Request> request;
+    private @Nullable String node;
+    private Links.Lane lane = Links.Lane.POINT;
+    private long expectedNanos;
+    private boolean writes;
+
+    /** Goes to the first seed that is not suspected, and on to another node if that one fails or is late. */
+    NodeCall(Dispatcher dispatcher, Class<T> answer, LongFunction<Request> request) {
+        super(dispatcher);
+        this.answer = answer;
+        this.request = request;
+    }
+
+    /** Goes to this node alone, on the connection for bulk data. */
+    NodeCall<T> onlyTo(String address) {
+        node = address;
+        lane = Links.Lane.BULK;
+        return this;
+    }
+
+    /** How long the node may rightly take. */
+    NodeCall<T> taking(Duration expected) {
+        expectedNanos = expected.toNanos();
+        return this;
+    }
+
+    NodeCall<T> writing() {
+        writes = true;
+        return this;
+    }
+
+    @Override
+    String route(long now) {
+        return node != null ? node : dispatcher.links().choose(dispatcher.view().contacts(), failures(), now);
+    }
+
+    @Override
+    public Request request(long id) {
+        return request.apply(id);
+    }
+
+    @Override
+    void onAnswer(Reply reply) {
+        if (reply instanceof Reply.ClusterMap map) dispatcher.onMap(map);
+        succeed(answer.cast(reply));
+    }
+
+    /** Each try gets longer, so that a slow network still gets its answer. */
+    @Override
+    public boolean late(long waitedNanos) {
+        return waitedNanos > expectedNanos + GRACE_NANOS * (2L + failures());
+    }
+
+    @Override
+    boolean leaves(String address) {
+        return node == null;
+    }
+
+    @Override
+    boolean retries(Refusal reason) {
+        return passes(reason) && (node == null || reason != Refusal.NOT_OWNER);
+    }
+
+    @Override
+    Links.Lane lane() {
+        return lane;
+    }
+
+    @Override
+    @Nullable
+    OutcomeUnknownException unknown(String cause) {
+        return writes ? new OutcomeUnknownException(cause, null) : null;
+    }
+}

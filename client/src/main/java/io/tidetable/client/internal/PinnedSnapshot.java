@@ -1,0 +1,144 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.Futures;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowPage;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Snapshot;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** An epoch that every owner has pinned under a lease, which is renewed until it is closed. */
+final class PinnedSnapshot implements Snapshot {
+    private static final Duration LEASE = Duration.ofSeconds(30);
+    private static final int TRIES = 10;
+
+    private final Dispatcher dispatcher;
+    private final Topology topology;
+    private final List<String> owners;
+    private final long epoch;
+    private final long scan = ThreadLocalRandom.current().nextLong();
+    private final Future<?> renewal;
+
+    private PinnedSnapshot(Dispatcher dispatcher, long epoch) {
+        this.dispatcher = dispatcher;
+        this.epoch = epoch;
+        topology = dispatcher.view().topology();
+        owners = IntStream.range(0, topology.partitions())
+                .mapToObj(topology::owner)
+                .distinct()
+                .toList();
+        long period = LEASE.toMillis() / 5;
+        renewal = dispatcher.loop().scheduleAtFixedRate(() -> pinAll(LEASE), period, period, TimeUnit.MILLISECONDS);
+    }
+
+    /** Epochs stay readable for about a second, so the pins may come too late, and are then tried on a newer one. */
+    static Snapshot take(Tidetable client, Dispatcher dispatcher) {
+        for (int tries = 1; ; tries++) {
+            long epoch = client.session().sync();
+            dispatcher.await(client::refresh);
+            PinnedSnapshot snapshot = new PinnedSnapshot(dispatcher, epoch);
+            try {
+                snapshot.pinAll(LEASE).forEach(Futures::await);
+                return snapshot;
+            } catch (RefusedException e) {
+                snapshot.close();
+                if (e.reason() != Refusal.EPOCH_GONE || tries == TRIES) throw e;
+            }
+        }
+    }
+
+    @Override
+    public long epoch() {
+        return epoch;
+    }
+
+    @Override
+    public Catalog catalog() {
+        return topology.map().catalog();
+    }
+
+    @Override
+    public void scan(String table, int threads, Consumer<RowPage> pages) {
+        Schema schema = topology.table(table);
+        AtomicInteger next = new AtomicInteger();
+        AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+        Runnable worker = () -> {
+            try {
+                for (int p; failure.get() == null && (p = next.getAndIncrement()) < topology.partitions(); )
+                    scanPartition(schema, p, pages);
+            } catch (RuntimeException e) {
+                failure.compareAndSet(null, e);
+            }
+        };
+        ExecutorService pool = Executors.newFixedThreadPool(threads);
+        try {
+            IntStream.range(0, threads)
+                    .mapToObj(i -> CompletableFuture.runAsync(worker, pool))
+                    .toList()
+                    .forEach(Futures::await);
+        } finally {
+            pool.shutdown();
+        }
+        RuntimeException first = failure.get();
+        if (first != null) throw first;
+    }
+
+    @Override
+    public List<Reply.StreamOffset> streams() {
+        return Futures.await(ask(owners.get(0), Reply.Streams.class, id -> new Request.ListStreams(id, scan)))
+                .streams();
+    }
+
+    /** Waits a moment for the releases, which a client closed straight afterwards would not send. Leases end anyway. */
+    @Override
+    public void close() {
+        renewal.cancel(false);
+        CompletableFuture.allOf(pinAll(Duration.ZERO).toArray(CompletableFuture<?>[]::new))
+                .orTimeout(1, TimeUnit.SECONDS)
+                .handle((done, failure) -> true)
+                .join();
+    }
+
+    private void scanPartition(Schema table, int partition, Consumer<RowPage> pages) {
+        for (int page = 0; ; page++) {
+            int number = page;
+            Reply.Page reply = Futures.await(ask(
+                    topology.owner(partition),
+                    Reply.Page.class,
+                    id -> new Request.Scan(id, scan, table.number(), partition, number)));
+            if (reply.rows().length > 0) pages.accept(new RowPage(table, reply.rows()));
+            if (reply.last()) return;
+        }
+    }
+
+    private List<CompletableFuture<Reply.Done>> pinAll(Duration lease) {
+        return owners.stream()
+                .map(owner ->
+                        ask(owner, Reply.Done.class, id -> new Request.Pin(id, scan, epoch, (int) lease.toMillis())))
+                .toList();
+    }
+
+    private <T extends Reply> CompletableFuture<T> ask(String node, Class<T> answer, LongFunction<Request> request) {
+        return dispatcher.submit(new NodeCall<>(dispatcher, answer, request)
+                .onlyTo(node)
+                .taking(dispatcher.options().timeout()));
+    }
+}

@@ -1,0 +1,265 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.ConflictException;
+import io.tidetable.client.OutcomeUnknownException;
+import io.tidetable.client.Producer;
+import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.TidetableException;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a stream's uncommitted batches, and sends them in order to one node. When that node is busy it goes back to the
+ * refused batch, with a smaller window. When the node fails or is late it sends them all to another. Event loop only.
+ */
+final class Pipeline {
+    private static final long TICK_MILLIS = 50;
+    private static final int GAP_RETRIES = 4;
+    private static final AtomicInteger NEXT_TURN =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt());
+
+    private final Dispatcher dispatcher;
+    private final ProducerOptions options;
+    private final MarkReporter marks;
+    private final Hedge hedge;
+    private final ArrayDeque<Slot> sent = new ArrayDeque<>();
+    private final ArrayDeque<Slot> unsent = new ArrayDeque<>();
+    private int turn = NEXT_TURN.getAndIncrement();
+    private @Nullable String node;
+    private long sentBytes;
+    private long windowBytes;
+    private long sentTo;
+    private long progressNanos;
+    private boolean paused;
+    private boolean ticking;
+    private int gapRetries;
+    private String lastTrouble = "no node answered";
+    private volatile @Nullable TidetableException failure;
+    private volatile long committedOffset;
+    private final LongAdder resends = new LongAdder();
+    private final LongAdder hedges = new LongAdder();
+
+    Pipeline(Dispatcher dispatcher, ProducerOptions options) {
+        this.dispatcher = dispatcher;
+        this.options = options;
+        marks = new MarkReporter(options.firstOffset(), options.onCommit());
+        hedge = new Hedge(dispatcher);
+        windowBytes = options.pendingBytes();
+        committedOffset = options.firstOffset();
+    }
+
+    void add(StreamBatch batch, CompletableFuture<Long> committed) {
+        if (failure != null) {
+            committed.completeExceptionally(failure);
+            return;
+        }
+        if (!ticking) {
+            progressNanos = System.nanoTime();
+            tickSoon();
+        }
+        unsent.add(new Slot(batch, committed));
+        pump();
+    }
+
+    /** Fails every batch: as unknown if a try of it may still take effect. */
+    void stop(RefusedException cause) {
+        goBackTo(sent.peekFirst());
+        var unknown = new OutcomeUnknownException(String.valueOf(cause.getMessage()), null);
+        if (failure == null) failure = !unsent.isEmpty() && unsent.getFirst().openTries > 0 ? unknown : cause;
+        for (Slot slot; (slot = unsent.poll()) != null; )
+            slot.committed.completeExceptionally(slot.openTries > 0 ? unknown : cause);
+    }
+
+    /** Any thread. */
+    @Nullable
+    TidetableException failure() {
+        return failure;
+    }
+
+    /** Any thread. */
+    Producer.Counters counters(long pendingBytes) {
+        return new Producer.Counters(committedOffset, pendingBytes, resends.sum(), hedges.sum());
+    }
+
+    private void pump() {
+        long now = System.nanoTime();
+        while (!paused && !unsent.isEmpty() && (sent.isEmpty() || sentBytes < windowBytes)) {
+            if (node == null) node = dispatcher.links().choose(dispatcher.view().members(), turn, now);
+            Slot slot = unsent.removeFirst();
+            if (slot.batch.to() <= sentTo) resends.increment();
+            sentTo = Math.max(sentTo, slot.batch.to());
+            sent.add(slot);
+            sentBytes += slot.batch.events().length;
+            slot.openTries++;
+            slot.sentNanos = now;
+            slot.current = new Try(slot);
+            dispatcher.send(node, Links.Lane.BULK, slot.current, now);
+        }
+    }
+
+    private void tickSoon() {
+        ticking = true;
+        var unused = dispatcher.loop().schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void tick() {
+        ticking = false;
+        if (sent.isEmpty() && unsent.isEmpty()) return;
+        long now = System.nanoTime();
+        if (now - progressNanos > options.timeout().toNanos()) {
+            stop(new RefusedException(
+                    Refusal.UNAVAILABLE,
+                    "nothing was committed for " + options.timeout().toSeconds() + " s: " + lastTrouble));
+            return;
+        }
+        if (!sent.isEmpty()) {
+            if (!dispatcher.view().members().contains(node)) moveOn(node + " left the cluster");
+            else if (hedge.due(now - sent.getFirst().sentNanos, now)) {
+                hedges.increment();
+                moveOn(node + " was late");
+            }
+        }
+        paused = false;
+        pump();
+        tickSoon();
+    }
+
+    private void moveOn(String why) {
+        long now = System.nanoTime();
+        lastTrouble = why;
+        if (node != null) dispatcher.links().suspect(node, now);
+        dispatcher.wantMap(now);
+        node = null;
+        turn++;
+        goBackTo(sent.peekFirst());
+    }
+
+    /** Takes back that batch and all after it, until the next tick. */
+    private void goBackTo(@Nullable Slot first) {
+        paused = true;
+        while (first != null && first.current != null) {
+            Slot slot = sent.removeLast();
+            sentBytes -= slot.batch.events().length;
+            slot.current = null;
+            unsent.addFirst(slot);
+        }
+    }
+
+    private void onRefused(Slot slot, RefusedException refusal) {
+        lastTrouble = String.valueOf(refusal.getMessage());
+        if (refusal.reason() == Refusal.BUSY) {
+            goBackTo(slot);
+            windowBytes = sentBytes;
+        } else if (Call.passes(refusal.reason())) moveOn(lastTrouble);
+        else if (slot != sent.peekFirst() || mayPass(slot, refusal)) goBackTo(slot);
+        else {
+            if (refusal instanceof ConflictException conflict && conflict.differs()) slot.openTries = 0;
+            stop(refusal);
+        }
+    }
+
+    /** A gap before the oldest batch may only mean that this node has not yet heard of the last commit. */
+    private boolean mayPass(Slot slot, RefusedException refusal) {
+        return refusal instanceof ConflictException conflict
+                && !conflict.differs()
+                && conflict.nextOffset() < slot.batch.from()
+                && (committedOffset > options.firstOffset() || gapRetries++ < GAP_RETRIES);
+    }
+
+    private void onCommitted(Slot slot, Reply.Committed reply) {
+        slot.epoch = reply.epoch();
+        marks.onCommitted(reply.marks(), slot.batch.to(), sentTo);
+        while (true) {
+            ArrayDeque<Slot> queue = sent.isEmpty() ? unsent : sent;
+            Slot oldest = queue.peekFirst();
+            if (oldest == null || oldest.epoch == null) break;
+            queue.removeFirst();
+            progressNanos = System.nanoTime();
+            if (oldest.current != null) {
+                sentBytes -= oldest.batch.events().length;
+                hedge.onCommitted(progressNanos - oldest.sentNanos);
+            }
+            oldest.current = null;
+            windowBytes = Math.min(windowBytes + oldest.batch.events().length / 2, options.pendingBytes());
+            committedOffset = oldest.batch.to();
+            oldest.committed.complete(oldest.epoch);
+        }
+        pump();
+    }
+
+    private static final class Slot {
+        final StreamBatch batch;
+        final CompletableFuture<Long> committed;
+        /** Set just while the slot is among the sent. */
+        @Nullable
+        Try current;
+
+        @Nullable
+        Long epoch;
+
+        long sentNanos;
+        /** Tries that no node has refused. */
+        int openTries;
+
+        Slot(StreamBatch batch, CompletableFuture<Long> committed) {
+            this.batch = batch;
+            this.committed = committed;
+        }
+    }
+
+    /** One sending of a batch. Any try's commit counts, but only the current one's failure steers the pipeline. */
+    private final class Try implements Exchange {
+        private final Slot slot;
+
+        Try(Slot slot) {
+            this.slot = slot;
+        }
+
+        @Override
+        public Request request(long id) {
+            return slot.batch.request(id, dispatcher.view().topology().cluster());
+        }
+
+        @Override
+        public void onReply(Reply reply) {
+            if (reply instanceof Reply.Committed committed) onCommitted(slot, committed);
+            else if (reply instanceof Reply.Refused refused)
+                refuse(new RefusedException(refused.reason(), refused.message()));
+            else if (reply instanceof Reply.Conflict conflict) refuse(new ConflictException(conflict));
+            else
+                onLost(
+                        true,
+                        reply instanceof Reply.Unknown unknown ? unknown.message() : "an answer that makes no sense");
+        }
+
+        @Override
+        public void onLost(boolean written, String why) {
+            if (!written) slot.openTries--;
+            if (slot.current == this) moveOn(why);
+        }
+
+        @Override
+        public boolean late(long waitedNanos) {
+            return slot.current == this && waitedNanos > hedge.patienceNanos();
+        }
+
+        @Override
+        public boolean abandons(long now, boolean late) {
+            return slot.committed.isDone();
+        }
+
+        private void refuse(RefusedException refusal) {
+            slot.openTries--;
+            if (slot.current == this) onRefused(slot, refusal);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.ReadResult;
+import io.tidetable.client.Row;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Schema;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.concurrent.TimeUnit;
+
+/** Reads one row at an epoch or later, or at exactly that epoch. */
+class ReadCall extends RowCall<ReadResult> {
+    /** A node that is behind for longer may be cut off, and is better left for a look at the map. */
+    private static final int WAIT_INTERVALS = 3;
+
+    private final long epoch;
+    private final boolean exact;
+    private int table;
+    private long waitNanos;
+    private boolean expectsWait;
+
+    ReadCall(Dispatcher dispatcher, RowKey row, long epoch, boolean exact) {
+        super(dispatcher, row);
+        this.epoch = epoch;
+        this.exact = exact;
+    }
+
+    /** What the caller gets for a node's answer. */
+    ReadResult present(ReadResult pure) {
+        return pure;
+    }
+
+    @Override
+    final String route(long now) {
+        Topology topology = dispatcher.view().topology();
+        Schema schema = topology.table(row.table());
+        table = schema.number();
+        waitNanos = Math.min(remainingNanos(now), WAIT_INTERVALS * topology.intervalNanos());
+        expectsWait = epoch > dispatcher.view().epoch();
+        return owner(topology, schema);
+    }
+
+    @Override
+    public final Request request(long id) {
+        long cluster = dispatcher.view().topology().cluster();
+        return new Request.Read(
+                id, cluster, table, row.key(), epoch, exact, (int) TimeUnit.NANOSECONDS.toMillis(waitNanos));
+    }
+
+    @Override
+    final void onAnswer(Reply reply) {
+        Reply.Row answer = (Reply.Row) reply;
+        Topology topology = dispatcher.view().topology();
+        if (!answer.stale()) dispatcher.view().sawEpoch(answer.epoch(), System.nanoTime());
+        if (answer.catalogVersion() > topology.map().catalog().version()) retryWithFreshMap();
+        else {
+            Row found = answer.found() ? new Row(topology.table(row.table()), answer.row()) : null;
+            succeed(present(new ReadResult(answer.epoch(), answer.stale(), false, found)));
+        }
+    }
+
+    @Override
+    final boolean retries(Refusal reason) {
+        return passes(reason) || (reason == Refusal.EPOCH_GONE && !exact);
+    }
+
+    @Override
+    public final boolean late(long waitedNanos) {
+        return super.late(waitedNanos - (expectsWait ? waitNanos : 0));
+    }
+}

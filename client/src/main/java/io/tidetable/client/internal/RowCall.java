@@ -1,0 +1,25 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Schema;
+
+/** A call that goes to the owner of a row. */
+abstract class RowCall<T> extends Call<T> {
+    final RowKey row;
+    private int partition;
+
+    RowCall(Dispatcher dispatcher, RowKey row) {
+        super(dispatcher);
+        this.row = row;
+    }
+
+    final String owner(Topology topology, Schema table) {
+        partition = topology.partitionOf(table, row);
+        return topology.owner(partition);
+    }
+
+    @Override
+    final boolean leaves(String node) {
+        return !dispatcher.view().topology().owns(node, partition);
+    }
+}

@@ -1,0 +1,62 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.ConflictException;
+import io.tidetable.client.OutcomeUnknownException;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one batch. A stream's batches go to one node while it is well, so that they can follow one another closely. */
+final class SendCall extends Call<Reply.Committed> {
+    private static final int EXPECTED_INTERVALS = 3;
+
+    private final StreamBatch batch;
+
+    SendCall(Dispatcher dispatcher, StreamBatch batch) {
+        super(dispatcher);
+        this.batch = batch;
+    }
+
+    @Override
+    String route(long now) {
+        return dispatcher
+                .links()
+                .choose(dispatcher.view().members(), batch.stream().hashCode() + failures(), now);
+    }
+
+    @Override
+    public Request request(long id) {
+        return batch.request(id, dispatcher.view().topology().cluster());
+    }
+
+    @Override
+    void onAnswer(Reply reply) {
+        if (!(reply instanceof Reply.Conflict conflict)) succeed((Reply.Committed) reply);
+        // Other events hold these offsets, so no try can take effect. A gap may yet close under an earlier try.
+        else if (conflict.differs()) finish(new ConflictException(conflict));
+        else fail(new ConflictException(conflict));
+    }
+
+    @Override
+    public boolean late(long waitedNanos) {
+        return super.late(waitedNanos
+                - (EXPECTED_INTERVALS + failures())
+                        * dispatcher.view().topology().intervalNanos());
+    }
+
+    @Override
+    boolean leaves(String node) {
+        return true;
+    }
+
+    @Override
+    Links.Lane lane() {
+        return Links.Lane.BULK;
+    }
+
+    @Override
+    @Nullable
+    OutcomeUnknownException unknown(String cause) {
+        return batch.from() == batch.to() ? null : new OutcomeUnknownException(cause, null);
+    }
+}

@@ -1,0 +1,33 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.RefusedException;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Request;
+import java.nio.charset.StandardCharsets;
+
+/** Packed events at their place in a stream. */
+record StreamBatch(int source, String stream, long from, long to, int count, byte[] events) {
+    /** @throws RefusedException if a node would refuse it for its form */
+    static StreamBatch of(String stream, long from, long to, EventBatch batch) {
+        checkName(stream);
+        if (from < 0 || to < from || to - from < batch.count())
+            throw RefusedException.invalid(
+                    "offsets " + from + " to " + to + " cannot hold " + batch.count() + " events");
+        if (batch.sizeBytes() > Limits.BATCH_BYTES)
+            throw RefusedException.invalid(
+                    "a batch takes at most " + Limits.BATCH_BYTES + " bytes, not " + batch.sizeBytes());
+        return new StreamBatch(batch.source().number(), stream, from, to, batch.count(), batch.toBytes());
+    }
+
+    static void checkName(String stream) {
+        int length = stream.getBytes(StandardCharsets.UTF_8).length;
+        if (length == 0 || length > Limits.STREAM_NAME_BYTES)
+            throw RefusedException.invalid(
+                    "a stream's name takes 1 to " + Limits.STREAM_NAME_BYTES + " bytes, not " + length);
+    }
+
+    Request request(long id, long cluster) {
+        return new Request.Produce(id, cluster, source, stream, from, to, count, events);
+    }
+}

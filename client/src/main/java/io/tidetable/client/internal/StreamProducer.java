@@ -1,0 +1,109 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Producer;
+import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Schema;
+import io.tidetable.client.TidetableException;
+import io.tidetable.wire.Refusal;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+
+/** The caller's side of a producer: offsets and back-pressure. Its {@link Pipeline} does the sending. */
+final class StreamProducer implements Producer {
+    /** What a batch is charged beyond its events, so that tiny batches are bounded too. */
+    private static final int BATCH_OVERHEAD_BYTES = 1024;
+
+    private final Dispatcher dispatcher;
+    private final ProducerOptions options;
+    private final Schema source;
+    private final Pipeline pipeline;
+    private final Semaphore room;
+    private final Consumer<Producer> onClose;
+    private CompletableFuture<Long> last = CompletableFuture.completedFuture(0L);
+    private long nextOffset;
+    private volatile boolean closed;
+
+    StreamProducer(Dispatcher dispatcher, ProducerOptions options, Consumer<Producer> onClose) {
+        StreamBatch.checkName(options.stream());
+        this.dispatcher = dispatcher;
+        this.options = options;
+        this.onClose = onClose;
+        source = dispatcher.view().topology().source(options.source());
+        pipeline = new Pipeline(dispatcher, options);
+        room = new Semaphore(options.pendingBytes());
+        nextOffset = options.firstOffset();
+    }
+
+    @Override
+    public String stream() {
+        return options.stream();
+    }
+
+    @Override
+    public EventBatch newBatch() {
+        return new EventBatch(source);
+    }
+
+    @Override
+    public long nextOffset() {
+        return nextOffset;
+    }
+
+    @Override
+    public CompletableFuture<Long> send(EventBatch batch, long to) {
+        if (batch.source().number() != source.number())
+            throw RefusedException.invalid("this producer sends to '" + source.name() + "', not '"
+                    + batch.source().name() + "'");
+        StreamBatch packed = StreamBatch.of(options.stream(), nextOffset, to, batch);
+        int charge = charge(batch);
+        try {
+            room.acquire(charge);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new RefusedException(Refusal.BUSY, "interrupted while waiting for earlier events to commit");
+        }
+        CompletableFuture<Long> committed = new CompletableFuture<>();
+        last = committed.whenComplete((epoch, failure) -> room.release(charge));
+        nextOffset = to;
+        if (closed) committed.completeExceptionally(Dispatcher.closedRefusal());
+        else dispatcher.loop().execute(() -> pipeline.add(packed, committed));
+        return last.copy();
+    }
+
+    @Override
+    public boolean hasRoomFor(EventBatch batch) {
+        return room.availablePermits() >= charge(batch);
+    }
+
+    @Override
+    public void flush() {
+        try {
+            dispatcher.await(() -> last);
+        } catch (TidetableException e) {
+            throw Objects.requireNonNullElse(pipeline.failure(), e);
+        }
+    }
+
+    @Override
+    public Counters counters() {
+        return pipeline.counters(options.pendingBytes() - room.availablePermits());
+    }
+
+    @Override
+    public void close() {
+        if (closed) return;
+        closed = true;
+        dispatcher
+                .loop()
+                .execute(() -> pipeline.stop(new RefusedException(Refusal.UNAVAILABLE, "the producer was closed")));
+        onClose.accept(this);
+    }
+
+    private int charge(EventBatch batch) {
+        return Math.min(batch.sizeBytes() + BATCH_OVERHEAD_BYTES, options.pendingBytes());
+    }
+}

@@ -1,0 +1,82 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Schema;
+import io.tidetable.client.UnknownNameException;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** One cluster map, arranged for look-ups. Immutable. */
+final class Topology {
+    private final Reply.ClusterMap map;
+    private final List<String> addresses;
+    private final int[] owners;
+    private final Map<String, Schema> tables = new LinkedHashMap<>();
+    private final Map<String, Schema> sources = new LinkedHashMap<>();
+
+    Topology(Reply.ClusterMap map) {
+        this.map = map;
+        addresses = map.nodes().stream().map(Reply.Endpoint::address).toList();
+        owners = map.owners().stream().mapToInt(Integer::intValue).toArray();
+        for (Catalog.Table table : map.catalog().tables())
+            tables.put(table.name(), new Schema(table.name(), tables.size(), table.fields()));
+        for (Catalog.Source source : map.catalog().sources())
+            sources.put(source.name(), new Schema(source.name(), sources.size(), source.fields()));
+    }
+
+    Reply.ClusterMap map() {
+        return map;
+    }
+
+    long cluster() {
+        return map.cluster();
+    }
+
+    long intervalNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(map.intervalMillis());
+    }
+
+    List<String> addresses() {
+        return addresses;
+    }
+
+    int partitions() {
+        return owners.length;
+    }
+
+    int partitionOf(Schema table, RowKey row) {
+        return Partitioning.of(table.number(), row.key(), owners.length);
+    }
+
+    /** @throws RefusedException UNAVAILABLE while the partition has none */
+    String owner(int partition) {
+        if (owners[partition] < 0)
+            throw new RefusedException(Refusal.UNAVAILABLE, "partition " + partition + " has no owner");
+        return addresses.get(owners[partition]);
+    }
+
+    boolean owns(String address, int partition) {
+        return owners[partition] >= 0 && addresses.get(owners[partition]).equals(address);
+    }
+
+    Schema table(String name) {
+        return find(tables, "table", name);
+    }
+
+    Schema source(String name) {
+        return find(sources, "source", name);
+    }
+
+    private static Schema find(Map<String, Schema> schemas, String kind, String name) {
+        Schema schema = schemas.get(name);
+        if (schema == null) throw new UnknownNameException(kind, name, List.copyOf(schemas.keySet()));
+        return schema;
+    }
+}

@@ -1,0 +1,87 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.OutcomeUnknownException;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Saved;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Update;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import java.security.SecureRandom;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Saves one update. Its identity is fixed at the first send, and every retry repeats it (R7). */
+abstract class UpdateCall extends RowCall<Saved> {
+    /** Far inside the window in which nodes remember request ids. */
+    private static final int TRUSTED_INTERVALS = Limits.REQUEST_ID_EPOCHS / 10;
+
+    private static final long PROCESS_ID = new SecureRandom().nextLong();
+    private static final AtomicLong LAST_ID = new AtomicLong(new SecureRandom().nextLong());
+
+    private final Update update;
+    private Update.@Nullable Identity identity;
+    private @Nullable RowUpdate resolved;
+
+    UpdateCall(Dispatcher dispatcher, Update update) {
+        super(dispatcher, update.row());
+        this.update = update;
+        identity = update.identity().orElse(null);
+        if (identity != null && identity.doubtful()) doubt();
+    }
+
+    /** Runs before the caller hears of it. */
+    abstract void onSaved(RowUpdate body, Saved saved);
+
+    @Override
+    final @Nullable String route(long now) {
+        Topology topology = dispatcher.view().topology();
+        Schema table = topology.table(row.table());
+        if (resolved == null) resolved = checked(update.resolve(table), topology);
+        String owner = owner(topology, table);
+        if (identity == null) {
+            long age = dispatcher.view().epochAgeNanos(now);
+            long trusted = TRUSTED_INTERVALS * topology.intervalNanos();
+            if (age > trusted) return null;
+            // A client that only updates learns no epochs from its replies; this keeps it from ever having to wait.
+            if (age > trusted / 2) dispatcher.wantMap(now);
+            identity = new Update.Identity(
+                    PROCESS_ID, LAST_ID.incrementAndGet(), dispatcher.view().epoch(), false);
+        }
+        return owner;
+    }
+
+    @Override
+    public final Request request(long id) {
+        Update.Identity same = Objects.requireNonNull(identity);
+        byte[] body = RowUpdate.CODEC.encode(Objects.requireNonNull(resolved));
+        return new Request.Update(
+                id, dispatcher.view().topology().cluster(), same.high(), same.low(), same.born(), body);
+    }
+
+    @Override
+    final void onAnswer(Reply reply) {
+        Reply.Saved answer = (Reply.Saved) reply;
+        Saved saved = new Saved(answer.stamp(), answer.position());
+        onSaved(Objects.requireNonNull(resolved), saved);
+        succeed(saved);
+    }
+
+    @Override
+    final OutcomeUnknownException unknown(String cause) {
+        Update.Identity same = Objects.requireNonNull(identity);
+        return new OutcomeUnknownException(
+                cause, update.withIdentity(new Update.Identity(same.high(), same.low(), same.born(), true)));
+    }
+
+    private static RowUpdate checked(RowUpdate body, Topology topology) {
+        body.check(topology.map().catalog());
+        int size = RowUpdate.CODEC.size(body);
+        if (size > Limits.UPDATE_BYTES)
+            throw RefusedException.invalid("an update takes at most " + Limits.UPDATE_BYTES + " bytes, not " + size);
+        return body;
+    }
+}
