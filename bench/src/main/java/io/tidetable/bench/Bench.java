@@ -1,0 +1,118 @@
+package io.tidetable.bench;
+
+import io.tidetable.bench.check.Checker;
+import io.tidetable.bench.check.Evidence;
+import io.tidetable.bench.check.Findings;
+import io.tidetable.bench.drive.Driver;
+import io.tidetable.bench.drive.Rows;
+import io.tidetable.bench.drive.Run;
+import io.tidetable.bench.drive.RunClock;
+import io.tidetable.bench.drive.ShareRecord;
+import io.tidetable.bench.load.Plan;
+import io.tidetable.bench.load.Workload;
+import io.tidetable.bench.measure.Judge;
+import io.tidetable.bench.measure.Report;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Session;
+import io.tidetable.client.Tidetable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.zip.DataFormatException;
+
+/** One run from end to end: loads the rows, drives the cluster, checks the answers and gives the verdict. */
+public final class Bench {
+    private static final Duration LEAD_TIME = Duration.ofSeconds(1);
+    private static final Duration RECOVERY = Duration.ofMinutes(5);
+
+    private final ClientOptions options;
+    private final Plan plan;
+    private final Workload workload;
+    private final Share share;
+    private final Consumer<String> progress;
+
+    /** @param progress takes a line for each phase, and each second's figures */
+    public Bench(ClientOptions options, Plan plan, Share share, Consumer<String> progress) {
+        this.options = options;
+        this.plan = plan;
+        this.workload = new Workload(plan);
+        this.share = share;
+        this.progress = progress;
+    }
+
+    public Report run(Script script) throws IOException, InterruptedException {
+        try (Tidetable client = Tidetable.connect(options);
+                Meeting meeting = new Meeting(share, plan)) {
+            progress.accept(String.format(
+                    Locale.ROOT,
+                    "Loading %,d viewers and %,d videos (seed %d)",
+                    plan.keys().viewers(),
+                    plan.keys().videos(),
+                    plan.seed()));
+            Rows.preload(client, workload, share.index());
+            ClusterWatch cluster = new ClusterWatch(plan, Rows.modelSize(client));
+            long startMillis;
+            Run run;
+            Stage stage;
+            ShareRecord own;
+            try (Driver driver = new Driver(client, options, plan, share.index())) {
+                startMillis = meeting.start();
+                String token = tokenAfterLoading(client);
+                run = new Run(workload, share.index(), startMillis, client.map(), RunClock.startingIn(LEAD_TIME));
+                stage = new Stage(run, client, progress);
+                List<Script> scripts = List.of(script, cluster, new LiveFigures(run, progress));
+                own = driver.drive(
+                        run,
+                        token,
+                        scripts.stream().map(each -> playing(each, stage)).toList());
+            }
+            if (share.index() > 0) return meeting.handIn(own);
+
+            List<ShareRecord> records = new ArrayList<>(meeting.collect());
+            for (ShareRecord other : records) run.meter().add(other.readings());
+            records.add(own);
+            Findings oldReads = new Findings();
+            records.forEach(record -> oldReads.addAll(record.oldReads()));
+            double busiest =
+                    records.stream().mapToDouble(ShareRecord::busy).max().orElseThrow();
+            Checker.Outcome check = check(client, startMillis, records);
+            return meeting.announce(new Judge(plan, run.meter(), run.watch())
+                    .report(check, oldReads.summary(), busiest, cluster.figures(), stage.notes()));
+        } catch (DataFormatException e) {
+            throw new IOException("another share sent a damaged histogram", e);
+        }
+    }
+
+    /** Starts every session at an epoch that holds all shares' rows, which the model takes for granted. */
+    private static String tokenAfterLoading(Tidetable client) throws InterruptedException {
+        Session session = client.session();
+        Patience.retry("an epoch with all rows", RECOVERY, () -> Optional.of(session.sync()));
+        return session.token();
+    }
+
+    private Checker.Outcome check(Tidetable client, long startMillis, List<ShareRecord> records)
+            throws InterruptedException {
+        progress.accept("Replaying the run on the model");
+        List<Evidence> evidence = records.stream().map(ShareRecord::evidence).toList();
+        long vectorBytes = Runtime.getRuntime().maxMemory() / 3;
+        Checker checker = new Checker(workload, Rows.modelSize(client), startMillis, evidence, vectorBytes);
+        progress.accept("Comparing every row");
+        return Patience.retry("an export", RECOVERY, () -> {
+            checker.restartExport();
+            Rows.export(client, plan.keys(), checker::checkFinalRow);
+            return Optional.of(checker.finish());
+        });
+    }
+
+    private static Callable<Object> playing(Script script, Stage stage) {
+        return () -> {
+            script.play(stage);
+            return script;
+        };
+    }
+}

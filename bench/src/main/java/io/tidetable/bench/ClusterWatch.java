@@ -1,0 +1,63 @@
+package io.tidetable.bench;
+
+import io.tidetable.bench.load.Plan;
+import io.tidetable.bench.measure.Report;
+import io.tidetable.wire.Status;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the cluster's status as the measured seconds begin and end, for what clients cannot see. */
+final class ClusterWatch implements Script {
+    private static final Duration LIMIT = Duration.ofMinutes(5);
+
+    private final Plan plan;
+    private final int modelSize;
+    private volatile Report.@Nullable Cluster figures;
+
+    ClusterWatch(Plan plan, int modelSize) {
+        this.plan = plan;
+        this.modelSize = modelSize;
+    }
+
+    @Override
+    public void play(Stage stage) throws InterruptedException {
+        Status first = statusAt(stage, 0);
+        Status last = statusAt(stage, plan.seconds());
+        double measuredMillis = stage.second() * 1000;
+        figures = new Report.Cluster(
+                last.nodes().size(),
+                last.partitions().total(),
+                last.intervalMillis(),
+                modelSize,
+                last.nodes().stream()
+                        .filter(node -> node.owned() > 0)
+                        .allMatch(node -> node.load().oldestCheckpointMillis() < measuredMillis),
+                growth(first, last, Status.NodeLoad::checkpointsWritten),
+                growth(first, last, Status.NodeLoad::checkpointBytes),
+                last.counters(),
+                last.hotKeys());
+    }
+
+    Report.Cluster figures() {
+        return Objects.requireNonNull(figures);
+    }
+
+    private static Status statusAt(Stage stage, int second) throws InterruptedException {
+        stage.sleepUntil(second);
+        return stage.awaitStatus(
+                "a controller", LIMIT, status -> !status.controller().isEmpty());
+    }
+
+    /** A node that restarted counts from 0 again, so its part may be too low. */
+    private static long growth(Status first, Status last, ToLongFunction<Status.NodeLoad> counter) {
+        Map<String, Long> before = new HashMap<>();
+        first.nodes().forEach(node -> before.put(node.id(), counter.applyAsLong(node.load())));
+        return last.nodes().stream()
+                .mapToLong(node -> Math.max(0, counter.applyAsLong(node.load()) - before.getOrDefault(node.id(), 0L)))
+                .sum();
+    }
+}

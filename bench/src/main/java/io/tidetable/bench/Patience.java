@@ -1,0 +1,28 @@
+package io.tidetable.bench;
+
+import io.tidetable.client.RefusedException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Waits out a cluster that is recovering. */
+final class Patience {
+    private static final Duration PAUSE = Duration.ofMillis(100);
+
+    private Patience() {}
+
+    /** Tries until there is a result. A refusal counts as none. */
+    static <T> T retry(String what, Duration limit, Supplier<Optional<T>> attempt) throws InterruptedException {
+        long began = System.nanoTime();
+        String lastRefusal = "";
+        for (; System.nanoTime() - began < limit.toNanos(); Thread.sleep(PAUSE)) {
+            try {
+                Optional<T> result = attempt.get();
+                if (result.isPresent()) return result.get();
+            } catch (RefusedException e) {
+                lastRefusal = "; last refused with: " + e.getMessage();
+            }
+        }
+        throw new IllegalStateException("waited " + limit.toSeconds() + " s in vain for " + what + lastRefusal);
+    }
+}

@@ -1,0 +1,75 @@
+package io.tidetable.bench;
+
+import io.tidetable.bench.drive.Run;
+import io.tidetable.bench.measure.Report;
+import io.tidetable.client.Futures;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Status;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** What a {@link Script} can do while the load runs. Its seconds count from the end of the warm-up. */
+public final class Stage {
+    private final Run run;
+    private final Tidetable client;
+    private final Consumer<String> progress;
+    private final List<Report.Note> notes = new CopyOnWriteArrayList<>();
+
+    Stage(Run run, Tidetable client, Consumer<String> progress) {
+        this.run = run;
+        this.client = client;
+        this.progress = progress;
+    }
+
+    public Tidetable client() {
+        return client;
+    }
+
+    public double second() {
+        return (double) (run.clock().millis() - run.plan().warmupSeconds() * 1000L) / 1000;
+    }
+
+    /** How long the run is measured. */
+    public int seconds() {
+        return run.plan().seconds();
+    }
+
+    public void sleepUntil(double second) throws InterruptedException {
+        run.clock().sleepUntil((long) ((second + run.plan().warmupSeconds()) * 1e9));
+    }
+
+    /** Shows the text now, and puts it into the report. */
+    public void note(String text) {
+        notes.add(new Report.Note(second(), text));
+        progress.accept(String.format(Locale.ROOT, "%7.1f s  >>> %s", second(), text));
+    }
+
+    /** Waits until the cluster's status, asked every tenth of a second, meets the condition. */
+    public Status awaitStatus(String what, Duration limit, Predicate<Status> condition) throws InterruptedException {
+        return Patience.retry(
+                what, limit, () -> Optional.of(Futures.await(client.status())).filter(condition));
+    }
+
+    /** From now on, requests for partitions that these nodes do not own at present are also timed apart. */
+    public void watchAllBut(Status status, Collection<String> nodes) {
+        BitSet struck = new BitSet();
+        for (int partition = 0; partition < status.owners().size(); partition++) {
+            int owner = status.owners().get(partition);
+            struck.set(
+                    partition,
+                    owner < 0 || nodes.contains(status.nodes().get(owner).id()));
+        }
+        run.setStruck(struck);
+    }
+
+    List<Report.Note> notes() {
+        return List.copyOf(notes);
+    }
+}

@@ -1,0 +1,158 @@
+package io.tidetable.bench.check;
+
+import static io.tidetable.bench.check.Column.ABUSE_SCORE;
+import static io.tidetable.bench.check.Column.DROPPED;
+import static io.tidetable.bench.check.Column.FLAG;
+import static io.tidetable.bench.check.Column.LABEL;
+import static io.tidetable.bench.check.Column.LAST_TS;
+import static io.tidetable.bench.check.Column.LAST_VIDEO;
+import static io.tidetable.bench.check.Column.MODEL;
+import static io.tidetable.bench.check.Column.STRIKES;
+import static io.tidetable.bench.check.Column.VIEWS;
+import static io.tidetable.bench.check.Column.WATCH_AVG;
+import static io.tidetable.bench.check.Column.WATCH_MS;
+
+import io.tidetable.bench.load.Events;
+import io.tidetable.bench.load.Moderation;
+import io.tidetable.bench.load.Plan;
+import io.tidetable.bench.load.Side;
+import io.tidetable.bench.load.Target;
+import io.tidetable.bench.load.Workload;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/**
+ * The Tidewater job on one thread, in arrays by key number. It shares no code with the job or the engine.
+ *
+ * <p>A cluster's model vectors may not fit one machine, so they are kept for one slice of the viewers at a time. No other
+ * field depends on them.
+ */
+final class Model {
+    private static final int VIEWER_WIDTH = Column.of(Side.VIEWERS).size();
+    private static final int VIDEO_WIDTH = Column.of(Side.VIDEOS).size();
+
+    private final Workload workload;
+    private final int modelSize;
+    private final long[] viewers;
+    private final long[] videos;
+    private final int[] elementOfVideo;
+    private final float[] vectors;
+    private int sliceFrom;
+    private int sliceTo;
+
+    @SuppressWarnings("unused") // Keeps the compiler from dropping the loads of prefetch().
+    private long prefetched;
+
+    Model(Workload workload, int modelSize, int sliceViewers) {
+        Plan.Keys keys = workload.plan().keys();
+        this.workload = workload;
+        this.modelSize = modelSize;
+        viewers = new long[keys.viewers() * VIEWER_WIDTH];
+        videos = new long[keys.videos() * VIDEO_WIDTH];
+        vectors = new float[sliceViewers * modelSize];
+        elementOfVideo = new int[keys.videos()];
+        Arrays.setAll(elementOfVideo, video -> {
+            CRC32C crc = new CRC32C();
+            crc.update(Side.VIDEOS.key(video).getBytes(StandardCharsets.UTF_8));
+            return (int) (crc.getValue() % modelSize);
+        });
+    }
+
+    /** Goes back to the rows as they were loaded, with vectors for this slice. Earlier slices keep their last digests. */
+    void restart(int fromViewer, int toViewer) {
+        for (int viewer = sliceFrom; viewer < sliceTo; viewer++)
+            viewers[viewer * VIEWER_WIDTH + MODEL.ordinal()] = digest(viewer);
+        for (int row = 0; row < viewers.length; row += VIEWER_WIDTH)
+            Arrays.fill(viewers, row, row + MODEL.ordinal(), 0);
+        Arrays.fill(videos, 0);
+        sliceFrom = fromViewer;
+        sliceTo = toViewer;
+        for (int viewer = fromViewer; viewer < toViewer; viewer++)
+            for (int i = 0; i < modelSize; i++) vectors[vectorAt(viewer) + i] = workload.firstModelElement(viewer, i);
+    }
+
+    void apply(Moderation update) {
+        boolean viewer = update.target().side() == Side.VIEWERS;
+        long[] table = viewer ? viewers : videos;
+        int row = update.target().number() * (viewer ? VIEWER_WIDTH : VIDEO_WIDTH);
+        switch (update) {
+            case Moderation.Verdict verdict -> {
+                table[row + LABEL.ordinal()] = verdict.label();
+                table[row + FLAG.ordinal()] = verdict.flag() ? 1 : 0;
+            }
+            case Moderation.Strike strike -> {
+                table[row + STRIKES.ordinal()] += strike.strikes();
+                table[row + (viewer ? ABUSE_SCORE : VIEWS).ordinal()] += strike.correction();
+            }
+        }
+    }
+
+    void apply(Events events) {
+        prefetch(events);
+        for (int i = 0; i < events.count; i++)
+            apply(events.viewer[i], events.video[i], events.type[i], events.watchMillis[i], events.timestamp[i]);
+    }
+
+    private void apply(int viewer, int video, int type, int watchMillis, long timestamp) {
+        int row = viewer * VIEWER_WIDTH;
+        if (!count(viewers, row, type, watchMillis)) return;
+        viewers[row + LAST_TS.ordinal()] = timestamp;
+        viewers[row + LAST_VIDEO.ordinal()] = video + 1L;
+        if (type == Events.WATCH) {
+            viewers[row + WATCH_AVG.ordinal()] += Math.floorDiv(watchMillis - viewers[row + WATCH_AVG.ordinal()], 8);
+            if (inSlice(viewer)) {
+                int element = vectorAt(viewer) + elementOfVideo[video];
+                vectors[element] += (watchMillis - vectors[element]) / 8;
+            }
+        }
+        int penalty = type == Events.REPORT ? 100 : type == Events.WATCH && watchMillis < 1000 ? 10 : 0;
+        viewers[row + ABUSE_SCORE.ordinal()] += penalty - Math.floorDiv(viewers[row + ABUSE_SCORE.ordinal()], 16);
+        count(videos, video * VIDEO_WIDTH, type, watchMillis);
+    }
+
+    /** Counts the event, as dropped if the row is banned or blocked. Returns whether it went through. */
+    private static boolean count(long[] table, int row, int type, int watchMillis) {
+        if (table[row + FLAG.ordinal()] != 0) {
+            table[row + DROPPED.ordinal()]++;
+            return false;
+        }
+        table[row + VIEWS.ordinal() + type]++;
+        table[row + WATCH_MS.ordinal()] += watchMillis;
+        return true;
+    }
+
+    /** Touches the rows in a loop without branches, so that their cache misses overlap. */
+    private void prefetch(Events events) {
+        long sum = 0;
+        for (int i = 0; i < events.count; i++) {
+            int viewer = events.viewer[i] * VIEWER_WIDTH;
+            int video = events.video[i] * VIDEO_WIDTH;
+            sum += viewers[viewer] + viewers[viewer + DROPPED.ordinal()] + viewers[viewer + LAST_VIDEO.ordinal()];
+            sum += videos[video] + videos[video + FLAG.ordinal()] + elementOfVideo[events.video[i]];
+        }
+        prefetched += sum;
+    }
+
+    /** The row's {@link Column}s. Outside the slice, a vector's digest is the one that its own slice ended with. */
+    long[] row(Target target) {
+        int number = target.number();
+        if (target.side() == Side.VIDEOS)
+            return Arrays.copyOfRange(videos, number * VIDEO_WIDTH, (number + 1) * VIDEO_WIDTH);
+        long[] row = Arrays.copyOfRange(viewers, number * VIEWER_WIDTH, (number + 1) * VIEWER_WIDTH);
+        if (inSlice(number)) row[MODEL.ordinal()] = digest(number);
+        return row;
+    }
+
+    boolean inSlice(int viewer) {
+        return viewer >= sliceFrom && viewer < sliceTo;
+    }
+
+    private long digest(int viewer) {
+        return Column.digest(vectors, vectorAt(viewer), modelSize);
+    }
+
+    private int vectorAt(int viewer) {
+        return (viewer - sliceFrom) * modelSize;
+    }
+}

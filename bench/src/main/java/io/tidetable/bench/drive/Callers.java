@@ -1,0 +1,88 @@
+package io.tidetable.bench.drive;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidetable.bench.load.Plan;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Session;
+import io.tidetable.client.Tidetable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** A share's readers and moderators. Each has its own connections, and they share a few event loops. */
+final class Callers implements AutoCloseable {
+    private static final int TICK_MICROS = 1000;
+
+    private record Seat(Tidetable client, EventLoop loop) {}
+
+    private final EventLoopGroup loops;
+    private final List<Seat> seats = new ArrayList<>();
+    private final int readers;
+
+    Callers(ClientOptions options, Plan.Clients clients, int share) {
+        int threads = Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4);
+        loops = new MultiThreadIoEventLoopGroup(
+                threads, new DefaultThreadFactory("bench-callers", true), NioIoHandler.newFactory());
+        readers = (int) clients.ofShare(clients.readers(), share).count();
+        long moderators = clients.ofShare(clients.moderators(), share).count();
+        try {
+            while (seats.size() < readers + moderators) {
+                EventLoop loop = loops.next();
+                seats.add(new Seat(Tidetable.connect(options.withEventLoops(loop)), loop));
+            }
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /**
+     * Completes once every request has been sent and settled.
+     *
+     * @param token a session that has seen all rows loaded
+     */
+    CompletableFuture<Void> start(Run run, String token) {
+        Map<EventLoop, List<Caller>> byLoop = new HashMap<>();
+        for (int i = 0; i < seats.size(); i++) {
+            Seat seat = seats.get(i);
+            Session session = seat.client.session(token);
+            byLoop.computeIfAbsent(seat.loop, loop -> new ArrayList<>())
+                    .add(
+                            i < readers
+                                    ? new Reader(run, session, i, readers)
+                                    : new Moderator(run, session, seat.loop, i - readers, seats.size() - readers));
+        }
+        return CompletableFuture.allOf(byLoop.entrySet().stream()
+                .map(entry -> pace(entry.getKey(), entry.getValue()))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private static CompletableFuture<Void> pace(EventLoop loop, List<Caller> callers) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        Runnable tick = () -> {
+            try {
+                callers.removeIf(Caller::tick);
+                if (callers.isEmpty()) done.complete(null);
+            } catch (RuntimeException e) {
+                done.completeExceptionally(e);
+            }
+        };
+        // A fixed rate would run missed ticks back to back, ahead of the answers that wait on the sockets.
+        Future<?> ticks = loop.scheduleWithFixedDelay(tick, 0, TICK_MICROS, TimeUnit.MICROSECONDS);
+        return done.whenComplete((nothing, failure) -> ticks.cancel(false));
+    }
+
+    @Override
+    public void close() {
+        seats.forEach(seat -> seat.client.close());
+        loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}
