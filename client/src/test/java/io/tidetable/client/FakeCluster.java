@@ -1,0 +1,209 @@
+package io.tidetable.client;
+
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+
+/** Three scripted nodes on real sockets, and two partitions. They answer hellos and maps, and leave the rest to a test. */
+public final class FakeCluster implements AutoCloseable {
+    public static final long ID = 77;
+    public static final List<Catalog.Field> ROW_FIELDS = List.of(
+            field("count", FieldType.INTEGER, 0),
+            field("score", FieldType.DOUBLE, 0),
+            field("banned", FieldType.BOOLEAN, 0),
+            field("name", FieldType.STRING, 8),
+            field("sketch", FieldType.BYTES, 8),
+            field("model", FieldType.FLOATS, 2));
+    public static final List<Catalog.Field> EVENT_FIELDS = List.of(
+            new Catalog.Field("viewer", FieldType.STRING, 16, List.of(), Long.MIN_VALUE, true),
+            new Catalog.Field("type", FieldType.CHOICE, 0, List.of("view", "like"), Long.MIN_VALUE, false),
+            new Catalog.Field("ms", FieldType.INTEGER, 0, List.of(), 0, false));
+
+    /** A request as one node got it. */
+    record Got(int node, Request request, Socket socket) {
+        void reply(LongFunction<Reply> reply) {
+            byte[] bytes = Reply.CODEC.encode(reply.apply(request.id()));
+            try {
+                synchronized (socket) {
+                    socket.getOutputStream()
+                            .write(ByteBuffer.allocate(4 + bytes.length)
+                                    .putInt(bytes.length)
+                                    .put(bytes)
+                                    .array());
+                }
+            } catch (IOException e) {
+                hangUp();
+            }
+        }
+
+        void refuse(Refusal reason) {
+            reply(id -> new Reply.Refused(id, reason, "scripted " + reason));
+        }
+
+        void row(long epoch, byte[] row) {
+            reply(id -> new Reply.Row(id, epoch, false, 1, true, row));
+        }
+
+        void hangUp() {
+            try {
+                socket.close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        Request.Read read() {
+            return (Request.Read) request;
+        }
+
+        Request.Update update() {
+            return (Request.Update) request;
+        }
+
+        Request.Produce produce() {
+            return (Request.Produce) request;
+        }
+    }
+
+    final Set<Integer> paused = ConcurrentHashMap.newKeySet();
+    final AtomicLong epoch = new AtomicLong(10);
+    volatile int intervalMillis = 500;
+    volatile int epochsPerMap;
+    volatile String secret = "";
+    volatile Catalog catalog = catalog(1, ROW_FIELDS);
+    volatile Consumer<Got> script;
+
+    private final List<ServerSocket> servers = new ArrayList<>();
+    private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+    private final List<Tidetable> clients = new ArrayList<>();
+    private final BlockingQueue<Got> inbox = new ArrayBlockingQueue<>(10_000);
+    private long generation = 1;
+    private List<Integer> owners = List.of(0, 1);
+
+    FakeCluster() {
+        script = inbox::add;
+        try {
+            for (int i = 0; i < 3; i++) servers.add(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        IntStream.range(0, 3).forEach(node -> daemon(() -> accept(node)));
+    }
+
+    static Catalog.Field field(String name, FieldType type, int size) {
+        return new Catalog.Field(name, type, size, List.of(), Long.MIN_VALUE, false);
+    }
+
+    static Catalog catalog(int version, List<Catalog.Field> fields) {
+        return new Catalog(
+                version,
+                List.of(new Catalog.Table(Catalog.DEAD_LETTERS, List.of(), 0), new Catalog.Table("t", fields, 0)),
+                List.of(new Catalog.Source("events", EVENT_FIELDS, true)));
+    }
+
+    static RowKey keyIn(int partition) {
+        return IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> RowKey.of("t", "k" + i))
+                .filter(row -> Partitioning.of(1, row.key(), 2) == partition)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    ClientOptions options() {
+        return ClientOptions.of(List.of(address(0), address(1), address(2))).withTimeout(Duration.ofSeconds(30));
+    }
+
+    Tidetable connect() {
+        clients.add(Tidetable.connect(options()));
+        return clients.get(clients.size() - 1);
+    }
+
+    /** The next request that no script has taken. */
+    Got next() throws InterruptedException {
+        return Objects.requireNonNull(inbox.poll(30, TimeUnit.SECONDS), "no request came");
+    }
+
+    synchronized void move(Integer... newOwners) {
+        generation++;
+        owners = List.of(newOwners);
+    }
+
+    void stopListening(int node) throws IOException {
+        servers.get(node).close();
+    }
+
+    @Override
+    public void close() throws IOException {
+        clients.forEach(Tidetable::close);
+        for (ServerSocket server : servers) server.close();
+        for (Socket socket : sockets) socket.close();
+    }
+
+    private String address(int node) {
+        return "127.0.0.1:" + servers.get(node).getLocalPort();
+    }
+
+    private synchronized Reply map(long id) {
+        var nodes = IntStream.range(0, 3)
+                .mapToObj(i -> new Reply.Endpoint("n" + i, address(i)))
+                .toList();
+        return new Reply.ClusterMap(
+                id, ID, generation, epoch.addAndGet(epochsPerMap), intervalMillis, nodes, owners, catalog);
+    }
+
+    private Void accept(int node) throws IOException {
+        while (true) {
+            Socket socket = servers.get(node).accept();
+            socket.setTcpNoDelay(true);
+            sockets.add(socket);
+            daemon(() -> serve(node, socket));
+        }
+    }
+
+    private Void serve(int node, Socket socket) throws IOException {
+        DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+        if (in.readInt() != Request.MAGIC) throw new IOException("no magic");
+        while (true) {
+            Got got = new Got(node, Request.CODEC.decode(in.readNBytes(in.readInt())), socket);
+            if (paused.contains(node)) continue;
+            if (got.request() instanceof Request.Hello hello) {
+                if (hello.secret().equals(secret)) got.reply(Reply.Done::new);
+                else got.refuse(Refusal.UNAUTHENTICATED);
+            } else if (got.request() instanceof Request.GetMap) got.reply(this::map);
+            else script.accept(got);
+        }
+    }
+
+    /** The work ends with an exception when its socket closes. */
+    private static void daemon(Callable<Void> work) {
+        Thread thread = new Thread(new java.util.concurrent.FutureTask<>(work));
+        thread.setDaemon(true);
+        thread.start();
+    }
+}

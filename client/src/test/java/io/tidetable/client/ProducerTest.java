@@ -1,0 +1,145 @@
+package io.tidetable.client;
+
+import static io.tidetable.client.Futures.await;
+import static org.assertj.core.api.Assertions.*;
+
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ProducerTest {
+    private final FakeCluster cluster = new FakeCluster();
+    private final List<Reply.Mark> marks = new CopyOnWriteArrayList<>();
+    private final ProducerOptions options = ProducerOptions.of("events").withOnCommit(marks::add);
+
+    @AfterEach
+    void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void afterAFailureAnotherNodeGetsWhatIsUncommittedAndMarksAreToldOnce() throws Exception {
+        Producer producer = cluster.connect().producer(options);
+        var epochs = List.of(send(producer), send(producer), send(producer));
+        var first = List.of(cluster.next(), cluster.next(), cluster.next()).get(0);
+        commit(first, new Reply.Mark(11, 0, 3));
+        await(epochs.get(0));
+        first.hangUp();
+
+        var resent = List.of(cluster.next(), cluster.next());
+        assertThat(resent).extracting(got -> got.produce().from()).containsExactly(2L, 4L);
+        assertThat(resent).noneMatch(got -> got.node() == first.node());
+        resent.forEach(got -> commit(got, new Reply.Mark(11, 0, 3), new Reply.Mark(14, 3, 6)));
+        producer.flush();
+        assertThat(marks).containsExactly(new Reply.Mark(11, 0, 3), new Reply.Mark(14, 3, 6));
+        assertThat(producer.counters()).isEqualTo(new Producer.Counters(6, 0, 2, 0));
+    }
+
+    @Test
+    void aBusyNodeGetsTheRefusedBatchAndThoseAfterItAgain() throws Exception {
+        Producer producer = cluster.connect().producer(options);
+        var epochs = List.of(send(producer), send(producer), send(producer));
+        var tries = List.of(cluster.next(), cluster.next(), cluster.next());
+        tries.get(1).refuse(Refusal.BUSY);
+        tries.get(2).reply(id -> new Reply.Conflict(id, 2, false, "gap"));
+        commit(tries.get(0), new Reply.Mark(11, 0, 2));
+        for (long from = 2; from < 6; from += 2) {
+            var again = cluster.next();
+            assertThat(again.produce().from()).isEqualTo(from);
+            assertThat(again.node()).isEqualTo(tries.get(0).node());
+            commit(again, new Reply.Mark(10 + from, from, from + 2));
+        }
+        assertThat(epochs.stream().map(Futures::await)).containsExactly(11L, 12L, 14L);
+    }
+
+    @Test
+    void aLateNodeIsHedgedWhileEpochsAdvance() throws Exception {
+        cluster.intervalMillis = 100;
+        cluster.epochsPerMap = 1;
+        Producer producer = cluster.connect().producer(options);
+        var epoch = send(producer);
+        var slow = cluster.next();
+        var second = cluster.next();
+        commit(slow, new Reply.Mark(30, 0, 2));
+
+        assertThat(await(epoch)).isEqualTo(30);
+        assertThat(second.node()).isNotEqualTo(slow.node());
+        assertThat(producer.counters().hedges()).isPositive();
+    }
+
+    @Test
+    void aStalledClusterIsNotHedgedAndEndsAsUnknown() {
+        cluster.intervalMillis = 50;
+        Producer producer = cluster.connect().producer(options.withTimeout(Duration.ofSeconds(1)));
+        var epoch = send(producer);
+        assertThatThrownBy(() -> await(epoch)).isInstanceOf(OutcomeUnknownException.class);
+        assertThat(producer.counters().hedges()).isZero();
+    }
+
+    @Test
+    void thereIsNoRoomUntilACommit() throws Exception {
+        Producer producer = cluster.connect().producer(options.withPendingBytes(100));
+        var epoch = send(producer);
+        assertThat(producer.hasRoomFor(batch(producer.newBatch()))).isFalse();
+        commit(cluster.next(), new Reply.Mark(11, 0, 2));
+        await(epoch);
+        assertThat(producer.hasRoomFor(batch(producer.newBatch()))).isTrue();
+    }
+
+    @Test
+    void aResendThatDiffersStopsTheProducer() throws Exception {
+        Producer producer = cluster.connect().producer(options);
+        var unused = List.of(send(producer), send(producer));
+        cluster.next().reply(id -> new Reply.Conflict(id, 9, true, "differs"));
+        assertThatExceptionOfType(ConflictException.class)
+                .isThrownBy(producer::flush)
+                .matches(e -> e.differs() && e.nextOffset() == 9);
+        assertThatThrownBy(() -> await(send(producer))).isInstanceOf(ConflictException.class);
+    }
+
+    @Test
+    void offsetsOlderThanTheMarksAreSaidToBeForgotten() throws Exception {
+        Producer producer = cluster.connect().producer(options);
+        var epoch = send(producer);
+        commit(cluster.next(), new Reply.Mark(90, 1, 50));
+        await(epoch);
+        assertThat(marks).containsExactly(new Reply.Mark(Producer.FORGOTTEN_EPOCH, 0, 1), new Reply.Mark(90, 1, 2));
+    }
+
+    @Test
+    void aOneShotSendReportsAGapButNotAfterALostTry() throws Exception {
+        Tidetable client = cluster.connect();
+        EventBatch batch = batch(new EventBatch(client.source("events")));
+        var clean = client.send("s", 5, 20, batch);
+        cluster.next().reply(id -> new Reply.Conflict(id, 3, false, "gap"));
+        assertThatExceptionOfType(ConflictException.class)
+                .isThrownBy(() -> await(clean))
+                .matches(e -> e.nextOffset() == 3);
+
+        var lost = client.send("s", 5, batch);
+        cluster.next().hangUp();
+        cluster.next().reply(id -> new Reply.Conflict(id, 3, false, "gap"));
+        assertThatThrownBy(() -> await(lost)).isInstanceOf(OutcomeUnknownException.class);
+    }
+
+    private static CompletableFuture<Long> send(Producer producer) {
+        return producer.send(batch(producer.newBatch()));
+    }
+
+    private static EventBatch batch(EventBatch batch) {
+        batch.setString(0, "a").endEvent();
+        batch.setString(0, "b").endEvent();
+        return batch;
+    }
+
+    private static void commit(FakeCluster.Got got, Reply.Mark... history) {
+        Reply.Mark last = history[history.length - 1];
+        got.reply(id -> new Reply.Committed(id, last.epoch(), last.to(), List.of(history)));
+    }
+}

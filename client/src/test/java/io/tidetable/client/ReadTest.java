@@ -1,0 +1,188 @@
+package io.tidetable.client;
+
+import static io.tidetable.client.Futures.await;
+import static org.assertj.core.api.Assertions.*;
+
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ReadTest {
+    private static final RowKey A = FakeCluster.keyIn(0);
+    private static final RowKey B = FakeCluster.keyIn(1);
+
+    private final FakeCluster cluster = new FakeCluster();
+    private final Tidetable client = cluster.connect();
+    private final Session session = client.session();
+
+    @AfterEach
+    void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void onlyAReadOfAnUpdatedKeyNeedsTheStamp() throws Exception {
+        assertThat(leastEpoch(session, A)).isZero();
+        save(Update.of(A).add("count", 1), 12, 1);
+        Session elsewhere = client.session(session.token());
+
+        assertThat(leastEpoch(session, B)).isEqualTo(10);
+        assertThat(leastEpoch(elsewhere, B)).isEqualTo(10);
+        assertThat(leastEpoch(session, A)).isEqualTo(12);
+        assertThat(leastEpoch(elsewhere, A)).isEqualTo(12);
+        assertThat(leastEpoch(session, B)).isEqualTo(12);
+        assertThat(leastEpoch(client.session(), A)).isZero();
+    }
+
+    @Test
+    void anOverlayAppliesOnlyLaterUpdatesOnceEachInTheOwnersOrder() throws Exception {
+        save(Update.of(A).add("count", 100), 11, 1);
+        save(Update.of(A).add("count", 2).set("name", "new"), 12, 3);
+        save(Update.of(A).add("count", 2).set("name", "new"), 12, 3);
+        save(Update.of(A).add("count", 1).set("name", "old"), 12, 2);
+        var reading = session.withOverlay().getAsync(A);
+        var got = cluster.next();
+        got.row(11, count(20));
+
+        assertThat(got.read().epoch()).isLessThan(11);
+        ReadResult result = await(reading);
+        assertThat(result.overlaid()).isTrue();
+        assertThat(result.row().getLong("count")).isEqualTo(23);
+        assertThat(result.row().getString("name")).isEqualTo("new");
+    }
+
+    @Test
+    void anOverlayDeletesAndSaturatesAsANodeDoes() throws Exception {
+        save(Update.of(A).delete(), 12, 1);
+        cluster.script = got -> {
+            if (got.request() instanceof Request.Read) got.row(10, count(-5));
+            else got.reply(id -> new Reply.Saved(id, 12, id + 1));
+        };
+        assertThat(session.withOverlay().get(A).row()).isNull();
+        session.update(Update.of(A).add("count", Long.MAX_VALUE));
+        session.update(Update.of(A).add("count", 1));
+        assertThat(session.withOverlay().get(A).row().getLong("count")).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void aMultiReadAlignsOnOneEpochAndStartsAgainWhenItIsGone() {
+        AtomicInteger exactReads = new AtomicInteger();
+        cluster.script = got -> {
+            long newest = 20 + got.node() + 5L * exactReads.get();
+            if (!got.read().exact()) got.row(newest, count(newest));
+            else if (exactReads.getAndIncrement() == 0) got.refuse(Refusal.EPOCH_GONE);
+            else got.row(got.read().epoch(), count(got.read().epoch()));
+        };
+        MultiReadResult result = session.getAll(List.of(A, B));
+        assertThat(result.epoch()).isEqualTo(26);
+        assertThat(result.rows()).extracting(row -> row.getLong("count")).containsExactly(26L, 26L);
+    }
+
+    @Test
+    void aReadFollowsAMove() {
+        cluster.move(2, 1);
+        cluster.script = got -> {
+            if (got.node() == 2) got.row(10, count(2));
+            else got.refuse(Refusal.NOT_OWNER);
+        };
+        assertThat(session.get(A).row().getLong("count")).isEqualTo(2);
+    }
+
+    @Test
+    void aPausedOwnerDoesNotHoldARead() {
+        cluster.paused.add(0);
+        cluster.move(2, 1);
+        cluster.script = got -> got.row(10, count(got.node()));
+        assertThat(session.get(A).row().getLong("count")).isEqualTo(2);
+    }
+
+    @Test
+    void aRowOfANewerCatalogShowsItsNewFields() {
+        cluster.catalog = FakeCluster.catalog(2, List.of(FakeCluster.field("fresh", FieldType.INTEGER, 0)));
+        cluster.script = got -> got.reply(id -> new Reply.Row(id, 10, false, 2, true, count(4)));
+        assertThat(session.get(A).row().getLong("fresh")).isEqualTo(4);
+    }
+
+    @Test
+    void aSyncRaisesEveryRead() throws Exception {
+        var synced = session.syncAsync();
+        cluster.next().reply(id -> new Reply.AtEpoch(id, 40));
+        await(synced);
+        assertThat(leastEpoch(session, B)).isEqualTo(40);
+    }
+
+    @Test
+    void callersThatWaitForEachAnswerAreNeverHeld() {
+        cluster.script = got -> got.row(10, count(1));
+        try (Tidetable gathering = Tidetable.connect(cluster.options().withGather(Duration.ofHours(1)))) {
+            Session own = gathering.session();
+            for (int i = 0; i < 20; i++) assertThat(own.getAsync(A)).succeedsWithin(Duration.ofSeconds(20));
+        }
+    }
+
+    @Test
+    void overlappingCallsAreHeldUntilSomethingUrgentTakesThemAlong() throws Exception {
+        try (Tidetable gathering = Tidetable.connect(cluster.options().withGather(Duration.ofHours(1)))) {
+            Session own = gathering.session();
+            var unanswered = own.getAsync(A);
+            cluster.next();
+            cluster.script = got -> got.row(10, count(1));
+            var held = own.getAsync(A);
+            assertThat(held).failsWithin(Duration.ofMillis(100)).withThrowableOfType(TimeoutException.class);
+            own.get(A);
+            assertThat(held).isCompleted();
+            assertThat(unanswered).isNotDone();
+        }
+    }
+
+    @Test
+    void aSnapshotPinsEveryOwnerAgainIfItWasTooLateAndPassesOverEmptyPages() {
+        AtomicLong epoch = new AtomicLong(20);
+        cluster.script = got -> {
+            if (got.request() instanceof Request.Sync) got.reply(id -> new Reply.AtEpoch(id, epoch.getAndIncrement()));
+            else if (got.request() instanceof Request.Scan scan)
+                got.reply(id -> new Reply.Page(
+                        id,
+                        scan.page() == 1 ? new byte[] {1, (byte) got.node(), 1, 6} : new byte[0],
+                        scan.page() == 2));
+            else if (((Request.Pin) got.request()).epoch() == 20 && got.node() == 1) got.refuse(Refusal.EPOCH_GONE);
+            else got.reply(Reply.Done::new);
+        };
+        Map<Integer, Long> rows = new ConcurrentHashMap<>();
+        try (Snapshot snapshot = client.snapshot()) {
+            snapshot.scan("t", 2, page -> page.forEach((key, row) -> rows.put((int) key[0], row.getLong("count"))));
+            assertThat(snapshot.epoch()).isEqualTo(21);
+        }
+        assertThat(rows).isEqualTo(Map.of(0, 3L, 1, 3L));
+    }
+
+    private long leastEpoch(Session reader, RowKey key) throws InterruptedException {
+        var reading = reader.getAsync(key);
+        var got = cluster.next();
+        got.row(Math.max(10, got.read().epoch()), count(0));
+        await(reading);
+        return got.read().epoch();
+    }
+
+    private void save(Update update, long stamp, long position) throws InterruptedException {
+        var saved = session.updateAsync(update);
+        cluster.next().reply(id -> new Reply.Saved(id, stamp, position));
+        await(saved);
+    }
+
+    private static byte[] count(long value) {
+        return Row.of(new Schema("t", 1, FakeCluster.ROW_FIELDS), List.of(value))
+                .packed();
+    }
+}
