@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /**
- * A real folder, read and written past the page cache. That costs far less processor time per byte, leaves the memory to
- * the tables, and means that a read never shows what a failed sync lost.
+ * A real folder, read and written past the page cache. That spares the cost of fresh pages, leaves the memory to the
+ * tables, and means that a read never shows what a failed sync lost.
  */
 public final class FileDisk implements Disk {
     /** Closing any descriptor of a file ends the process's lock on it, so a second opening must not get that far. */

@@ -1,0 +1,54 @@
+# Storage: shared logs, recycled files, direct I/O
+
+## The problem
+
+At 1x Tidewater a node stores about 2,500 lineage pieces an epoch, plus checkpoints, while its journal must sync in a few
+milliseconds on the same disk. Five nodes may share that disk and eight cores. Recovery reads tens of thousands of
+scattered pieces, and has a second or two.
+
+## Layout
+
+A file for each piece or partition would need thousands of syncs an epoch, so it was not built. All partitions share one
+log for lineage and one for checkpoints. The index is rebuilt at opening: R13 wants every byte verified then anyway, so
+an index on disk would save nothing and could disagree.
+
+The protocol thread owns the index and plans each round of writing. A first sketch let the writer thread publish pieces
+under a lock. That lets a drop take a piece whose put has not yet called back, and lets compaction write an old copy after
+its replacement. With one round at a time, the later copy on disk is always the newer, and frames need no sequence number.
+
+The journal keeps its generation in each frame rather than in the file's name, so a switch costs no rename and no sync
+of the folder.
+
+## Direct or buffered
+
+`experiments/buffered-io/StorageLoad.java` runs the same code both ways. Eight cores, ext4 on a virtual disk, one run each.
+"Steady" is five stores writing 625 MB/s in all, once their files are being recycled.
+
+| | direct, 1 MiB steps | direct, 256 KiB steps | buffered |
+| --- | --- | --- | --- |
+| steady: cores | 0.85 | 1.06 | 0.79 |
+| steady: journal p99, p99.9 (ms) | 2.6, 5.8 | 2.6, 5.9 | 1.7, 7.3 |
+| steady: lineage p99 (ms) | 16 | 9 | 5 |
+| writing 6.8 GB to new files (s) | 6.1 | | 16.6 |
+| its processor time (s) | 6.9 | | 17.2 |
+| opening (s) | 2.5 | | 0.26, from the cache |
+| reading 50,000 pieces (s) | 0.76 | | 0.23, from the cache |
+| reading 4 GiB of parts (s) | 3.0 | | 4.6 |
+
+The guess was that direct I/O would win everywhere. It does not: on recycled files whose pages are still cached, buffered
+writes are as cheap and a little quicker. But that needs the whole store to stay in the page cache, and a node gives its
+memory to rows. On fresh pages, which is what a growing store or a full machine gets, buffered writes cost 2.5 times the
+processor time. Direct I/O also means that nothing read after a failed sync comes from a cache that the disk never got.
+So direct I/O it is, with 1 MiB steps: smaller ones cost a quarter more processor time and did not help the journal.
+
+## How much garbage
+
+Checkpoints are staggered, so a lineage file's pieces die evenly over one checkpoint period. Left alone, the files settle
+at twice the live bytes. By arithmetic, holding 1.5 times would copy 29% of all lineage again, and 1.75 times copies 13%.
+The limit is 1.75. In the steady run a store with about 470 MB live held 800 MB.
+
+## Do the tests bite?
+
+Seven faults were put in, one at a time, and the property tests failed on each: no sync of the journal at opening,
+none of a piece file, none of the folder after a rename, accepting half a base, reusing a torn generation's number,
+recycling a file that is being read, and reviving a piece that was dropped while it was being moved.
