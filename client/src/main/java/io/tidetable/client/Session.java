@@ -32,6 +32,9 @@ public interface Session {
 
     long sync();
 
+    /** Makes later reads show this committed epoch or a newer one, such as the epoch that a producer was given. */
+    void advanceTo(long epoch);
+
     /** What this session has seen and done, as printable text of a fixed size, without commas. */
     String token();
 

@@ -95,6 +95,11 @@ final class ClientSession implements Session {
     }
 
     @Override
+    public void advanceTo(long epoch) {
+        state.onRead(epoch);
+    }
+
+    @Override
     public String token() {
         return state.token().print(dispatcher.view().topology().cluster());
     }
