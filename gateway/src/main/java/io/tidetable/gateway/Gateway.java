@@ -1,68 +1,66 @@
 package io.tidetable.gateway;
 
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.gateway.http.HttpProtocol;
+import io.tidetable.gateway.http.NodeView;
+import io.tidetable.gateway.resp.RespProtocol;
+import io.tidetable.gateway.serve.Clients;
+import io.tidetable.gateway.serve.HeavyWork;
+import io.tidetable.gateway.serve.Listener;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** A node's HTTP and Redis ports. It starts before the cluster serves, and outlives the node's incarnations. */
 public final class Gateway implements AutoCloseable {
-    private final EventLoopGroup loops;
-    private final Channel http;
-    private final Channel resp;
+    /** A quarter of the cores, so that a flood of requests leaves the rest to the epochs. */
+    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
 
-    private Gateway(EventLoopGroup loops, Channel http, Channel resp) {
-        this.loops = loops;
-        this.http = http;
-        this.resp = resp;
-    }
+    private final EventLoopGroup loops =
+            new MultiThreadIoEventLoopGroup(THREADS, new DefaultThreadFactory("gateway"), NioIoHandler.newFactory());
+    private final HeavyWork work = new HeavyWork(THREADS);
+    private final Clients clients;
+    private final InetSocketAddress httpAddress;
+    private final InetSocketAddress respAddress;
 
-    /** @throws IOException if a port cannot be bound */
-    public static Gateway start(GatewayConfig config) throws IOException {
-        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private Gateway(GatewayConfig config) throws IOException {
+        ClientOptions plain = ClientOptions.of(List.of(config.nodeAddress())).withGather(Duration.ZERO);
+        clients =
+                new Clients(config.tls().map(tls -> plain.withTls(tls.client())).orElse(plain));
+        Listener listener = new Listener(loops, config.tls().map(GatewayConfig.Tls::server), config.registry());
+        NodeView node = new NodeView(config.nodeAddress(), config.ready(), config.registry());
         try {
-            return new Gateway(loops, listen(loops, config.http()), listen(loops, config.resp()));
+            httpAddress = listener.listen(config.http(), new HttpProtocol(config.accounts(), clients, work, node));
+            respAddress = listener.listen(config.resp(), new RespProtocol(config.accounts(), clients, work));
         } catch (IOException e) {
-            var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+            close();
             throw e;
         }
     }
 
+    /** @throws IOException if a port cannot be bound */
+    public static Gateway start(GatewayConfig config) throws IOException {
+        return new Gateway(config);
+    }
+
     public InetSocketAddress httpAddress() {
-        return (InetSocketAddress) http.localAddress();
+        return httpAddress;
     }
 
     public InetSocketAddress respAddress() {
-        return (InetSocketAddress) resp.localAddress();
+        return respAddress;
     }
 
     @Override
     public void close() {
-        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-    }
-
-    private static Channel listen(EventLoopGroup loops, InetSocketAddress address) throws IOException {
-        ChannelFuture bound = new ServerBootstrap()
-                .group(loops)
-                .channel(NioServerSocketChannel.class)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        var _ = channel.close();
-                    }
-                })
-                .bind(address)
-                .awaitUninterruptibly();
-        if (!bound.isSuccess())
-            throw new IOException(
-                    "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
-        return bound.channel();
+        clients.close();
+        loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        work.close();
     }
 }

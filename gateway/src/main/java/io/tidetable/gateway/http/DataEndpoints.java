@@ -1,0 +1,81 @@
+package io.tidetable.gateway.http;
+
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Row;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Session;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.json.EventJson;
+import io.tidetable.client.json.RowJson;
+import io.tidetable.client.json.UpdateJson;
+import io.tidetable.gateway.serve.Clients;
+import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.HeavyWork;
+import io.tidetable.wire.Limits;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads, updates and events. */
+record DataEndpoints(HeavyWork work) {
+    CompletableFuture<Response> get(Tidetable client, Exchange request, RowKey key) {
+        return request.openSession(client)
+                .getAsync(key)
+                .thenCompose(read -> work.format(
+                        Collections.singletonList(read.row()),
+                        () -> Response.json(read.row() == null ? 404 : 200, out -> {
+                            out.writeNumberProperty("epoch", read.epoch());
+                            out.writeBooleanProperty("stale", read.stale());
+                            RowJson.write(out.writeName("row"), read.row());
+                        })));
+    }
+
+    CompletableFuture<Response> read(Tidetable client, Exchange request) {
+        Session session = request.openSession(client);
+        return work.runIf(request.hasLargeBody(), () -> KeysJson.parse(request.takeBody()))
+                .thenCompose(session::getAllAsync)
+                .thenCompose(read -> work.format(
+                        read.rows(),
+                        () -> Response.json(200, out -> {
+                            out.writeNumberProperty("epoch", read.epoch());
+                            out.writeBooleanProperty("stale", read.stale());
+                            out.writeArrayPropertyStart("rows");
+                            for (Row row : read.rows()) RowJson.write(out, row);
+                            out.writeEndArray();
+                        })));
+    }
+
+    CompletableFuture<Response> update(Tidetable client, Exchange request, RowKey key) {
+        Session session = request.openSession(client);
+        byte[] identity = request.idempotencyKey();
+        return work.runIf(request.hasLargeBody(), () -> UpdateJson.parse(key, request.takeBody()))
+                .thenCompose(update -> session.updateAsync(update.withKey(identity)))
+                .thenApply(saved -> Response.json(200, out -> {
+                    out.writeNumberProperty("stamp", saved.stamp());
+                    out.writeNumberProperty("position", saved.position());
+                }));
+    }
+
+    /** The body goes as one batch, so it commits whole or not at all. */
+    CompletableFuture<Response> send(Tidetable client, Exchange request, Route.SendEvents events) {
+        Session session = request.openSession(client);
+        return Clients.withFreshNames(client, () -> client.source(events.source()))
+                .thenCompose(source -> work.runIf(request.hasLargeBody(), () -> pack(source, request.takeBody())))
+                .thenCompose(batch -> client.send(events.stream(), events.offset(), batch))
+                .thenApply(committed -> {
+                    session.advanceTo(committed.epoch());
+                    return Response.json(200, out -> {
+                        out.writeNumberProperty("epoch", committed.epoch());
+                        out.writeNumberProperty("next_offset", committed.nextOffset());
+                    });
+                });
+    }
+
+    private static EventBatch pack(Schema source, byte[] lines) {
+        EventBatch batch = new EventBatch(source);
+        EventJson.strict().addLines(lines, 0, lines.length, 1, batch);
+        if (batch.sizeBytes() > Limits.BATCH_BYTES)
+            throw Failure.Kind.TOO_LARGE.because("these events are over " + Limits.BATCH_BYTES + " bytes when stored");
+        return batch;
+    }
+}

@@ -1,0 +1,28 @@
+package io.tidetable.gateway.http;
+
+import io.tidetable.client.Tidetable;
+import io.tidetable.gateway.serve.Clients;
+import java.util.concurrent.CompletableFuture;
+
+/** Hands each request to the code for its route. */
+record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
+    CompletableFuture<Response> serve(Exchange request) {
+        return switch (request.route()) {
+            case Route.GetRow get -> client(request).thenCompose(client -> data.get(client, request, get.row()));
+            case Route.ReadRows _ -> client(request).thenCompose(client -> data.read(client, request));
+            case Route.UpdateRow update ->
+                client(request).thenCompose(client -> data.update(client, request, update.row()));
+            case Route.SendEvents events -> client(request).thenCompose(client -> data.send(client, request, events));
+            case Route.Fixed.STATUS -> client(request).thenCompose(status::status);
+            case Route.Fixed.TABLES -> client(request).thenCompose(status::tables);
+            case Route.Fixed.METRICS -> status.metrics(client(request));
+            case Route.Fixed.HEALTH -> CompletableFuture.completedFuture(status.health());
+            case Route.Fixed.READINESS -> CompletableFuture.completedFuture(status.readiness());
+            case Route.Page page -> status.page(page);
+        };
+    }
+
+    private CompletableFuture<Tidetable> client(Exchange request) {
+        return clients.of(request.login(), request.loop());
+    }
+}

@@ -1,0 +1,187 @@
+package io.tidetable.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.AsciiString;
+import io.tidetable.client.Session;
+import io.tidetable.client.Tidetable;
+import io.tidetable.gateway.serve.Answer;
+import io.tidetable.gateway.serve.Budget;
+import io.tidetable.gateway.serve.Call;
+import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.Footprint;
+import io.tidetable.gateway.serve.Login;
+import io.tidetable.gateway.serve.Operation;
+import io.tidetable.gateway.serve.Upload;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP request, from its headers to its answer. */
+final class Exchange implements Call {
+    private static final AsciiString SESSION = AsciiString.cached("Tidetable-Session");
+    private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
+
+    private final HttpRequest head;
+    private final EventLoop loop;
+    private final Upload upload;
+    private final Endpoints endpoints;
+    private final List<byte[]> body = new ArrayList<>(1);
+    private @Nullable Route route;
+    private @Nullable Login login;
+    private @Nullable RuntimeException refusal;
+    private @Nullable Session session;
+    private @Nullable String madeUpKey;
+    private boolean keepAlive;
+
+    Exchange(HttpRequest head, Channel channel, Budget uploads, Endpoints endpoints) {
+        this.head = head;
+        this.loop = channel.eventLoop();
+        this.upload = new Upload(channel, uploads);
+        this.endpoints = endpoints;
+    }
+
+    void setRoute(Route known) {
+        route = known;
+    }
+
+    void setLogin(Login checked) {
+        login = checked;
+    }
+
+    void checkBodySize(long bytes) {
+        int limit = route().mostBodyBytes();
+        if (bytes > limit) throw Failure.Kind.TOO_LARGE.because("this call's body takes at most " + limit + " bytes");
+    }
+
+    void append(ByteBuf content) {
+        if (!content.isReadable()) return;
+        checkBodySize(upload.size() + content.readableBytes());
+        if (!upload.grow(content.readableBytes()))
+            throw Failure.Kind.BUSY.because("this node holds too many large requests");
+        // Tiny chunks are joined, or their arrays' headers would outweigh them.
+        boolean join = !body.isEmpty() && body.getLast().length < 256;
+        byte[] before = join ? body.removeLast() : new byte[0];
+        byte[] chunk = Arrays.copyOf(before, before.length + content.readableBytes());
+        content.readBytes(chunk, before.length, content.readableBytes());
+        body.add(chunk);
+    }
+
+    void refuse(RuntimeException reason) {
+        refusal = reason;
+        release();
+    }
+
+    void arrived(boolean connectionStays) {
+        keepAlive = connectionStays;
+        upload.complete();
+    }
+
+    Route route() {
+        return Objects.requireNonNull(route);
+    }
+
+    Login login() {
+        return Objects.requireNonNull(login);
+    }
+
+    EventLoop loop() {
+        return loop;
+    }
+
+    boolean hasLargeBody() {
+        return upload.isLarge();
+    }
+
+    /** Once only, on any thread. */
+    byte[] takeBody() {
+        ByteBuffer whole = ByteBuffer.allocate((int) upload.size());
+        body.forEach(whole::put);
+        body.clear();
+        return whole.array();
+    }
+
+    /** The caller's session, whose token the answer will carry. */
+    Session openSession(Tidetable client) {
+        String tokens = tokens();
+        Session opened = client.session();
+        session = opened;
+        if (!tokens.isEmpty()) opened.merge(tokens);
+        return opened;
+    }
+
+    /** Makes one up if the caller sent none. The answer names it, so that even then a 504 can be retried safely. */
+    byte[] idempotencyKey() {
+        List<String> keys = head.headers().getAll(IDEMPOTENCY_KEY);
+        if (keys.size() > 1) throw Failure.Kind.INVALID.because("send one Idempotency-Key header, not several");
+        String key = keys.isEmpty() ? UUID.randomUUID().toString() : keys.getFirst();
+        if (keys.isEmpty()) madeUpKey = key;
+        return key.getBytes(StandardCharsets.ISO_8859_1);
+    }
+
+    @Override
+    public Footprint footprint() {
+        return head.method().equals(HttpMethod.POST) ? Footprint.EVERYTHING : Footprint.NOTHING;
+    }
+
+    @Override
+    public Operation operation() {
+        return route == null ? Operation.OTHER : route.operation();
+    }
+
+    @Override
+    public CompletableFuture<Answer> start() {
+        if (refusal != null) throw refusal;
+        return endpoints.serve(this).thenApply(this::answer);
+    }
+
+    @Override
+    public Answer failed(Failure failure) {
+        return answer(Response.of(failure));
+    }
+
+    @Override
+    public void release() {
+        upload.release();
+        body.clear();
+    }
+
+    private String tokens() {
+        if (!head.headers().contains(SESSION)) return "";
+        return head.headers().getAll(SESSION).stream()
+                .filter(token -> !token.isBlank())
+                .collect(Collectors.joining(","));
+    }
+
+    private Answer answer(Response response) {
+        return context -> {
+            FullHttpResponse message = response.toMessage(head.method().equals(HttpMethod.HEAD));
+            HttpHeaders headers = message.headers();
+            // A failure adds nothing to what the caller has seen, so its own tokens stay good.
+            String token =
+                    session == null || (response.isFailure() && !tokens().isEmpty()) ? tokens() : session.token();
+            if (!token.isEmpty()) headers.set(SESSION, token);
+            if (madeUpKey != null) headers.set(IDEMPOTENCY_KEY, madeUpKey);
+            if (response.status() == Failure.Kind.METHOD_NOT_ALLOWED.status())
+                headers.set(HttpHeaderNames.ALLOW, Router.allowed(head.uri()));
+            if (!keepAlive) headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+            else if (!head.protocolVersion().isKeepAliveDefault())
+                headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+            var _ = context.write(message);
+        };
+    }
+}

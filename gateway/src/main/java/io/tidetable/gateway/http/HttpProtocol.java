@@ -1,0 +1,54 @@
+package io.tidetable.gateway.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.tidetable.gateway.access.Accounts;
+import io.tidetable.gateway.serve.Budget;
+import io.tidetable.gateway.serve.Clients;
+import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.GatewayLimits;
+import io.tidetable.gateway.serve.HeavyWork;
+import io.tidetable.gateway.serve.Protocol;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** HTTP/1.1, as docs/http.md describes it. */
+public final class HttpProtocol implements Protocol {
+    private final Admission admission;
+    private final Endpoints endpoints;
+
+    public HttpProtocol(Accounts accounts, Clients clients, HeavyWork work, NodeView node) {
+        admission = new Admission(accounts);
+        endpoints = new Endpoints(clients, new DataEndpoints(work), new StatusEndpoints(work, node));
+    }
+
+    @Override
+    public String name() {
+        return "http";
+    }
+
+    @Override
+    public List<ChannelHandler> handlers(Channel channel, Budget uploads) {
+        return List.of(
+                new IdleStateHandler(0, 0, GatewayLimits.HTTP_IDLE.toSeconds(), TimeUnit.SECONDS),
+                new HttpRequestDecoder(new HttpDecoderConfig()
+                        .setMaxInitialLineLength(GatewayLimits.HEADER_BYTES)
+                        .setMaxHeaderSize(GatewayLimits.HEADER_BYTES)),
+                new HttpResponseEncoder(),
+                new RequestReader(admission, endpoints, uploads));
+    }
+
+    @Override
+    public byte[] turnAway(Failure failure) {
+        Response response = Response.of(failure);
+        String head = "HTTP/1.1 %s\r\nconnection: close\r\ncontent-type: %s\r\ncontent-length: %d\r\n\r\n"
+                .formatted(HttpResponseStatus.valueOf(response.status()), response.type(), response.body().length);
+        return (head + new String(response.body(), StandardCharsets.UTF_8)).getBytes(StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,59 @@
+package io.tidetable.gateway.http;
+
+import io.tidetable.client.RowKey;
+import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.GatewayLimits;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Reads {@code {"keys": [{"table": …, "key": …}]}}, and stops at the first token that does not belong. */
+final class KeysJson {
+    private KeysJson() {}
+
+    /** @throws Failure or {@link RefusedException}, naming what is wrong */
+    static List<RowKey> parse(byte[] json) {
+        try (JsonParser in = JsonMapper.shared().createParser(json)) {
+            expect(in.nextToken() == JsonToken.START_OBJECT
+                    && "keys".equals(in.nextName())
+                    && in.nextToken() == JsonToken.START_ARRAY);
+            List<RowKey> keys = new ArrayList<>();
+            while (in.nextToken() == JsonToken.START_OBJECT) {
+                GatewayLimits.checkKeyCount(keys.size() + 1);
+                keys.add(key(in));
+            }
+            expect(in.currentToken() == JsonToken.END_ARRAY
+                    && in.nextToken() == JsonToken.END_OBJECT
+                    && in.nextToken() == null);
+            if (keys.isEmpty()) throw Failure.Kind.INVALID.because("a read needs at least one key");
+            return keys;
+        } catch (JacksonException e) {
+            throw Failure.Kind.INVALID.because("malformed JSON: " + e.getOriginalMessage());
+        }
+    }
+
+    private static RowKey key(JsonParser in) {
+        String table = null;
+        String key = null;
+        for (String name; (name = in.nextName()) != null; ) {
+            expect(in.nextToken() == JsonToken.VALUE_STRING);
+            if (name.equals("table") && table == null) table = in.getString();
+            else if (name.equals("key") && key == null) key = in.getString();
+            else throw wrongShape();
+        }
+        if (table == null || key == null) throw wrongShape();
+        return RowKey.of(table, key);
+    }
+
+    private static void expect(boolean met) {
+        if (!met) throw wrongShape();
+    }
+
+    private static Failure wrongShape() {
+        return Failure.Kind.INVALID.because(
+                "the body must be {\"keys\": [{\"table\": \"…\", \"key\": \"…\"}, …]}, with strings and nothing more");
+    }
+}

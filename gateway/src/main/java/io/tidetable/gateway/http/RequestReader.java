@@ -1,0 +1,155 @@
+package io.tidetable.gateway.http;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.DecoderResult;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.tidetable.client.RefusedException;
+import io.tidetable.gateway.serve.Answer;
+import io.tidetable.gateway.serve.Budget;
+import io.tidetable.gateway.serve.Call;
+import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.Footprint;
+import io.tidetable.gateway.serve.GatewayLimits;
+import io.tidetable.gateway.serve.Login;
+import io.tidetable.gateway.serve.Operation;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes an {@link Exchange} of each request. One that is refused is answered at once, often by its headers alone, and
+ * the rest of its body is then read and dropped, so that a client that is still sending gets to see the answer.
+ */
+final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
+    private final Admission admission;
+    private final Endpoints endpoints;
+    private final Budget uploads;
+
+    /** Null between requests, and while a refused body is dropped. */
+    private @Nullable Exchange arriving;
+
+    private boolean keepAlive;
+    private boolean ended;
+
+    RequestReader(Admission admission, Endpoints endpoints, Budget uploads) {
+        this.admission = admission;
+        this.endpoints = endpoints;
+        this.uploads = uploads;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+        if (ended) return;
+        if (part instanceof HttpRequest head) {
+            keepAlive = HttpUtil.isKeepAlive(head);
+            arriving = new Exchange(head, context.channel(), uploads, endpoints);
+        }
+        boolean last = part instanceof LastHttpContent;
+        Exchange exchange = arriving;
+        try {
+            if (exchange != null) take(context, part, exchange);
+        } catch (Failure | RefusedException refusal) {
+            // Either there is no telling where the next request starts, or whether the client will send the body.
+            if (part.decoderResult().isFailure() || awaitsContinue(part)) {
+                keepAlive = false;
+                last = true;
+            }
+            Objects.requireNonNull(exchange).refuse(refusal);
+            pass(context, exchange);
+        }
+        if (last && arriving != null) pass(context, arriving);
+        if ((last && !keepAlive) || part.decoderResult().isFailure()) {
+            ended = true;
+            context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+        }
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        if (arriving != null) arriving.release();
+    }
+
+    private void take(ChannelHandlerContext context, HttpObject part, Exchange exchange) {
+        if (part.decoderResult().isFailure()) throw unreadable(part.decoderResult());
+        if (part instanceof HttpRequest head) {
+            admit(head, exchange);
+            if (awaitsContinue(head)) context.fireChannelRead(new Continue());
+        }
+        if (part instanceof HttpContent content) exchange.append(content.content());
+    }
+
+    private void admit(HttpRequest head, Exchange exchange) {
+        HttpHeaders headers = head.headers();
+        Route route = Router.route(head.method(), head.uri());
+        admission.refuseOtherSites(headers, route);
+        exchange.setRoute(route);
+        if (!route.isProbe()) {
+            Login login = admission.logIn(headers);
+            login.require(route.right());
+            exchange.setLogin(login);
+        }
+        if (!headers.get(HttpHeaderNames.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity"))
+            throw Failure.Kind.INVALID.because("send the body without a Content-Encoding");
+        exchange.checkBodySize(HttpUtil.getContentLength(head, 0L));
+    }
+
+    private void pass(ChannelHandlerContext context, Exchange exchange) {
+        arriving = null;
+        exchange.arrived(keepAlive);
+        context.fireChannelRead(exchange);
+    }
+
+    private static boolean awaitsContinue(HttpObject part) {
+        return part instanceof HttpRequest head && HttpUtil.is100ContinueExpected(head);
+    }
+
+    /** The decoder's own message may quote a header, and so a secret. */
+    private static Failure unreadable(DecoderResult result) {
+        return result.cause() instanceof TooLongFrameException
+                ? Failure.Kind.TOO_LARGE.because(
+                        "the request line and the headers take at most " + GatewayLimits.HEADER_BYTES + " bytes each")
+                : Failure.Kind.INVALID.because("the request is not valid HTTP/1.1");
+    }
+
+    /** Goes through the pipeline, so that it follows the answers to earlier requests. */
+    private static final class Continue implements Call {
+        private static final Answer ANSWER = context -> {
+            var _ = context.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        };
+
+        @Override
+        public Footprint footprint() {
+            return Footprint.NOTHING;
+        }
+
+        @Override
+        public Operation operation() {
+            return Operation.OTHER;
+        }
+
+        @Override
+        public CompletableFuture<Answer> start() {
+            return CompletableFuture.completedFuture(ANSWER);
+        }
+
+        @Override
+        public Answer failed(Failure failure) {
+            return ANSWER;
+        }
+
+        @Override
+        public void release() {}
+    }
+}

@@ -1,0 +1,77 @@
+package io.tidetable.gateway.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
+import io.tidetable.client.ConflictException;
+import io.tidetable.client.json.RowJson;
+import io.tidetable.gateway.serve.Failure;
+import java.io.ByteArrayOutputStream;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+
+/** The status and body of an answer. */
+record Response(int status, CharSequence type, byte[] body, boolean isFailure) {
+    private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
+    private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
+    private static final String PAGE_POLICY =
+            "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+    private static final HttpHeadersFactory HEADERS = DefaultHttpHeadersFactory.headersFactory();
+
+    static Response ok(CharSequence type, byte[] body) {
+        return new Response(200, type, body, false);
+    }
+
+    /** A JSON object with these properties. */
+    static Response json(int status, Consumer<JsonGenerator> properties) {
+        return new Response(status, HttpHeaderValues.APPLICATION_JSON, object(properties), false);
+    }
+
+    static Response of(Failure failure) {
+        byte[] body = object(out -> {
+            out.writeStringProperty("error", failure.kind().code());
+            out.writeStringProperty("message", failure.message());
+            if (failure.getCause() instanceof ConflictException conflict)
+                out.writeNumberProperty("next_offset", conflict.nextOffset());
+        });
+        return new Response(failure.kind().status(), HttpHeaderValues.APPLICATION_JSON, body, true);
+    }
+
+    FullHttpResponse toMessage(boolean headersOnly) {
+        FullHttpResponse message = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(status),
+                headersOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body),
+                HEADERS,
+                HEADERS);
+        HttpHeaders headers = message.headers()
+                .add(HttpHeaderNames.CONTENT_TYPE, type)
+                .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+                .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .add(CONTENT_TYPE_OPTIONS, NO_SNIFF);
+        if (!HttpHeaderValues.APPLICATION_JSON.contentEquals(type))
+            headers.add(HttpHeaderNames.CONTENT_SECURITY_POLICY, PAGE_POLICY);
+        if (status == Failure.Kind.UNAUTHENTICATED.status())
+            headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Tidetable\"");
+        return message;
+    }
+
+    private static byte[] object(Consumer<JsonGenerator> properties) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream(512);
+        try (JsonGenerator out = RowJson.generator(bytes)) {
+            out.writeStartObject();
+            properties.accept(out);
+            out.writeEndObject();
+            out.writeRaw('\n');
+        }
+        return bytes.toByteArray();
+    }
+}

@@ -1,0 +1,54 @@
+package io.tidetable.gateway.http;
+
+import io.tidetable.client.RowKey;
+import io.tidetable.gateway.access.Right;
+import io.tidetable.gateway.serve.GatewayLimits;
+import io.tidetable.gateway.serve.Operation;
+
+/** What a request asks for. */
+sealed interface Route {
+    record GetRow(RowKey row) implements Route {}
+
+    record UpdateRow(RowKey row) implements Route {}
+
+    record ReadRows() implements Route {}
+
+    record SendEvents(String source, String stream, long offset) implements Route {}
+
+    /** Calls that are not reads or writes. */
+    enum Fixed implements Route {
+        STATUS,
+        TABLES,
+        METRICS,
+        HEALTH,
+        READINESS
+    }
+
+    record Page(String resource, String type) implements Route {}
+
+    default Operation operation() {
+        return switch (this) {
+            case GetRow _, ReadRows _ -> Operation.READ;
+            case UpdateRow _ -> Operation.UPDATE;
+            case SendEvents _ -> Operation.INGEST;
+            case Fixed _, Page _ -> Operation.OTHER;
+        };
+    }
+
+    default Right right() {
+        return switch (operation()) {
+            case UPDATE -> Right.UPDATE;
+            case INGEST -> Right.INGEST;
+            case READ, OTHER -> Right.READ;
+        };
+    }
+
+    /** Probes need no credentials, and tell nothing but yes or no. */
+    default boolean isProbe() {
+        return this == Fixed.HEALTH || this == Fixed.READINESS;
+    }
+
+    default int mostBodyBytes() {
+        return this instanceof SendEvents ? GatewayLimits.EVENTS_BYTES : GatewayLimits.REQUEST_BYTES;
+    }
+}

@@ -1,0 +1,121 @@
+package io.tidetable.gateway.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.tidetable.client.RowKey;
+import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.Utf8;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads a request's method and target. */
+final class Router {
+    private static final String TABLES = "/v1/tables/";
+    private static final String ROWS = "/rows/";
+    private static final Pattern EVENTS = Pattern.compile("/v1/sources/([^/]+)/events");
+    private static final Pattern OFFSET = Pattern.compile("[0-9]{1,18}");
+    private static final Map<String, Route> READ_ONLY = Map.of(
+            "/v1/status", Route.Fixed.STATUS,
+            "/v1/tables", Route.Fixed.TABLES,
+            "/metrics", Route.Fixed.METRICS,
+            "/healthz", Route.Fixed.HEALTH,
+            "/readyz", Route.Fixed.READINESS,
+            "/", new Route.Page("dashboard.html", "text/html; charset=utf-8"),
+            "/dashboard.css", new Route.Page("dashboard.css", "text/css; charset=utf-8"),
+            "/dashboard.js", new Route.Page("dashboard.js", "text/javascript; charset=utf-8"));
+
+    private Router() {}
+
+    /**
+     * @param target one character for each byte of the request line
+     * @throws Failure or {@link RefusedException}, naming what is wrong
+     */
+    static Route route(HttpMethod method, String target) {
+        String path = pathOf(target);
+        int endOfTable = path.startsWith(TABLES) ? path.indexOf('/', TABLES.length()) : -1;
+        if (endOfTable > 0 && path.startsWith(ROWS, endOfTable)) {
+            // The key is all the rest, so its slashes need no escape.
+            RowKey row = new RowKey(
+                    text(path.substring(TABLES.length(), endOfTable)),
+                    unescape(path.substring(endOfTable + ROWS.length())));
+            if (method.equals(HttpMethod.POST)) return new Route.UpdateRow(row);
+            return only(isGet(method), target, new Route.GetRow(row));
+        }
+        if (path.equals("/v1/read")) return only(method.equals(HttpMethod.POST), target, new Route.ReadRows());
+        Matcher events = EVENTS.matcher(path);
+        if (events.matches()) {
+            if (!method.equals(HttpMethod.POST)) throw wrongMethod(target);
+            return sendEvents(text(events.group(1)), target);
+        }
+        Route fixed = READ_ONLY.get(path);
+        if (fixed == null)
+            throw Failure.Kind.NOT_FOUND.because("no such path; a row is at /v1/tables/{table}/rows/{key}");
+        return only(isGet(method), target, fixed);
+    }
+
+    /** The value of the Allow header, for a target that exists. */
+    static String allowed(String target) {
+        String path = pathOf(target);
+        if (path.startsWith(TABLES)) return "GET, HEAD, POST";
+        return READ_ONLY.containsKey(path) ? "GET, HEAD" : "POST";
+    }
+
+    private static Route sendEvents(String source, String target) {
+        Map<String, String> query = new HashMap<>();
+        for (String pair : target.substring(target.indexOf('?') + 1).split("&", -1)) {
+            String[] parts = pair.split("=", 2);
+            if (parts.length == 2 && query.put(parts[0], text(parts[1].replace('+', ' '))) != null)
+                throw Failure.Kind.INVALID.because("a query parameter is given twice");
+        }
+        String stream = query.getOrDefault("stream", "");
+        String offset = query.getOrDefault("offset", "");
+        if (stream.isEmpty() || !OFFSET.matcher(offset).matches())
+            throw Failure.Kind.INVALID.because("events need ?stream=NAME&offset=N, where N counts the stream's earlier"
+                    + " events and is 0 for a new stream; they make a resend safe");
+        return new Route.SendEvents(source, stream, Long.parseLong(offset));
+    }
+
+    private static Route only(boolean allowed, String target, Route route) {
+        if (!allowed) throw wrongMethod(target);
+        return route;
+    }
+
+    private static Failure wrongMethod(String target) {
+        return Failure.Kind.METHOD_NOT_ALLOWED.because("this path takes " + allowed(target));
+    }
+
+    private static boolean isGet(HttpMethod method) {
+        return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
+    }
+
+    private static String pathOf(String target) {
+        int query = target.indexOf('?');
+        return query < 0 ? target : target.substring(0, query);
+    }
+
+    private static String text(String escaped) {
+        return Utf8.text(unescape(escaped), "a name in the address");
+    }
+
+    /** Library decoders give text, and replace what is not UTF-8, so that two keys would name one row. */
+    private static byte[] unescape(String escaped) {
+        byte[] bytes = new byte[escaped.length()];
+        int length = 0;
+        for (int i = 0; i < escaped.length(); i++) {
+            int next = escaped.charAt(i);
+            if (next == '%') {
+                if (i + 2 >= escaped.length()
+                        || !HexFormat.isHexDigit(escaped.charAt(i + 1))
+                        || !HexFormat.isHexDigit(escaped.charAt(i + 2)))
+                    throw Failure.Kind.INVALID.because("a % in the address needs two hex digits; a % itself is %25");
+                next = HexFormat.fromHexDigits(escaped, i + 1, i + 3);
+                i += 2;
+            }
+            bytes[length++] = (byte) next;
+        }
+        return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+    }
+}

@@ -1,0 +1,73 @@
+package io.tidetable.gateway.http;
+
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.tidetable.client.Tidetable;
+import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.HeavyWork;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Status, metrics, probes and the dashboard's files. */
+record StatusEndpoints(HeavyWork work, NodeView node) {
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+            .build();
+
+    /** Well inside a scrape's deadline, so that the node's own metrics still arrive when the cluster is down. */
+    private static final long STATUS_WAIT_SECONDS = 2;
+
+    CompletableFuture<Response> status(Tidetable client) {
+        return client.status().thenCompose(this::json);
+    }
+
+    CompletableFuture<Response> tables(Tidetable client) {
+        return client.refresh().thenCompose(_ -> json(client.map().catalog()));
+    }
+
+    CompletableFuture<Response> metrics(CompletableFuture<Tidetable> client) {
+        return client.thenCompose(Tidetable::status)
+                .handle((status, _) -> Optional.ofNullable(status))
+                .completeOnTimeout(Optional.empty(), STATUS_WAIT_SECONDS, TimeUnit.SECONDS)
+                .thenCompose(status -> work.run(() -> Response.ok(
+                        PrometheusTextFormatWriter.CONTENT_TYPE,
+                        ClusterMetrics.text(
+                                node.registry().getPrometheusRegistry().scrape(),
+                                status,
+                                node.address(),
+                                node.ready().getAsBoolean()))));
+    }
+
+    Response health() {
+        return Response.json(200, out -> out.writeBooleanProperty("alive", true));
+    }
+
+    Response readiness() {
+        if (!node.ready().getAsBoolean())
+            throw Failure.Kind.UNAVAILABLE.because("this node does not serve now; /v1/status says why");
+        return Response.json(200, out -> out.writeBooleanProperty("ready", true));
+    }
+
+    CompletableFuture<Response> page(Route.Page page) {
+        return work.run(() -> {
+            try (InputStream file = Objects.requireNonNull(getClass().getResourceAsStream(page.resource()))) {
+                return Response.ok(page.type(), file.readAllBytes());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private CompletableFuture<Response> json(Object value) {
+        return work.run(() -> Response.ok(HttpHeaderValues.APPLICATION_JSON, JSON.writeValueAsBytes(value)));
+    }
+}

@@ -1,0 +1,96 @@
+package io.tidetable.gateway.resp;
+
+import io.netty.channel.Channel;
+import io.tidetable.gateway.access.Accounts;
+import io.tidetable.gateway.access.Right;
+import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.GatewayLimits;
+import io.tidetable.gateway.serve.Login;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Who is on a connection, and how it is spoken to. Belongs to the connection's thread. */
+final class Connection {
+    private final long id;
+    private final Channel channel;
+    private final Accounts accounts;
+    private final SharedSessions sessions;
+    private SharedSessions.@Nullable Seat seat;
+    private String name = "";
+    private boolean resp3;
+
+    Connection(long id, Channel channel, Accounts accounts, SharedSessions sessions) {
+        this.id = id;
+        this.channel = channel;
+        this.accounts = accounts;
+        this.sessions = sessions;
+        Login.check(accounts, "", "").ifPresent(this::sit);
+        Runnable dropStranger = () -> {
+            if (seat == null) {
+                var _ = channel.close();
+            }
+        };
+        ScheduledFuture<?> deadline =
+                channel.eventLoop().schedule(dropStranger, GatewayLimits.PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(_ -> {
+            deadline.cancel(false);
+            if (seat != null) seat.leave();
+            seat = null;
+        });
+    }
+
+    long id() {
+        return id;
+    }
+
+    String name() {
+        return name;
+    }
+
+    boolean speaksResp3() {
+        return resp3;
+    }
+
+    void speakResp3(boolean wanted) {
+        resp3 = wanted;
+    }
+
+    RespWriter reply() {
+        return new RespWriter(resp3);
+    }
+
+    /** @throws Failure if the connection has not authenticated */
+    SharedSessions.Seat seat() {
+        if (seat == null) throw Failure.Kind.UNAUTHENTICATED.because("Authentication required.");
+        return seat;
+    }
+
+    /** @throws Failure if the connection has not authenticated, or its account lacks the right */
+    SharedSessions.Seat seat(Right right) {
+        seat().login().require(right);
+        return seat();
+    }
+
+    /** @throws Failure if the credentials are wrong; the connection then stays what it was */
+    Login check(String account, String secret) {
+        return Login.check(accounts, account, secret)
+                .orElseThrow(() -> Failure.Kind.WRONG_CREDENTIALS.because("the account or its secret is wrong"));
+    }
+
+    void become(Login login, String clientName) {
+        if (seat != null && seat.login().equals(login) && name.equals(clientName)) return;
+        name = clientName;
+        sit(login);
+    }
+
+    private void sit(Login login) {
+        if (!channel.isOpen()) return;
+        if (seat != null) seat.leave();
+        seat = sessions.join(login, name, channel.eventLoop());
+        // Catching up starts now, so that a pooled connection has usually finished before its first read.
+        if (login.account().may(Right.READ)) {
+            var _ = seat.forReads();
+        }
+    }
+}

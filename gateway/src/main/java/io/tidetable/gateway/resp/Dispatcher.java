@@ -1,0 +1,133 @@
+package io.tidetable.gateway.resp;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.tidetable.client.RefusedException;
+import io.tidetable.gateway.serve.Answer;
+import io.tidetable.gateway.serve.Call;
+import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.Footprint;
+import io.tidetable.gateway.serve.HeavyWork;
+import io.tidetable.gateway.serve.Operation;
+import java.util.concurrent.CompletableFuture;
+
+/** Turns a connection's commands into calls. */
+final class Dispatcher extends ChannelInboundHandlerAdapter {
+    private static final String NO_TRANSACTIONS =
+            "transactions are not supported: send these commands in a plain pipeline";
+
+    private final Connection connection;
+    private final ReadCommands reads;
+    private final UpdateCommands updates;
+    private final ConnectionCommands housekeeping;
+    private boolean inTransaction;
+    private boolean ended;
+
+    Dispatcher(Connection connection, HeavyWork work) {
+        this.connection = connection;
+        reads = new ReadCommands(connection, work);
+        updates = new UpdateCommands(connection, work);
+        housekeeping = new ConnectionCommands(connection);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof Command command) {
+            if (ended) {
+                command.upload().release();
+                return;
+            }
+            context.fireChannelRead(new PlannedCall(plan(command), command.upload()::release));
+            if (command.name().equals("QUIT")) end(context);
+        } else if (!ended) {
+            context.fireChannelRead(new PlannedCall(Plan.refusal((Failure) message), () -> {}));
+            end(context);
+        }
+    }
+
+    private void end(ChannelHandlerContext context) {
+        ended = true;
+        context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    }
+
+    private Plan plan(Command command) {
+        try {
+            return inTransaction ? planInTransaction(command) : planAlone(command);
+        } catch (Failure | RefusedException refusal) {
+            return Plan.refusal(refusal);
+        }
+    }
+
+    private Plan planAlone(Command command) {
+        return switch (command.name()) {
+            case "HGET" -> reads.hget(command);
+            case "HMGET" -> reads.hmget(command);
+            case "HGETALL" -> reads.hgetall(command);
+            case "EXISTS" -> reads.exists(command);
+            case "TT.GET" -> reads.get(command);
+            case "TT.SESSION" -> reads.session(command);
+            case "TT.UPDATE" -> updates.update(command);
+            case "HELLO" -> housekeeping.alone(() -> housekeeping.hello(command));
+            case "AUTH" -> housekeeping.alone(() -> housekeeping.auth(command));
+            case "CLIENT" -> housekeeping.alone(() -> housekeeping.client(command));
+            case "PING" -> housekeeping.authenticated(() -> housekeeping.ping(command));
+            case "ECHO" -> housekeeping.authenticated(() -> housekeeping.echo(command));
+            case "SELECT" -> housekeeping.authenticated(() -> housekeeping.select(command));
+            case "INFO" -> housekeeping.authenticated(() -> ServerFacts.info(connection.reply()));
+            case "COMMAND" -> housekeeping.authenticated(() -> ServerFacts.command(command, connection.reply()));
+            case "QUIT" -> ok();
+            case "MULTI" -> {
+                inTransaction = true;
+                yield ok();
+            }
+            default -> throw PlainWrites.refusalOf(command);
+        };
+    }
+
+    /** Refusing MULTI alone would let the commands behind it run, while the client reports that all of them failed. */
+    private Plan planInTransaction(Command command) {
+        return switch (command.name()) {
+            case "EXEC" -> {
+                inTransaction = false;
+                yield Plan.local(Footprint.NOTHING, () -> connection.reply().error("EXECABORT", NO_TRANSACTIONS));
+            }
+            case "DISCARD", "QUIT" -> {
+                inTransaction = false;
+                yield ok();
+            }
+            default -> throw Failure.Kind.INVALID.because(NO_TRANSACTIONS);
+        };
+    }
+
+    private Plan ok() {
+        return Plan.local(Footprint.NOTHING, () -> connection.reply().ok());
+    }
+
+    private record PlannedCall(Plan plan, Runnable memory) implements Call {
+        @Override
+        public Footprint footprint() {
+            return plan.footprint();
+        }
+
+        @Override
+        public Operation operation() {
+            return plan.operation();
+        }
+
+        @Override
+        public CompletableFuture<Answer> start() {
+            return plan.work().get();
+        }
+
+        @Override
+        public Answer failed(Failure failure) {
+            return new RespWriter(false).error(failure);
+        }
+
+        @Override
+        public void release() {
+            memory.run();
+        }
+    }
+}

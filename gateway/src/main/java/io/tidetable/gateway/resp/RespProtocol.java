@@ -1,0 +1,42 @@
+package io.tidetable.gateway.resp;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.tidetable.gateway.access.Accounts;
+import io.tidetable.gateway.serve.Budget;
+import io.tidetable.gateway.serve.Clients;
+import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.HeavyWork;
+import io.tidetable.gateway.serve.Protocol;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** RESP2 and RESP3, as docs/redis.md describes them. */
+public final class RespProtocol implements Protocol {
+    private final Accounts accounts;
+    private final SharedSessions sessions;
+    private final HeavyWork work;
+    private final AtomicLong connectionIds = new AtomicLong();
+
+    public RespProtocol(Accounts accounts, Clients clients, HeavyWork work) {
+        this.accounts = accounts;
+        this.sessions = new SharedSessions(clients);
+        this.work = work;
+    }
+
+    @Override
+    public String name() {
+        return "resp";
+    }
+
+    @Override
+    public List<ChannelHandler> handlers(Channel channel, Budget uploads) {
+        Connection connection = new Connection(connectionIds.incrementAndGet(), channel, accounts, sessions);
+        return List.of(new CommandDecoder(uploads), new Dispatcher(connection, work));
+    }
+
+    @Override
+    public byte[] turnAway(Failure failure) {
+        return new RespWriter(false).error(failure).toBytes();
+    }
+}

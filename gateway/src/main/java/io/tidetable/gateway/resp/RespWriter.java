@@ -1,0 +1,119 @@
+package io.tidetable.gateway.resp;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.tidetable.client.Row;
+import io.tidetable.gateway.serve.Answer;
+import io.tidetable.gateway.serve.Failure;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+
+/** Builds one reply, in RESP2 or RESP3. */
+final class RespWriter implements Answer {
+    private static final int LINE_CHARACTERS = 4000;
+
+    private final boolean resp3;
+    private byte[] bytes = new byte[32];
+    private int size;
+
+    RespWriter(boolean resp3) {
+        this.resp3 = resp3;
+    }
+
+    RespWriter ok() {
+        return status("OK");
+    }
+
+    RespWriter status(String text) {
+        return line('+', text);
+    }
+
+    RespWriter error(Failure failure) {
+        return error(failure.kind().prefix(), failure.message());
+    }
+
+    /** Errors repeat users' text, which must not end the line and pose as a further reply. */
+    RespWriter error(String prefix, String message) {
+        String clipped = message.length() > LINE_CHARACTERS ? message.substring(0, LINE_CHARACTERS) + "..." : message;
+        return line('-', prefix + " " + clipped.replaceAll("\\p{Cc}", " "));
+    }
+
+    RespWriter integer(long value) {
+        return line(':', Long.toString(value));
+    }
+
+    RespWriter bulk(byte[] value) {
+        return line('$', Integer.toString(value.length)).append(value).endLine();
+    }
+
+    RespWriter bulk(String text) {
+        return bulk(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    RespWriter nothing() {
+        return resp3 ? line('_', "") : line('$', "-1");
+    }
+
+    RespWriter array(int length) {
+        return line('*', Integer.toString(length));
+    }
+
+    RespWriter map(int pairs) {
+        return resp3 ? line('%', Integer.toString(pairs)) : array(2 * pairs);
+    }
+
+    /** A hash's values are strings in both protocols, as stock clients expect. */
+    RespWriter value(Object value) {
+        return switch (value) {
+            case byte[] raw -> bulk(raw);
+            case float[] floats -> {
+                StringBuilder text = new StringBuilder(4 * floats.length + 2).append('[');
+                for (int i = 0; i < floats.length; i++) (i == 0 ? text : text.append(',')).append(floats[i]);
+                yield bulk(text.append(']').toString());
+            }
+            default -> bulk(value.toString());
+        };
+    }
+
+    RespWriter row(Row row) {
+        List<Object> values = row.values();
+        reserve(32 * values.size());
+        map(values.size());
+        for (int i = 0; i < values.size(); i++)
+            bulk(row.schema().fields().get(i).name()).value(values.get(i));
+        return this;
+    }
+
+    byte[] toBytes() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context) {
+        var _ = context.write(context.alloc().ioBuffer(size).writeBytes(bytes, 0, size));
+    }
+
+    private RespWriter line(char type, String text) {
+        reserve(1);
+        bytes[size++] = (byte) type;
+        return append(text.getBytes(StandardCharsets.UTF_8)).endLine();
+    }
+
+    private RespWriter endLine() {
+        reserve(2);
+        bytes[size++] = '\r';
+        bytes[size++] = '\n';
+        return this;
+    }
+
+    private RespWriter append(byte[] more) {
+        reserve(more.length);
+        System.arraycopy(more, 0, bytes, size, more.length);
+        size += more.length;
+        return this;
+    }
+
+    private void reserve(int more) {
+        if (size + more > bytes.length) bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+    }
+}

@@ -1,0 +1,91 @@
+package io.tidetable.gateway.resp;
+
+import io.netty.channel.EventLoop;
+import io.tidetable.client.Session;
+import io.tidetable.client.Tidetable;
+import io.tidetable.gateway.serve.Clients;
+import io.tidetable.gateway.serve.Login;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes all connections of one account and client name one client, since stock clients spread their calls over a pool.
+ * A session goes with its last connection, which loses nothing: the next one starts by catching up.
+ */
+final class SharedSessions {
+    private record Name(String account, String clientName) {}
+
+    /** A session, and the client that it runs on. */
+    record Open(Tidetable client, Session session) {}
+
+    private static final class Shared {
+        int connections;
+
+        @Nullable
+        Open open;
+    }
+
+    private final Clients clients;
+    private final Map<Name, Shared> byName = new HashMap<>();
+
+    SharedSessions(Clients clients) {
+        this.clients = clients;
+    }
+
+    synchronized Seat join(Login login, String clientName, EventLoop loop) {
+        Name name = new Name(login.account().name(), clientName);
+        Shared shared = byName.computeIfAbsent(name, _ -> new Shared());
+        shared.connections++;
+        return new Seat(name, shared, login, loop);
+    }
+
+    private synchronized Open open(Shared shared, Tidetable client) {
+        if (shared.open == null) shared.open = new Open(client, client.session());
+        return shared.open;
+    }
+
+    private synchronized void leave(Name name, Shared shared) {
+        if (--shared.connections == 0) byName.remove(name);
+    }
+
+    /** One connection's part in a session. Belongs to that connection's thread. */
+    final class Seat {
+        private final Name name;
+        private final Shared shared;
+        private final Login login;
+        private final EventLoop loop;
+        private @Nullable CompletableFuture<Open> opened;
+        private @Nullable CompletableFuture<Open> caughtUp;
+
+        private Seat(Name name, Shared shared, Login login, EventLoop loop) {
+            this.name = name;
+            this.shared = shared;
+            this.login = login;
+            this.loop = loop;
+        }
+
+        Login login() {
+            return login;
+        }
+
+        CompletableFuture<Open> forUpdates() {
+            if (opened == null || opened.isCompletedExceptionally())
+                opened = clients.of(login, loop).thenApply(client -> open(shared, client));
+            return opened;
+        }
+
+        /** The caller may have read and updated through another node before it came here, so this first catches up. */
+        CompletableFuture<Open> forReads() {
+            if (caughtUp == null || caughtUp.isCompletedExceptionally())
+                caughtUp = forUpdates()
+                        .thenCompose(open -> open.session().syncAsync().thenApply(_ -> open));
+            return caughtUp;
+        }
+
+        void leave() {
+            SharedSessions.this.leave(name, shared);
+        }
+    }
+}

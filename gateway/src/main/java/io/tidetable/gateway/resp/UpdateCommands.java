@@ -1,0 +1,77 @@
+package io.tidetable.gateway.resp;
+
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.Update;
+import io.tidetable.client.Values;
+import io.tidetable.gateway.access.Right;
+import io.tidetable.gateway.serve.Clients;
+import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.Footprint;
+import io.tidetable.gateway.serve.HeavyWork;
+import io.tidetable.gateway.serve.Operation;
+import io.tidetable.gateway.serve.Utf8;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** TT.UPDATE. */
+record UpdateCommands(Connection connection, HeavyWork work) {
+    private static final String USAGE = "TT.UPDATE TABLE:KEY ID (SET FIELD VALUE | ADD FIELD N | DELETE)...";
+
+    Plan update(Command command) {
+        if (command.count() < 3) throw Failure.Kind.INVALID.because("wrong number of arguments: use " + USAGE);
+        RowKey key = command.row(0);
+        return new Plan(new Footprint(Footprint.Kind.WRITE, List.of(key)), Operation.UPDATE, () -> {
+            RespWriter out = connection.reply();
+            return connection
+                    .seat(Right.UPDATE)
+                    .forUpdates()
+                    .thenCompose(open -> parse(open.client(), key, command).thenCompose(open.session()::updateAsync))
+                    .thenApply(saved -> out.array(2).integer(saved.stamp()).integer(saved.position()));
+        });
+    }
+
+    private CompletableFuture<Update> parse(Tidetable client, RowKey key, Command command) {
+        return Clients.withFreshNames(client, () -> edits(client.table(key.table()), command))
+                .thenCompose(edits -> work.runIf(command.upload().isLarge(), () -> {
+                    Update update = Update.of(key).withKey(command.arguments().get(1));
+                    for (Edit edit : edits) update = edit.addTo(update);
+                    return update;
+                }));
+    }
+
+    private interface Edit {
+        Update addTo(Update update);
+    }
+
+    private static List<Edit> edits(Schema table, Command command) {
+        List<Edit> edits = new ArrayList<>();
+        for (int at = 2; at < command.count(); ) {
+            String verb = command.keyword(at++);
+            if (verb.equals("DELETE")) {
+                edits.add(Update::delete);
+                continue;
+            }
+            if (!(verb.equals("SET") || verb.equals("ADD")) || at + 2 > command.count())
+                throw Failure.Kind.INVALID.because("syntax error at argument " + at + ": use " + USAGE);
+            Catalog.Field field = table.fields().get(table.field(command.text(at++)));
+            byte[] given = command.arguments().get(at++);
+            if (verb.equals("ADD")) edits.add(update -> update.addText(field.name(), text(field, given)));
+            else edits.add(update -> update.set(field.name(), value(field, given)));
+        }
+        return edits;
+    }
+
+    /** The protocol carries any bytes, so a bytes field needs no Base64. */
+    private static Object value(Catalog.Field field, byte[] given) {
+        return field.type() == FieldType.BYTES ? given : Values.parse(field, text(field, given));
+    }
+
+    private static String text(Catalog.Field field, byte[] given) {
+        return Utf8.text(given, "the value for field '" + field.name() + "'");
+    }
+}

@@ -1,0 +1,28 @@
+package io.tidetable.gateway.serve;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A limited amount of something, shared between threads. */
+public final class Budget {
+    private final long limit;
+    private final AtomicLong used = new AtomicLong();
+
+    public Budget(long limit) {
+        this.limit = limit;
+    }
+
+    /** Takes all of the amount, or nothing. */
+    public boolean tryTake(long amount) {
+        if (used.addAndGet(amount) <= limit) return true;
+        giveBack(amount);
+        return false;
+    }
+
+    public void giveBack(long amount) {
+        used.addAndGet(-amount);
+    }
+
+    public long used() {
+        return used.get();
+    }
+}

@@ -1,0 +1,19 @@
+package io.tidetable.gateway.serve;
+
+import java.util.concurrent.CompletableFuture;
+
+/** One request in a {@link Pipeline}. All methods are called on the connection's thread. */
+public interface Call {
+    Footprint footprint();
+
+    Operation operation();
+
+    /** May throw, or fail on any thread. A read is started again if its answer would take the connection back in time. */
+    CompletableFuture<Answer> start();
+
+    /** This protocol's way to say so. */
+    Answer failed(Failure failure);
+
+    /** Called once, when the request's memory is no longer needed. */
+    void release();
+}

@@ -1,0 +1,31 @@
+package io.tidetable.gateway.serve;
+
+import io.tidetable.client.RowKey;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * What a request touches, which decides whether it may run beside earlier ones from its connection.
+ *
+ * @param rows empty if it needs no order among reads and updates
+ */
+public record Footprint(Kind kind, List<RowKey> rows) {
+    public static final Footprint NOTHING = new Footprint(Kind.READ, List.of());
+    public static final Footprint EVERYTHING = new Footprint(Kind.ALONE, List.of());
+
+    public enum Kind {
+        READ,
+        WRITE,
+        /** It runs after all earlier requests, and before all later ones. */
+        ALONE
+    }
+
+    boolean conflictsWith(Footprint other) {
+        if (kind == Kind.ALONE || other.kind == Kind.ALONE) return true;
+        return (kind == Kind.WRITE || other.kind == Kind.WRITE) && !Collections.disjoint(rows, other.rows);
+    }
+
+    int weight() {
+        return Math.max(1, rows.size());
+    }
+}

@@ -1,0 +1,46 @@
+package io.tidetable.gateway.serve;
+
+import java.time.Duration;
+
+/** The limits that docs/http.md and docs/redis.md state. Together they cap the gateway's memory. */
+public final class GatewayLimits {
+    /** For each of the two ports. */
+    public static final int CONNECTIONS = 4096;
+
+    public static final int KEYS_PER_READ = 1000;
+
+    /** A read counts once for each key. */
+    public static final int IN_FLIGHT = 16_384;
+
+    /** Past this a connection's requests wait their turn, and nothing is refused. */
+    public static final int IN_FLIGHT_PER_CONNECTION = 128;
+
+    public static final int HEADER_BYTES = 16 << 10;
+    public static final int REQUEST_BYTES = 2 << 20;
+    public static final int EVENTS_BYTES = 8 << 20;
+
+    /** Of the rows that one read returns, as stored. */
+    public static final int ROWS_BYTES = 8 << 20;
+
+    /** Up to this size a request is parsed on a network thread, and does not count against {@link #UPLOAD_BYTES}. */
+    public static final int SMALL_REQUEST_BYTES = 8 << 10;
+
+    /** For all large requests together, from their first byte until their answer. */
+    public static final long UPLOAD_BYTES = 64L << 20;
+
+    /** For all replies together that their clients are not reading. */
+    public static final long UNREAD_BYTES = 64L << 20;
+
+    /** How long a client may take to send a large request, to authenticate, or to make room for replies. */
+    public static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    public static final Duration HTTP_IDLE = Duration.ofMinutes(5);
+
+    private GatewayLimits() {}
+
+    /** @throws Failure if one read cannot take that many keys */
+    public static void checkKeyCount(int keys) {
+        if (keys > KEYS_PER_READ)
+            throw Failure.Kind.TOO_LARGE.because("a read takes at most " + KEYS_PER_READ + " keys");
+    }
+}

@@ -1,0 +1,99 @@
+package io.tidetable.gateway.serve;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+
+/** Opens the gateway's ports, which share its threads and its budgets. */
+public final class Listener {
+    private static final int READ_BYTES = 16 << 10;
+    private static final int ANSWERS_PER_FLUSH = 256;
+
+    private final EventLoopGroup loops;
+    private final Optional<SslContext> tls;
+    private final MeterRegistry registry;
+    private final Budget inFlight = new Budget(GatewayLimits.IN_FLIGHT);
+    private final Budget uploads = new Budget(GatewayLimits.UPLOAD_BYTES);
+    private final Budget unread = new Budget(GatewayLimits.UNREAD_BYTES);
+
+    public Listener(EventLoopGroup loops, Optional<SslContext> tls, MeterRegistry registry) {
+        this.loops = loops;
+        this.tls = tls;
+        this.registry = registry;
+        gauge("requests.in.flight", "Requests being run; a read counts once for each key", inFlight);
+        gauge("upload.bytes", "Memory held by large requests", uploads);
+        gauge("unread.bytes", "Memory held by replies that clients are not reading", unread);
+    }
+
+    /** Returns the address that was bound. The port closes with the threads. */
+    public InetSocketAddress listen(InetSocketAddress address, Protocol protocol) throws IOException {
+        Budget connections = new Budget(GatewayLimits.CONNECTIONS);
+        gauge("connections", "Open connections", connections, "protocol", protocol.name());
+        RequestMeters meters = new RequestMeters(registry, protocol.name());
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loops)
+                .channel(NioServerSocketChannel.class)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 2048, READ_BYTES))
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (connections.tryTake(1)) {
+                            channel.closeFuture().addListener(_ -> connections.giveBack(1));
+                            serve(channel, protocol, meters);
+                        } else {
+                            meters.failed(Failure.Kind.BUSY);
+                            turnAway(channel, protocol);
+                        }
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess())
+            throw new IOException(
+                    "cannot listen for " + protocol.name() + " on " + address + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
+        return (InetSocketAddress) bound.channel().localAddress();
+    }
+
+    private void serve(Channel channel, Protocol protocol, RequestMeters meters) {
+        ChannelPipeline handlers = channel.pipeline();
+        Intake intake = new Intake();
+        tls.ifPresent(context -> handlers.addLast(context.newHandler(channel.alloc())));
+        handlers.addLast(new FlushConsolidationHandler(ANSWERS_PER_FLUSH, true), new UnreadReplies(unread), intake);
+        protocol.handlers(channel, uploads).forEach(handlers::addLast);
+        handlers.addLast(new Pipeline(intake, inFlight, meters));
+    }
+
+    /** Under TLS there is no message, since a handshake is the cost that the limit is there to spare. */
+    private void turnAway(Channel channel, Protocol protocol) {
+        Failure full =
+                Failure.Kind.BUSY.because("this port has its limit of " + GatewayLimits.CONNECTIONS + " connections");
+        channel.writeAndFlush(tls.isPresent() ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(protocol.turnAway(full)))
+                .addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private void gauge(String name, String description, Budget budget, String... tags) {
+        Gauge.builder("tidetable.gateway." + name, budget, Budget::used)
+                .description(description)
+                .tags(tags)
+                .register(registry);
+    }
+}

@@ -1,0 +1,21 @@
+package io.tidetable.gateway.serve;
+
+import io.tidetable.client.Credentials;
+import io.tidetable.gateway.access.Account;
+import io.tidetable.gateway.access.Accounts;
+import io.tidetable.gateway.access.Right;
+import java.util.Optional;
+
+/** A checked account, with the credentials that the gateway shows the cluster so that it acts as that account. */
+public record Login(Account account, Credentials credentials) {
+    /** An empty name means no credentials. */
+    public static Optional<Login> check(Accounts accounts, String name, String secret) {
+        return accounts.authenticate(name, secret)
+                .map(account -> new Login(account, name.isEmpty() ? Credentials.NONE : new Credentials(name, secret)));
+    }
+
+    /** @throws Failure if the account lacks the right */
+    public void require(Right right) {
+        if (!account.may(right)) throw Failure.Kind.FORBIDDEN.because(account.lacks(right));
+    }
+}

@@ -1,0 +1,186 @@
+package io.tidetable.gateway.serve;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a connection's {@link Call}s side by side where their footprints allow, and writes the answers in the order of
+ * the requests. While one waits to start, as when the client does not read, nothing more is taken from the socket.
+ * A {@link ChannelInputShutdownEvent} closes the connection after the last answer.
+ */
+final class Pipeline extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(Pipeline.class);
+
+    private final Intake intake;
+    private final Budget inFlight;
+    private final RequestMeters meters;
+    private final ArrayDeque<Slot> waiting = new ArrayDeque<>();
+    private final ArrayDeque<Slot> started = new ArrayDeque<>();
+    private int startedWeight;
+    private int startedWrites;
+    private long newestEpoch;
+    private boolean advancing;
+    private boolean inputEnded;
+    private boolean closing;
+
+    private static final class Slot {
+        final Call call;
+        final Footprint footprint;
+        final long arrivalNanos = System.nanoTime();
+
+        /** Null while the call runs. */
+        @Nullable
+        Answer answer;
+
+        Slot(Call call) {
+            this.call = call;
+            this.footprint = call.footprint();
+        }
+
+        int writes() {
+            return footprint.kind() == Footprint.Kind.READ ? 0 : 1;
+        }
+    }
+
+    Pipeline(Intake intake, Budget inFlight, RequestMeters meters) {
+        this.intake = intake;
+        this.inFlight = inFlight;
+        this.meters = meters;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object call) {
+        waiting.add(new Slot((Call) call));
+        advance(context);
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        advance(context);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        closing = true;
+        advance(context);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent || event instanceof IdleStateEvent) {
+            inputEnded = true;
+            advance(context);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.debug("closing the connection from {}", context.channel().remoteAddress(), cause);
+        var _ = context.close();
+    }
+
+    private void advance(ChannelHandlerContext context) {
+        if (advancing) return;
+        advancing = true;
+        do {
+            writeAnswers(context);
+        } while (startNext(context) || firstIsAnswered());
+        if (inputEnded && !closing && started.isEmpty() && waiting.isEmpty()) {
+            closing = true;
+            context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        }
+        while (closing && !waiting.isEmpty()) waiting.removeFirst().call.release();
+        advancing = false;
+        ChannelHandlerContext gate = context.pipeline().context(intake);
+        if (gate != null) intake.setPaused(gate, closing || !waiting.isEmpty());
+    }
+
+    private boolean startNext(ChannelHandlerContext context) {
+        Slot next = waiting.peek();
+        if (next == null || closing || !context.channel().isWritable() || !fitsBesideStarted(next)) return false;
+        started.add(waiting.removeFirst());
+        startedWeight += next.footprint.weight();
+        startedWrites += next.writes();
+        run(context, next);
+        return true;
+    }
+
+    private boolean fitsBesideStarted(Slot next) {
+        if (started.isEmpty()) return true;
+        if (startedWeight + next.footprint.weight() > GatewayLimits.IN_FLIGHT_PER_CONNECTION) return false;
+        if (startedWrites + next.writes() == 0) return true;
+        // An answered read still counts: it may have to run again, and must not see a write that was sent after it.
+        return started.stream().noneMatch(earlier -> earlier.footprint.conflictsWith(next.footprint));
+    }
+
+    private void run(ChannelHandlerContext context, Slot slot) {
+        slot.answer = null;
+        int weight = slot.footprint.weight();
+        if (!inFlight.tryTake(weight)) {
+            slot.answer = refuse(slot, Failure.Kind.BUSY.because("too many requests are in flight on this node"));
+            return;
+        }
+        var _ = start(slot.call).whenComplete((answer, error) -> {
+            inFlight.giveBack(weight);
+            Runnable finish = () -> {
+                slot.answer = error == null ? answer : refuse(slot, error);
+                advance(context);
+            };
+            if (context.executor().inEventLoop()) finish.run();
+            else context.executor().execute(finish);
+        });
+    }
+
+    private static CompletableFuture<Answer> start(Call call) {
+        try {
+            return call.start();
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private Answer refuse(Slot slot, Throwable error) {
+        Failure failure = Failure.of(error, slot.call.operation());
+        meters.failed(failure.kind());
+        return slot.call.failed(failure);
+    }
+
+    private boolean firstIsAnswered() {
+        return !started.isEmpty() && started.getFirst().answer != null;
+    }
+
+    private void writeAnswers(ChannelHandlerContext context) {
+        boolean wrote = false;
+        while (firstIsAnswered()) {
+            if (isOutdated(started.getFirst())) {
+                for (Slot slot : started) if (isOutdated(slot)) run(context, slot);
+                continue;
+            }
+            Slot slot = started.removeFirst();
+            startedWeight -= slot.footprint.weight();
+            startedWrites -= slot.writes();
+            slot.call.release();
+            if (closing) continue;
+            Objects.requireNonNull(slot.answer).write(context);
+            if (slot.answer instanceof Answer.AtEpoch read) newestEpoch = read.epoch();
+            meters.answered(slot.call.operation(), System.nanoTime() - slot.arrivalNanos);
+            wrote = true;
+        }
+        if (wrote) context.flush();
+    }
+
+    /** Reads that run side by side reach different owners, so a later one can come back with an earlier epoch. */
+    private boolean isOutdated(Slot slot) {
+        return !closing && slot.answer instanceof Answer.AtEpoch read && read.epoch() < newestEpoch;
+    }
+}

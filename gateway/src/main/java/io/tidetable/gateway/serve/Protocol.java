@@ -1,0 +1,16 @@
+package io.tidetable.gateway.serve;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import java.util.List;
+
+/** What a {@link Listener} needs to know of HTTP or the Redis protocol. */
+public interface Protocol {
+    String name();
+
+    /** The handlers that turn a new connection's bytes into {@link Call}s, and its {@link Answer}s into bytes. */
+    List<ChannelHandler> handlers(Channel channel, Budget uploads);
+
+    /** The bytes for a client that is turned away before its first request. */
+    byte[] turnAway(Failure failure);
+}

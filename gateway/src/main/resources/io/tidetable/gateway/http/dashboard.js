@@ -1,0 +1,211 @@
+// Everything from the cluster enters the page as a text node, never as markup.
+
+const POLL_MILLIS = 500;
+const WINDOW_MILLIS = 60_000;
+const RATE_MILLIS = 5_000;
+
+const byId = id => document.getElementById(id);
+const whole = new Intl.NumberFormat('en', { maximumFractionDigits: 0 }).format;
+const compact = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 }).format;
+const duration = millis => millis < 1000 ? `${whole(millis)} ms` : `${(millis / 1000).toFixed(1)} s`;
+const size = bytes => bytes < 2 ** 30 ? `${whole(bytes / 2 ** 20)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`;
+const isUp = node => node !== undefined && node.state !== 'down' && node.state !== 'retired';
+// Golden-ratio steps keep neighbours apart. Reds are left for trouble.
+const nodeColour = index => `hsl(${45 + (160 + index * 161) % 260} 50% 55%)`;
+
+/** Epochs by number and spells of lag, on this browser's clock, since status holds only the latest epochs. */
+const epochs = new Map();
+let stalls = [];
+let clockOffset = Infinity;
+
+function element(tag, className, ...children) {
+  const made = document.createElement(tag);
+  made.className = className;
+  made.append(...children);
+  return made;
+}
+
+function shape(tag, attributes, ...children) {
+  const made = document.createElementNS('http://www.w3.org/2000/svg', tag);
+  for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);
+  made.append(...children);
+  return made;
+}
+
+function tableRow(texts, numbers) {
+  return element('tr', '', ...texts.map(text => element('td', '', text)), ...numbers.map(n => element('td', 'n', n)));
+}
+
+/** Numbers keep their digits, because a row's 64-bit integers do not fit a JavaScript number. */
+const exactNumbers = (_, value, context) =>
+  Number.isInteger(value) && !Number.isSafeInteger(value) ? context?.source ?? value : value;
+
+async function call(path, body) {
+  // The origin leaves out any credentials in the page's address, which fetch refuses.
+  const response = await fetch(new URL(path, location.origin + location.pathname), {
+    method: body ? 'POST' : 'GET',
+    body: body && JSON.stringify(body),
+    signal: AbortSignal.timeout(15_000),
+  });
+  const answer = JSON.parse(await response.text(), exactNumbers);
+  if (!response.ok) throw new Error(answer.message);
+  return answer;
+}
+
+function remember(status, now) {
+  const newest = status.recent_epochs.reduce((time, epoch) => Math.max(time, epoch.time_millis), -Infinity);
+  // Trust the cluster's clock if it is near ours. Otherwise take the newest epoch for the present.
+  const agrees = Math.abs(Date.now() - newest) < WINDOW_MILLIS || newest === -Infinity;
+  clockOffset = agrees ? 0 : Math.min(clockOffset || Infinity, now - newest);
+  for (const epoch of status.recent_epochs) {
+    if (!epochs.has(epoch.epoch)) epochs.set(epoch.epoch, { ...epoch, at: epoch.time_millis + clockOffset });
+  }
+  for (const [number, epoch] of epochs) if (epoch.at < now - WINDOW_MILLIS) epochs.delete(number);
+  stalls = stalls.filter(stall => stall.to > now - WINDOW_MILLIS);
+  if (status.lag_millis > 2 * status.interval_millis) {
+    const from = now - status.lag_millis + status.interval_millis;
+    if (stalls.at(-1)?.to >= from) stalls.at(-1).to = now;
+    else stalls.push({ from, to: now });
+  }
+}
+
+function showHealth(text, tone, problems) {
+  byId('health').textContent = text;
+  byId('health').className = `pill ${tone}`;
+  byId('problems').hidden = problems.length === 0;
+  byId('problems').replaceChildren(...problems.map(problem => element('li', '', problem)));
+}
+
+function showFigures(status, now) {
+  const recent = [...epochs.values()].filter(epoch => epoch.at > now - RATE_MILLIS);
+  const rate = name => compact(recent.reduce((sum, epoch) => sum + epoch[name], 0) * 1000 / RATE_MILLIS);
+  const up = status.nodes.filter(isUp).length;
+  const expected = status.nodes.filter(node => node.state !== 'retired').length;
+  const { recovering, short_of_copies: short, recovery_millis: recovery } = status.partitions;
+  byId('figures').replaceChildren(...[
+    ['Committed epoch', whole(status.epoch)],
+    ['Lag', duration(status.lag_millis), status.lag_millis > 2 * status.interval_millis],
+    ['Events a second', rate('events')],
+    ['Updates a second', rate('updates')],
+    ['Nodes up', `${up} of ${expected}`, up < expected],
+    ['Recovering', whole(recovering), recovering > 0],
+    ['Short of copies', whole(short), short > 0],
+    ['Time to replay', duration(recovery)],
+  ].map(([name, value, alarm]) =>
+    element('div', alarm ? 'alarm' : '', element('dt', '', name), element('dd', '', value))));
+}
+
+function showTimeline(status, now) {
+  const svg = byId('timeline');
+  const { width, height } = svg.getBoundingClientRect();
+  const floor = height - 18;
+  const total = epoch => epoch.gather_millis + epoch.run_millis + epoch.commit_millis;
+  const top = Math.max(1.2 * status.interval_millis, ...[...epochs.values()].map(total));
+  const x = time => width * (1 - (now - time) / WINDOW_MILLIS);
+  const y = millis => floor * (1 - millis / top);
+  const barWidth = Math.max(1, 0.75 * width * status.interval_millis / WINDOW_MILLIS);
+  const bar = epoch => {
+    let sum = 0;
+    const phases = ['gather', 'run', 'commit'].map(phase => {
+      const millis = epoch[`${phase}_millis`];
+      sum += millis;
+      return shape('rect', { class: phase, x: x(epoch.at), y: y(sum), width: barWidth, height: floor - y(millis) });
+    });
+    const title = `Epoch ${epoch.epoch}: ${whole(epoch.events)} events, ${whole(epoch.updates)} updates, ${duration(sum)}`;
+    return shape('g', {}, shape('title', {}, title), ...phases);
+  };
+  const interval = y(status.interval_millis);
+  svg.replaceChildren(
+    ...stalls.map(({ from, to }) => shape('rect', { class: 'bad', x: x(from), y: 0, width: x(to) - x(from), height: floor })),
+    ...[...epochs.values()].map(bar),
+    shape('line', { x1: 0, x2: width, y1: interval, y2: interval }),
+    shape('text', { x: 0, y: interval - 5 }, `interval, ${duration(status.interval_millis)}`),
+    ...[50, 40, 30, 20, 10].map(seconds =>
+      shape('text', { x: x(now - seconds * 1000), y: height - 3, 'text-anchor': 'middle' }, `${seconds} s ago`)));
+}
+
+function showNodes(status) {
+  byId('nodes').replaceChildren(...status.nodes.map((node, index) => {
+    const swatch = element('i', '');
+    swatch.style.background = nodeColour(index);
+    const name = element('span', '', swatch, node.id);
+    name.title = `${node.address}, domain ${node.domain}, weight ${node.weight}`;
+    const tone = { up: 'good', down: 'bad', retired: '' }[node.state] ?? 'warn';
+    const role = node.id === status.controller ? 'controller' : node.voter ? 'voter' : '';
+    const load = node.load;
+    return tableRow([name, element('span', `pill ${tone}`, node.state), role], [
+      whole(node.owned), whole(node.inherited), compact(load.rows),
+      size(load.memory_bytes), size(load.disk_bytes), duration(load.replay_debt_millis)]);
+  }));
+}
+
+function showPartitions(status) {
+  const { total, moving } = status.partitions;
+  byId('partition-note').textContent = `${whole(total)} in all, ${whole(moving)} moving`;
+  const canvas = byId('partitions');
+  const columns = Math.max(1, Math.ceil(Math.sqrt(3 * status.owners.length)));
+  const cell = Math.max(2, Math.floor(canvas.clientWidth / columns));
+  canvas.width = Math.max(canvas.clientWidth, columns * cell);
+  canvas.height = Math.ceil(status.owners.length / columns) * cell;
+  const pen = canvas.getContext('2d');
+  const trouble = getComputedStyle(canvas).getPropertyValue('--bad');
+  status.owners.forEach((owner, partition) => {
+    pen.fillStyle = isUp(status.nodes[owner]) ? nodeColour(owner) : trouble;
+    pen.fillRect(partition % columns * cell, Math.floor(partition / columns) * cell, cell - 1, cell - 1);
+  });
+}
+
+function showHotKeys(status) {
+  const rows = status.hot_keys.map(hot =>
+    tableRow([hot.table, hot.key], [whole(hot.records), `${(100 * hot.share).toFixed(1)}%`]));
+  byId('hot-keys').replaceChildren(...rows.length ? rows : [tableRow(['None'], [])]);
+}
+
+let tablesOfJob;
+
+async function showTables(status) {
+  if (tablesOfJob === status.job_version) return;
+  const { tables } = await call('v1/tables');
+  // Dead letters come first in the catalog, and are the least likely to be wanted.
+  const names = [...tables.slice(1), ...tables.slice(0, 1)].map(table => table.name);
+  byId('table').replaceChildren(...names.map(name => new Option(name, name)));
+  tablesOfJob = status.job_version;
+}
+
+async function refresh() {
+  try {
+    const status = await call('v1/status');
+    const now = Date.now();
+    remember(status, now);
+    const late = status.lag_millis > 2 * status.interval_millis && status.barrier.length > 0;
+    const problems = [...status.problems, ...late ? [`The open epoch waits for ${status.barrier.join(', ')}.`] : []];
+    if (status.healthy) showHealth('Healthy', 'good', problems);
+    else showHealth(status.serving ? 'Degraded' : 'Not serving', status.serving ? 'warn' : 'bad', problems);
+    byId('identity').textContent =
+      `cluster ${status.cluster} · controller ${status.controller || 'unknown'} · job version ${status.job_version}`;
+    for (const show of [showFigures, showTimeline, showNodes, showPartitions, showHotKeys]) show(status, now);
+    await showTables(status);
+    document.body.className = '';
+  } catch (error) {
+    showHealth('No status', 'bad', [`This node gives no status: ${error.message}`]);
+    document.body.className = 'out-of-date';
+  }
+  setTimeout(refresh, POLL_MILLIS);
+}
+
+byId('lookup').addEventListener('submit', async event => {
+  event.preventDefault();
+  byId('row').replaceChildren();
+  try {
+    // In a body, since a browser rewrites keys such as ".." in a path.
+    const keys = [{ table: byId('table').value, key: byId('key').value }];
+    const { epoch, stale, rows: [row] } = await call('v1/read', { keys });
+    byId('lookup-note').textContent = `${row ? 'Found' : 'No such row'} at epoch ${epoch}${stale ? ', which is stale' : ''}.`;
+    byId('row').replaceChildren(...Object.entries(row ?? {}).flatMap(([name, value]) =>
+      [element('dt', '', name), element('dd', '', Array.isArray(value) ? value.join(', ') : String(value))]));
+  } catch (error) {
+    byId('lookup-note').textContent = error.message;
+  }
+});
+
+refresh();
