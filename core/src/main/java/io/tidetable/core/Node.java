@@ -1,32 +1,119 @@
 package io.tidetable.core;
 
+import io.tidetable.core.controller.Leadership;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.member.Membership;
 import io.tidetable.core.message.Envelope;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Ports;
+import io.tidetable.core.serve.Forwarder;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Proposal;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** One incarnation of a node: the protocol's roles, wired together. */
+/** One incarnation of a node: it hands each message and request to the role that it is for. */
 public final class Node {
-    public Node(NodeConfig config, Ports ports) {}
+    private record Early(Peer from, Envelope envelope) {}
+
+    private final Context context;
+    private final Lease lease;
+    private final Membership membership;
+    private final Forwarder forwarder;
+    private final Leadership leadership;
+    private List<Early> early = new ArrayList<>();
+    private volatile @Nullable Roles roles;
+
+    public Node(NodeConfig config, Ports ports) {
+        context = new Context(config, ports, new ClusterState());
+        lease = new Lease(context);
+        membership = new Membership(context, lease, this::stateChanged);
+        forwarder = new Forwarder(context, lease, membership);
+        leadership = new Leadership(config, ports);
+    }
 
     /** What each voter applies the control log to. */
     public static ControlLog.Machine newMachine() {
-        throw new UnsupportedOperationException();
+        return new ClusterState();
     }
 
     /** On the protocol thread. */
-    public void start() {}
+    public void start() {
+        context.ports().controlLog().listen(leadership, context.host()::execute);
+        membership.start();
+    }
 
     /** On the protocol thread. */
-    public void receive(Peer from, Envelope envelope) {}
+    public void receive(Peer from, Envelope envelope) {
+        Roles member = roles;
+        switch (envelope.message()) {
+            case ToController message -> {
+                if (!leadership.receive(from, message) && message instanceof ToController.Join)
+                    membership.redirect(from);
+            }
+            case ToMember message -> receive(from, message);
+            default -> {
+                if (member == null || envelope.generation() > context.state().generation())
+                    early.add(new Early(from, envelope));
+                else member.receive(from, envelope);
+            }
+        }
+    }
+
+    private void receive(Peer from, ToMember message) {
+        long incarnation = context.self().incarnation();
+        switch (message) {
+            case ToMember.Invite invite -> membership.invited(invite);
+            case ToMember.Decided(Proposal proposal) -> membership.decided(from, proposal);
+            case ToMember.State state -> membership.received(state);
+            case ToMember.Answer(long ticket, Reply reply) -> forwarder.answered(ticket, reply);
+            case ToMember.Expelled expelled -> {
+                if (expelled.incarnation() == incarnation) context.host().restart("expelled from the cluster");
+            }
+            case ToMember.Barred barred -> {
+                if (barred.incarnation() == incarnation) context.host().halt(barred.reason());
+            }
+            case ToMember.Lease granted -> {
+                lease.renew(granted);
+                Roles member = roles;
+                if (member != null) member.renewed();
+            }
+        }
+    }
+
+    private void stateChanged() {
+        Roles member = roles;
+        if (member == null) member = new Roles(context, lease, membership);
+        member.reconcile();
+        roles = member;
+        List<Early> held = early;
+        early = new ArrayList<>();
+        held.forEach(message -> receive(message.from, message.envelope));
+    }
 
     /** Takes any request but a hello, on any thread. A read that need not wait is answered before this returns. */
-    public void handle(Request request, Caller caller) {}
+    public void handle(Request request, Caller caller) {
+        Roles member = roles;
+        if (request instanceof Request.ForController forwarded)
+            context.host().execute(() -> forwarder.forward(forwarded, caller));
+        else if (member == null)
+            caller.reply(
+                    new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "this node has not joined the cluster yet"));
+        else member.frontDoor().handle(request, caller);
+    }
 
     /** Whether this node is a member with a lease, and serves all that it owns. Any thread. */
     public boolean ready() {
-        return false;
+        Roles member = roles;
+        return member != null && member.ready();
     }
 }

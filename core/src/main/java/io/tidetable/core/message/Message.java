@@ -1,7 +1,4 @@
 package io.tidetable.core.message;
 
-/** What nodes say to one another. */
-public sealed interface Message {
-    /** Tells an incarnation that it is no longer a member. */
-    record Expelled(long incarnation) implements Message {}
-}
+/** What nodes say to one another, by the role that receives it. */
+public sealed interface Message permits ToController, ToMember, ToRunner, ToLog, ToKeeper {}

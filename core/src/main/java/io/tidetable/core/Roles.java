@@ -1,0 +1,165 @@
+package io.tidetable.core;
+
+import io.tidetable.core.epoch.Intake;
+import io.tidetable.core.epoch.Runner;
+import io.tidetable.core.history.Checkpointer;
+import io.tidetable.core.history.Keeper;
+import io.tidetable.core.history.Replicas;
+import io.tidetable.core.log.GroupCommit;
+import io.tidetable.core.log.LogCopies;
+import io.tidetable.core.log.OwnedLogs;
+import io.tidetable.core.log.Updates;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.member.Membership;
+import io.tidetable.core.member.Programs;
+import io.tidetable.core.message.Envelope;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToKeeper;
+import io.tidetable.core.message.ToLog;
+import io.tidetable.core.message.ToMember;
+import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.serve.FrontDoor;
+import io.tidetable.core.serve.Reads;
+import io.tidetable.core.serve.Scans;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Member;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What a node does as a member, and the order in which those roles follow each change of the state. */
+final class Roles {
+    private static final Duration HEARTBEAT = Duration.ofMillis(100);
+
+    private final Context context;
+    private final Lease lease;
+    private final Membership membership;
+    private final Programs programs;
+    private final Keeper keeper;
+    private final Replicas replicas;
+    private final Checkpointer checkpointer;
+    private final LogCopies copies;
+    private final OwnedLogs logs;
+    private final GroupCommit groupCommit;
+    private final Updates updates;
+    private final Intake intake;
+    private final Runner runner;
+    private final Reads reads;
+    private final Scans scans;
+    private final FrontDoor frontDoor;
+    private Peer controller;
+    private long retainedFor = -1;
+
+    Roles(Context context, Lease lease, Membership membership) {
+        this.context = context;
+        this.lease = lease;
+        this.membership = membership;
+        programs = new Programs(context, this::reconcile);
+        keeper = new Keeper(context);
+        replicas = new Replicas(context, keeper, programs, this::reconcile);
+        checkpointer = new Checkpointer(context, replicas, keeper);
+        copies = new LogCopies(context, keeper::holdsWhole);
+        logs = new OwnedLogs(context, replicas);
+        groupCommit = new GroupCommit(context);
+        updates = new Updates(context, lease, replicas, logs, groupCommit);
+        intake = new Intake(context, lease, programs, () -> logs.pendingBytes() > 0);
+        runner = new Runner(context, programs, replicas, updates, keeper, this::reconcile);
+        reads = new Reads(context, lease, replicas);
+        scans = new Scans(context, reads);
+        frontDoor = new FrontDoor(context, reads, scans, updates, intake);
+        controller = context.self();
+        context.every(HEARTBEAT, this::beat);
+    }
+
+    void reconcile() {
+        ClusterState state = context.state();
+        programs.reconcile();
+        runner.settle();
+        checkpointer.reconcile();
+        replicas.reconcile();
+        reads.publish();
+        if (retainedFor != state.committed()) {
+            retainedFor = state.committed();
+            replicas.retain(reads.oldestReadable(), scans.pinned());
+        }
+        logs.reconcile();
+        groupCommit.reconcile();
+        updates.reconcile();
+        intake.reconcile();
+        copies.reconcile();
+        keeper.reconcile();
+        runner.advance();
+        if (!controller.equals(state.controller())) {
+            controller = state.controller();
+            heartbeat();
+        }
+    }
+
+    void renewed() {
+        reads.publish();
+        intake.answer();
+    }
+
+    private void beat() {
+        heartbeat();
+        reads.publish();
+        updates.reconcile();
+        checkpointer.startDue();
+    }
+
+    private void heartbeat() {
+        long limit = context.tuning().stallAfter().toNanos();
+        List<Peer> stalled = context.state().members().stream()
+                .map(Member::peer)
+                .filter(peer -> context.ports().links().stalledNanos(peer) > limit)
+                .toList();
+        List<String> problems = Stream.of(
+                        replicas.problems(),
+                        logs.problems(),
+                        context.ports().engine().problems())
+                .flatMap(List::stream)
+                .toList();
+        context.tellController(new ToController.Heartbeat(
+                context.now(),
+                stalled,
+                keeper.diskStalled() || copies.diskStalled(),
+                replicas.warm(),
+                membership.retiring(),
+                checkpointer.load(intake.backlogBytes()),
+                problems));
+    }
+
+    void receive(Peer from, Envelope envelope) {
+        switch (envelope.message()) {
+            case ToRunner message -> {
+                if (envelope.generation() == context.state().generation()) run(from, message);
+            }
+            case ToLog.ToCopy message -> copies.receive(from, message);
+            case ToLog.Synced synced -> groupCommit.synced(from, synced);
+            case ToLog.Fenced fenced -> logs.fenced(from, fenced);
+            case ToLog.Started started -> logs.started(from, started);
+            case ToKeeper message -> keeper.receive(from, message);
+            case ToController _, ToMember _ ->
+                throw new IllegalArgumentException("not for a role: " + envelope.message());
+        }
+    }
+
+    private void run(Peer from, ToRunner message) {
+        switch (message) {
+            case ToRunner.Tick tick -> intake.tick(tick);
+            case ToRunner.Open open -> runner.open(open);
+            case ToRunner.Block block -> runner.stage(from, block);
+            case ToRunner.Shuffle shuffle -> runner.stage(from, shuffle);
+        }
+    }
+
+    FrontDoor frontDoor() {
+        return frontDoor;
+    }
+
+    boolean ready() {
+        return lease.held() && reads.complete();
+    }
+}

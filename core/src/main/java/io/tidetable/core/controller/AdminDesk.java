@@ -1,0 +1,137 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToMember;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.Workers;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Trio;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes operators' requests one at a time, and answers each when the control log has it. */
+final class AdminDesk {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminDesk.class);
+    private static final int MOST_WAITING = 8;
+
+    private record Asked(Peer from, ToController.Forward forward) {}
+
+    private record Described(@Nullable Catalog catalog, String problem) {}
+
+    private final Office office;
+    private final Runnable wake;
+    private final Deque<Asked> waiting = new ArrayDeque<>();
+    private @Nullable Asked current;
+    private List<Decision> prepared = List.of();
+    private boolean proposed;
+
+    AdminDesk(Office office, Runnable wake) {
+        this.office = office;
+        this.wake = wake;
+    }
+
+    void request(Peer from, ToController.Forward forward) {
+        Asked asked = new Asked(from, forward);
+        if (waiting.size() < MOST_WAITING) waiting.add(asked);
+        else
+            answer(
+                    asked,
+                    new Reply.Refused(forward.request().id(), Refusal.BUSY, "too many admin requests are waiting"));
+    }
+
+    /** What it returns must be proposed at once. */
+    List<Decision> next() {
+        if (current == null && !waiting.isEmpty()) {
+            current = waiting.removeFirst();
+            prepare(current);
+        }
+        List<Decision> decisions = prepared;
+        prepared = List.of();
+        proposed = !decisions.isEmpty();
+        return decisions;
+    }
+
+    private void prepare(Asked asked) {
+        ClusterState state = office.state();
+        switch (asked.forward.request()) {
+            case Request.Deploy deploy
+            when deploy.job().jar().length > Limits.JAR_BYTES ->
+                refuse(asked, "a jar takes at most " + Limits.JAR_BYTES + " bytes");
+            case Request.Deploy deploy -> {
+                office.after(office.tuning().stallAfter().toNanos() * 5, () -> {
+                    if (prepared.isEmpty() && !proposed) refuse(asked, "the job did not finish defining itself");
+                });
+                describe(office, deploy.job(), state.job().catalog(), problem -> refuse(asked, problem), catalog -> {
+                    if (asked.equals(current)) prepared = List.of(new Decision.Deploy(deploy.job(), catalog));
+                    wake.run();
+                });
+            }
+            case Request.Drain drain
+            when state.member(drain.node()) == null -> refuse(asked, "no node named '" + drain.node() + "' is up");
+            case Request.Drain drain
+            when drain.draining()
+                    && state.members().stream()
+                                    .filter(m -> !m.draining() && !m.name().equals(drain.node()))
+                                    .count()
+                            < Trio.SIZE -> refuse(asked, "three copies need three nodes that are not draining");
+            case Request.Drain drain -> prepared = List.of(new Decision.Drain(drain.node(), drain.draining()));
+            case Request.AcceptReplay _ -> prepared = List.of(new Decision.AcceptReplay());
+            case Request.GetStatus _, Request.GetJob _, Request.Retire _ ->
+                refuse(asked, "this is not for the controller");
+        }
+    }
+
+    void decided() {
+        if (!proposed || current == null) return;
+        LOG.info(
+                "account '{}' did {}",
+                current.forward.account(),
+                current.forward.request().getClass().getSimpleName());
+        answer(current, new Reply.Done(current.forward.request().id()));
+        proposed = false;
+        current = null;
+    }
+
+    private void refuse(Asked asked, String problem) {
+        if (!asked.equals(current)) return;
+        answer(asked, new Reply.Refused(asked.forward.request().id(), Refusal.INVALID, problem));
+        current = null;
+    }
+
+    private void answer(Asked asked, Reply reply) {
+        office.send(asked.from, new ToMember.Answer(asked.forward.ticket(), reply));
+    }
+
+    /** Has a worker load and check a job. */
+    static void describe(
+            Office office,
+            JobSpec job,
+            @Nullable Catalog previous,
+            Consumer<String> refused,
+            Consumer<Catalog> accepted) {
+        Supplier<Described> work = () -> {
+            try {
+                return new Described(office.ports().engine().describe(job, previous), "");
+            } catch (IllegalArgumentException e) {
+                return new Described(null, String.valueOf(e.getMessage()));
+            }
+        };
+        office.ports().workers().run(Workers.Urgency.BARRIER, work, office.whileHeld(described -> {
+            if (described.catalog == null) refused.accept(described.problem);
+            else accepted.accept(described.catalog);
+        }));
+    }
+}

@@ -1,0 +1,148 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.member.Membership;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToMember;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Member;
+import io.tidetable.core.state.Trio;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides who is a member: admits new incarnations, expels dead ones, and sets aside those that hold up the rest. */
+final class Admissions {
+    private static final Logger LOG = LoggerFactory.getLogger(Admissions.class);
+    private static final long INVITE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private final Office office;
+    private final ClusterState state;
+    private final Roster roster;
+    private final Map<String, Member> joining = new TreeMap<>();
+    private final Set<String> retiring = new TreeSet<>();
+    private final Probation quarantine;
+    private long setAsideNanos;
+    private long invitedNanos;
+
+    Admissions(Office office, Roster roster) {
+        this.office = office;
+        this.roster = roster;
+        state = office.state();
+        quarantine = new Probation(office.tuning().stallAfter());
+        setAsideNanos = office.now() - office.tuning().stallAfter().toNanos();
+        invitedNanos = Lease.never(office.now());
+    }
+
+    /** After a restart of all, no node knows where the controller is. */
+    void invite() {
+        if (office.now() - invitedNanos < INVITE_NANOS) return;
+        invitedNanos = office.now();
+        Set<String> absent = new LinkedHashSet<>(office.config().seeds());
+        state.absent().stream()
+                .filter(peer -> !state.retired().contains(peer.name()))
+                .forEach(peer -> absent.add(peer.address()));
+        state.members().forEach(member -> absent.remove(member.peer().address()));
+        absent.forEach(address -> office.hail(
+                address, new ToMember.Invite(state.version(), office.self().address())));
+    }
+
+    /** @param awaited the nodes that some partition cannot do without, which no quarantine keeps out */
+    void join(ToController.Join join, Set<String> awaited) {
+        Peer peer = join.member().peer();
+        if (join.cluster() != 0 && join.cluster() != state.cluster()) {
+            office.hail(
+                    peer.address(),
+                    new ToMember.Barred(peer.incarnation(), Membership.foreignDisk(join.cluster(), state.cluster())));
+            return;
+        }
+        retire(join.retiring());
+        roster.alive(peer.name());
+        boolean needed =
+                awaited.contains(peer.name()) || state.members().size() < Trio.SIZE || peer.equals(office.self());
+        if (state.retired().contains(peer.name()))
+            office.hail(
+                    peer.address(),
+                    new ToMember.Barred(peer.incarnation(), "node '" + peer.name() + "' has been retired"));
+        else if (state.wasExpelled(peer)) office.hail(peer.address(), new ToMember.Expelled(peer.incarnation()));
+        else if (state.member(peer.name()) == null && (needed || !quarantine.holds(peer.name(), office.now())))
+            joining.put(peer.name(), join.member());
+    }
+
+    void retire(List<String> nodes) {
+        retiring.addAll(nodes);
+    }
+
+    List<Decision> changes() {
+        List<Decision> decisions = new ArrayList<>(0);
+        for (Member member : joining.values()) {
+            if (state.member(member.name()) != null || state.wasExpelled(member.peer())) continue;
+            LOG.info("admitting {}", member.peer());
+            decisions.add(new Decision.Admit(member));
+        }
+        joining.clear();
+        Set<Peer> leaving = new LinkedHashSet<>(roster.suspects());
+        for (String node : retiring) {
+            if (state.retired().contains(node)) continue;
+            decisions.add(new Decision.Retire(node));
+            office.ports().controlLog().retire(node);
+        }
+        retiring.clear();
+        for (String node : state.retired()) {
+            Member member = state.member(node);
+            if (member != null && mayExpel(member.peer())) leaving.add(member.peer());
+        }
+        if (leaving.isEmpty()) culprit().filter(this::setAside).ifPresent(leaving::add);
+        for (Peer peer : leaving) {
+            LOG.warn("expelling {}", peer);
+            decisions.add(new Decision.Expel(peer));
+        }
+        return decisions;
+    }
+
+    private boolean mayExpel(Peer peer) {
+        if (!peer.equals(office.self())) return true;
+        office.ports().controlLog().resign();
+        return false;
+    }
+
+    private boolean setAside(Peer peer) {
+        setAsideNanos = office.now();
+        if (!mayExpel(peer)) return false;
+        quarantine.begin(peer.name(), office.now());
+        office.tally().nodesSetAside++;
+        return true;
+    }
+
+    /** The node with a stalled disk, or at the end of the most stalled links. One at a time, so that overload sets off no storm. */
+    private Optional<Peer> culprit() {
+        long since = setAsideNanos + office.tuning().stallAfter().toNanos();
+        if (office.now() < since || state.members().size() <= Trio.SIZE) return Optional.empty();
+        Map<Peer, Integer> blame = new LinkedHashMap<>();
+        List<Peer> stalledDisks = new ArrayList<>(0);
+        roster.heartbeatsSince(since).forEach((peer, heartbeat) -> {
+            if (heartbeat.diskStalled()) stalledDisks.add(peer);
+            for (Peer other : heartbeat.stalled()) {
+                if (!state.isMember(other)) continue;
+                blame.merge(peer, 2, Integer::sum);
+                blame.merge(other, 3, Integer::sum);
+            }
+        });
+        // When most disks stall they are overloaded, and one fewer would not help.
+        if (!stalledDisks.isEmpty() && stalledDisks.size() * 2 < state.members().size())
+            return Optional.of(stalledDisks.getFirst());
+        blame.computeIfPresent(office.self(), (_, count) -> count - 2);
+        return blame.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
+    }
+}

@@ -1,0 +1,94 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Member;
+import io.tidetable.core.state.Placement;
+import io.tidetable.core.state.Trio;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Moves partitions while they serve, between epochs. A seat moves by replacing an heir, which a base checkpoint then
+ * fills. Ownership moves only to a whole heir that has warmed up. A slow owner's shadows are the same warm-ups.
+ */
+final class Balancer {
+    /** Ownership starts to move when two nodes' loads are this far apart, and goes on until they are level. */
+    private static final double TOLERANCE = 1.25;
+
+    private final Office office;
+    private final ClusterState state;
+    private final Roster roster;
+    private final Stragglers stragglers;
+    private final Map<Integer, Long> groomedNanos = new HashMap<>();
+    private boolean levelling;
+    private long lookedNanos;
+
+    Balancer(Office office, Roster roster, Stragglers stragglers) {
+        this.office = office;
+        this.state = office.state();
+        this.roster = roster;
+        this.stragglers = stragglers;
+        lookedNanos = office.now();
+    }
+
+    List<Decision> moves() {
+        if (office.now() - lookedNanos < 2 * state.intervalNanos() * 9 / 10
+                || !state.layout().settled()) return List.of();
+        lookedNanos = office.now();
+        Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
+        List<Member> fit = state.members().stream()
+                .filter(member ->
+                        !member.draining() && !stragglers.slow(member.name()) && heartbeats.containsKey(member.peer()))
+                .toList();
+        if (fit.size() < Trio.SIZE || heartbeats.size() < state.members().size()) return List.of();
+        Map<Integer, Decision> moves = new TreeMap<>();
+        promote(heartbeats, fit, moves);
+        boolean forLoad = office.tuning().balance();
+        new SeatMoves(state, new Seating(state, office.tuning().heirSpread()), fit, forLoad).plan(moves);
+        List<Decision.Groom> grooms = new OwnerMoves(state, fit, stragglers.costs())
+                .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? 1.05 : TOLERANCE);
+        levelling = !grooms.isEmpty() || (levelling && !groomedNanos.isEmpty());
+        for (Decision.Groom groom : grooms) {
+            moves.put(groom.partition(), groom);
+            if (stragglers.slow(
+                    state.placement(groom.partition()).assigned().owner().name())) office.tally().shadowsStarted++;
+        }
+        return List.copyOf(moves.values());
+    }
+
+    private void promote(Map<Peer, ToController.Heartbeat> heartbeats, List<Member> fit, Map<Integer, Decision> moves) {
+        Map<String, Set<Integer>> warm = new HashMap<>();
+        fit.forEach(member -> warm.put(
+                member.name(),
+                new HashSet<>(
+                        Objects.requireNonNull(heartbeats.get(member.peer())).warm())));
+        groomedNanos.keySet().removeIf(partition -> !state.placement(partition).hasSuccessor());
+        for (int partition = 0; partition < state.partitions(); partition++) {
+            Placement placement = state.placement(partition);
+            if (!placement.hasSuccessor()) continue;
+            Set<Integer> ready = warm.get(placement.successor());
+            long since = groomedNanos.computeIfAbsent(partition, _ -> office.now());
+            if (ready != null && ready.contains(partition)) {
+                List<String> trio = new ArrayList<>(placement.assigned().names());
+                Collections.swap(trio, 0, trio.indexOf(placement.successor()));
+                moves.put(partition, new Decision.Assign(partition, trio));
+                office.tally().partitionsMoved++;
+                if (stragglers.slow(placement.assigned().owner().name())) office.tally().shadowTakeovers++;
+            } else if (ready == null
+                    || office.now() - since > office.tuning().stallAfter().toNanos() * 20) {
+                // A warm-up holds back checkpoints, so it may not go on for ever.
+                moves.put(partition, new Decision.Groom(partition, ""));
+            }
+        }
+    }
+}

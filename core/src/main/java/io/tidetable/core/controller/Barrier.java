@@ -1,0 +1,230 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Proposal;
+import io.tidetable.wire.Status;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Drives epochs, one at a time.
+ *
+ * <pre>
+ * waiting -> gathering reports -> open -> committing -> waiting
+ *            gathering reports -> waiting, if there is nothing to do
+ * gathering or open -> waiting, when a decision raises the generation
+ * </pre>
+ */
+final class Barrier {
+    private enum Phase {
+        WAITING,
+        GATHERING,
+        OPEN,
+        COMMITTING
+    }
+
+    /** A member that reports later than this share of the interval is left to the next epoch. */
+    private static final int GRACE_DIVISOR = 5;
+
+    private static final int HOT_KEYS = 8;
+
+    private final Office office;
+    private final ClusterState state;
+    private final Roster roster;
+    private final Stragglers stragglers;
+    private final Runnable wake;
+    private final Map<Peer, ToController.Report> reports = new LinkedHashMap<>();
+    private final Map<Peer, ToController.Prepared> prepared = new LinkedHashMap<>();
+    private Phase phase = Phase.WAITING;
+    private Manifest manifest;
+    private CommittedEpoch epoch = new CommittedEpoch(0, 0);
+    private List<String> full = List.of();
+    private boolean quiet;
+    private long tick;
+    private long dueNanos;
+    private long tickNanos;
+    private long openNanos;
+    private long preparedNanos;
+
+    Barrier(Office office, Roster roster, Stragglers stragglers, Runnable wake) {
+        this.office = office;
+        this.state = office.state();
+        this.roster = roster;
+        this.stragglers = stragglers;
+        this.wake = wake;
+        manifest = Manifest.of(Map.of(), state, false);
+        tick = office.ports().host().randomLong();
+        dueNanos = office.now();
+    }
+
+    /** Call only while no proposal is in flight, so that an epoch opens on the state that it will commit to. */
+    void advance() {
+        long now = office.now();
+        if (phase == Phase.WAITING && now >= dueNanos && state.layout().settled()) {
+            gather(now);
+        } else if (phase == Phase.GATHERING
+                && (reports.size() == state.members().size()
+                        || now - tickNanos >= state.intervalNanos() / GRACE_DIVISOR)) {
+            open(now);
+        }
+    }
+
+    private void gather(long now) {
+        phase = Phase.GATHERING;
+        tickNanos = now;
+        // Keeps the beat, but does not make up for missed ticks.
+        dueNanos = now - dueNanos < state.intervalNanos() / GRACE_DIVISOR
+                ? dueNanos + state.intervalNanos()
+                : now + state.intervalNanos();
+        reports.clear();
+        var message = new ToRunner.Tick(++tick, state.version());
+        state.members().forEach(member -> office.send(member.peer(), message));
+        office.after(state.intervalNanos() / GRACE_DIVISOR, wake);
+        office.after(dueNanos - now, wake);
+    }
+
+    void reported(Peer from, ToController.Report report) {
+        if (phase == Phase.GATHERING && report.tick() == tick) reports.put(from, report);
+    }
+
+    private void open(long now) {
+        full = reports.entrySet().stream()
+                .filter(entry -> entry.getValue().full())
+                .map(entry -> entry.getKey().name())
+                .toList();
+        manifest = Manifest.of(reports, state, full.isEmpty());
+        // A late member may hold updates. Expiry needs batch time to pass, and accepted state a new epoch.
+        quiet = manifest.attempts().isEmpty()
+                && reports.size() == state.members().size()
+                && reports.values().stream().noneMatch(ToController.Report::hasUpdates)
+                && state.acceptedEpoch() <= state.committed()
+                && state.job().catalog().tables().stream().allMatch(table -> table.expiryMillis() == 0);
+        if (quiet) {
+            office.tally().hotKeys = List.of();
+            finish();
+            return;
+        }
+        phase = Phase.OPEN;
+        openNanos = now;
+        prepared.clear();
+        stragglers.opened();
+        epoch = new CommittedEpoch(
+                state.nextEpoch(),
+                Math.max(
+                        office.ports().host().wallMillis(),
+                        state.recent(1).getFirst().timeMillis() + 1));
+        var message = new ToRunner.Open(state.version(), epoch, manifest.attempts());
+        state.layout().owners().forEach(owner -> office.send(owner, message));
+    }
+
+    void ran(Peer from, long number) {
+        if (phase == Phase.OPEN && number == epoch.epoch()) stragglers.ran(from, office.now() - openNanos);
+    }
+
+    void prepared(Peer from, ToController.Prepared report) {
+        if (phase == Phase.OPEN && report.epoch() == epoch.epoch()) prepared.put(from, report);
+    }
+
+    /** The commit to propose, once every owner has prepared. */
+    Optional<Decision> commit() {
+        if (phase != Phase.OPEN || prepared.size() < state.layout().owners().size()) return Optional.empty();
+        phase = Phase.COMMITTING;
+        preparedNanos = office.now();
+        BitSet touched = new BitSet();
+        prepared.values().forEach(report -> report.touched().forEach(partition -> touched.set(partition.partition())));
+        return Optional.of(new Decision.Commit(epoch, touched.toByteArray(), manifest.consumed()));
+    }
+
+    /** Call after each of this controller's proposals has taken effect. */
+    void decided(Proposal proposal) {
+        if (proposal.decisions().stream().noneMatch(Decision.Commit.class::isInstance)) return;
+        finish();
+        stragglers.committed(prepared);
+        Tally tally = office.tally();
+        tally.discardedAttempts += manifest.discarded();
+        tally.deadLetters += prepared.values().stream()
+                .mapToLong(ToController.Prepared::deadLetters)
+                .sum();
+        tally.hotKeys = prepared.values().stream()
+                .flatMap(report -> report.hotKeys().stream())
+                .sorted(Comparator.comparingLong(Status.HotKey::records).reversed())
+                .limit(HOT_KEYS)
+                .map(hot -> new Status.HotKey(
+                        hot.table(),
+                        hot.key(),
+                        hot.records(),
+                        Math.min(1, (double) hot.records() / Math.max(1, manifest.events()))))
+                .toList();
+        long updates = prepared.values().stream()
+                .mapToLong(ToController.Prepared::updates)
+                .sum();
+        tally.committed(new Status.EpochTiming(
+                epoch.epoch(),
+                epoch.timeMillis(),
+                manifest.events(),
+                updates,
+                millis(openNanos - tickNanos),
+                millis(preparedNanos - openNanos),
+                millis(office.now() - preparedNanos)));
+    }
+
+    private static int millis(long nanos) {
+        return (int) TimeUnit.NANOSECONDS.toMillis(nanos);
+    }
+
+    /** A member reported after the tick, so the tick less an age is never later than that input's arrival. */
+    private void finish() {
+        phase = Phase.WAITING;
+        Map<Peer, Long> covered = new HashMap<>();
+        manifest.leftBehindNanos().forEach((peer, age) -> covered.put(peer, tickNanos - age));
+        roster.covered(covered);
+    }
+
+    /** Gives up the tick or epoch under way, and tries again as soon as it can. Returns whether an epoch was open. */
+    boolean interrupt() {
+        boolean wasOpen = phase == Phase.OPEN;
+        if (wasOpen) office.tally().abortedEpochs++;
+        if (phase != Phase.WAITING) dueNanos = office.now();
+        phase = Phase.WAITING;
+        return wasOpen;
+    }
+
+    boolean betweenEpochs() {
+        return phase == Phase.WAITING;
+    }
+
+    /** Whether no commit is to be expected soon. */
+    boolean idle() {
+        return phase == Phase.WAITING && (quiet || !state.layout().settled());
+    }
+
+    List<String> waitingFor() {
+        return phase != Phase.OPEN
+                ? List.of()
+                : state.layout().owners().stream()
+                        .filter(owner -> !prepared.containsKey(owner))
+                        .map(Peer::name)
+                        .toList();
+    }
+
+    List<String> problems() {
+        List<String> problems = new ArrayList<>(0);
+        if (!full.isEmpty()) problems.add("input is pushed back on, because memory is at its limit on " + full);
+        long openFor = office.now() - openNanos;
+        if (phase == Phase.OPEN && openFor > 2 * state.intervalNanos())
+            problems.add("epoch %d has waited %d ms for %s".formatted(epoch.epoch(), millis(openFor), waitingFor()));
+        return problems;
+    }
+}

@@ -1,0 +1,187 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.NodeConfig;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToMember;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Proposal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns what the members report into decisions, one proposal at a time, and tells the members what was decided. */
+final class Controller {
+    private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+    private static final Duration POLL = Duration.ofMillis(25);
+
+    private final Office office;
+    private final ClusterState state;
+    private final Roster roster;
+    private final Admissions admissions;
+    private final Stragglers stragglers;
+    private final Barrier barrier;
+    private final Balancer balancer;
+    private final Planner planner;
+    private final AdminDesk admin;
+    private final List<Decision> activations = new ArrayList<>();
+    private final List<Decision> checkpoints = new ArrayList<>();
+    private @Nullable Proposal inFlight;
+    private ToMember.@Nullable State image;
+    private boolean installed;
+
+    Controller(Office office) {
+        this.office = office;
+        state = office.state();
+        roster = new Roster(office);
+        admissions = new Admissions(office, roster);
+        stragglers = new Stragglers(office);
+        barrier = new Barrier(office, roster, stragglers, this::step);
+        balancer = new Balancer(office, roster, stragglers);
+        planner = new Planner(
+                state,
+                office.tuning().heirSpread(),
+                Math.max(Planner.LEAST_NODES, office.config().seeds().size()));
+        admin = new AdminDesk(office, this::step);
+    }
+
+    Office office() {
+        return office;
+    }
+
+    void start() {
+        if (state.cluster() != 0) {
+            takeOver(List.of());
+            return;
+        }
+        NodeConfig.Founding founding = office.config().founding();
+        AdminDesk.describe(
+                office,
+                founding.job(),
+                null,
+                problem -> office.ports().host().halt("the job cannot run: " + problem),
+                catalog -> {
+                    long cluster = office.ports().host().randomLong() >>> 1 | 1;
+                    takeOver(List.of(
+                            new Decision.Found(cluster, founding.partitions(), founding.intervalMillis()),
+                            new Decision.Deploy(founding.job(), catalog)));
+                });
+    }
+
+    /** R3: first abort whatever the predecessor may have opened. */
+    private void takeOver(List<Decision> founding) {
+        List<Decision> decisions = new ArrayList<>(founding);
+        if (founding.isEmpty()) decisions.add(new Decision.Abort());
+        decisions.add(new Decision.Takeover(office.self()));
+        propose(decisions);
+    }
+
+    private void propose(List<Decision> decisions) {
+        inFlight = new Proposal(state.version(), office.ports().host().randomLong(), decisions);
+        office.ports().controlLog().propose(Proposal.CODEC.encode(inFlight));
+    }
+
+    /** Takes a proposal that has changed the state. Returns false if it is not this controller's. */
+    boolean decided(Proposal proposal) {
+        if (inFlight == null || inFlight.nonce() != proposal.nonce()) return false;
+        inFlight = null;
+        var decided = new ToMember.Decided(proposal);
+        state.members().forEach(member -> office.send(member.peer(), decided));
+        roster.follow();
+        barrier.decided(proposal);
+        admin.decided();
+        if (!installed) {
+            installed = true;
+            LOG.info(
+                    "{} is the controller of cluster {}, at epoch {}",
+                    office.self(),
+                    Long.toHexString(state.cluster()),
+                    state.committed());
+            poll();
+        }
+        step();
+        return true;
+    }
+
+    private void poll() {
+        roster.age();
+        admissions.invite();
+        step();
+        office.after(POLL.toNanos(), this::poll);
+    }
+
+    void receive(Peer from, ToController message) {
+        if (!installed) return;
+        if (message instanceof ToController.Join join) admissions.join(join, planner.awaited());
+        if (!state.isMember(from)) return;
+        switch (message) {
+            case ToController.Join _ -> {}
+            case ToController.WantState _ -> office.send(from, image());
+            case ToController.Heartbeat heartbeat -> {
+                roster.heard(from, heartbeat);
+                admissions.retire(heartbeat.retiring());
+                return;
+            }
+            case ToController.Report report -> barrier.reported(from, report);
+            case ToController.Ran ran -> barrier.ran(from, ran.epoch());
+            case ToController.Prepared prepared -> barrier.prepared(from, prepared);
+            case ToController.Activated activated -> activations.addAll(activated.segments());
+            case ToController.Checkpointed done -> checkpoints.add(done.checkpoint());
+            case ToController.Forward forward
+            when forward.request() instanceof Request.GetStatus -> {
+                Status status = new StatusBoard(office, roster, stragglers)
+                        .status(barrier.waitingFor(), planner.awaited(), barrier.problems());
+                office.send(
+                        from,
+                        new ToMember.Answer(
+                                forward.ticket(),
+                                new Reply.StatusReport(forward.request().id(), status)));
+            }
+            case ToController.Forward forward -> admin.request(from, forward);
+        }
+        step();
+    }
+
+    private ToMember.State image() {
+        if (image == null || image.version() != state.version())
+            image = new ToMember.State(state.version(), state.snapshot());
+        return image;
+    }
+
+    /** Proposes the most pressing thing, or else moves the barrier on. */
+    private void step() {
+        if (inFlight != null || !installed) return;
+        List<Decision> decisions = new ArrayList<>();
+        barrier.commit().ifPresent(decisions::add);
+        if (decisions.isEmpty()) decisions.addAll(repairs());
+        if (decisions.isEmpty() && barrier.betweenEpochs()) decisions.addAll(balancer.moves());
+        // Checkpoints ride with the next commit, so that they cost no round of their own while epochs run.
+        if (!decisions.isEmpty() || barrier.idle()) {
+            decisions.addAll(0, checkpoints);
+            checkpoints.clear();
+        }
+        if (decisions.isEmpty()) {
+            barrier.advance();
+            return;
+        }
+        if (decisions.stream().anyMatch(Decision.Disruptive.class::isInstance) && barrier.interrupt())
+            decisions.addFirst(new Decision.Abort());
+        propose(decisions);
+    }
+
+    private List<Decision> repairs() {
+        List<Decision> decisions = new ArrayList<>(activations);
+        activations.clear();
+        decisions.addAll(admissions.changes());
+        if (decisions.isEmpty()) decisions.addAll(planner.repairs());
+        if (decisions.isEmpty()) decisions.addAll(admin.next());
+        return decisions;
+    }
+}

@@ -1,0 +1,57 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.NodeConfig;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.port.ControlLog;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.Ports;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Proposal;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a controller for as long as this node leads the control log. Each term of office starts afresh. */
+public final class Leadership implements ControlLog.Listener {
+    private final NodeConfig config;
+    private final Ports ports;
+    private @Nullable Controller controller;
+
+    public Leadership(NodeConfig config, Ports ports) {
+        this.config = config;
+        this.ports = ports;
+    }
+
+    @Override
+    public void leading(byte[] snapshot) {
+        ClusterState state = new ClusterState();
+        state.restore(snapshot);
+        takeOffice(state);
+    }
+
+    private void takeOffice(ClusterState state) {
+        following();
+        controller = new Controller(new Office(config, ports, state));
+        controller.start();
+    }
+
+    @Override
+    public void committed(byte[] record) {
+        if (controller == null) return;
+        Office office = controller.office();
+        Proposal proposal = Proposal.CODEC.decode(record);
+        if (!office.state().apply(proposal)) return;
+        // A proposal from an earlier term of office has committed late, and voided ours.
+        if (!controller.decided(proposal)) takeOffice(office.state());
+    }
+
+    @Override
+    public void following() {
+        if (controller != null) controller.office().leave();
+        controller = null;
+    }
+
+    /** Returns whether this node is the controller. */
+    public boolean receive(Peer from, ToController message) {
+        if (controller != null) controller.receive(from, message);
+        return controller != null;
+    }
+}

@@ -1,0 +1,70 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Span;
+import io.tidetable.core.state.StreamId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * R1: the attempts that an epoch admits. Each continues its stream from the committed offset, and no two overlap.
+ *
+ * @param attempts in the order of R4
+ * @param leftBehindNanos for each reporting member, the age of its oldest input that is not admitted
+ * @param discarded attempts that lost to another of the same range
+ */
+record Manifest(
+        List<ToRunner.AttemptId> attempts,
+        List<Decision.Consumed> consumed,
+        long events,
+        Map<Peer, Long> leftBehindNanos,
+        int discarded) {
+    private record Offer(Peer reader, ToController.Range range) {}
+
+    /** @param reports in order of arrival, so that of two attempts the first to report wins */
+    static Manifest of(Map<Peer, ToController.Report> reports, ClusterState state, boolean admitInput) {
+        Map<StreamId, List<Offer>> offers = new TreeMap<>();
+        Map<Peer, Long> leftBehind = new HashMap<>();
+        reports.forEach((reader, report) -> {
+            leftBehind.put(reader, report.backlogNanos());
+            report.ranges()
+                    .forEach(range -> offers.computeIfAbsent(range.stream(), _ -> new ArrayList<>())
+                            .add(new Offer(reader, range)));
+        });
+        List<ToRunner.AttemptId> attempts = new ArrayList<>();
+        List<Decision.Consumed> consumed = new ArrayList<>();
+        long events = 0;
+        int discarded = 0;
+        for (Map.Entry<StreamId, List<Offer>> stream : offers.entrySet()) {
+            long next = state.stream(stream.getKey()).next();
+            List<Span> spans = new ArrayList<>();
+            List<Offer> passedOver = new ArrayList<>(0);
+            stream.getValue()
+                    .sort(Comparator.comparingLong(offer -> offer.range.span().from()));
+            for (Offer offer : stream.getValue()) {
+                if (admitInput && offer.range.span().from() == next) {
+                    attempts.add(new ToRunner.AttemptId(offer.reader.incarnation(), offer.range.attempt()));
+                    spans.add(offer.range.span());
+                    events += offer.range.events();
+                    next = offer.range.span().to();
+                } else {
+                    passedOver.add(offer);
+                }
+            }
+            for (Offer offer : passedOver) {
+                if (offer.range.span().from() < next) discarded++;
+                if (offer.range.span().to() > next) leftBehind.merge(offer.reader, offer.range.ageNanos(), Math::max);
+            }
+            if (!spans.isEmpty()) consumed.add(new Decision.Consumed(stream.getKey(), spans));
+        }
+        return new Manifest(attempts, consumed, events, leftBehind, discarded);
+    }
+}

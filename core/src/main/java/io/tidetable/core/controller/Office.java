@@ -1,0 +1,90 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.NodeConfig;
+import io.tidetable.core.Tuning;
+import io.tidetable.core.message.Envelope;
+import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToMember;
+import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Lane;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.Ports;
+import io.tidetable.core.state.ClusterState;
+import java.util.function.Consumer;
+
+/** What the controller's parts share during one term of office. Its state is the control log's, ahead of any member's. */
+final class Office {
+    private final NodeConfig config;
+    private final Ports ports;
+    private final ClusterState state;
+    private final Tally tally = new Tally();
+    private final long startNanos;
+    private boolean left;
+
+    Office(NodeConfig config, Ports ports, ClusterState state) {
+        this.config = config;
+        this.ports = ports;
+        this.state = state;
+        startNanos = now();
+    }
+
+    NodeConfig config() {
+        return config;
+    }
+
+    Peer self() {
+        return config.self();
+    }
+
+    Tuning tuning() {
+        return config.tuning();
+    }
+
+    Ports ports() {
+        return ports;
+    }
+
+    ClusterState state() {
+        return state;
+    }
+
+    Tally tally() {
+        return tally;
+    }
+
+    long now() {
+        return ports.host().nanos();
+    }
+
+    /** For how long this office has been held. */
+    long sinceNanos() {
+        return now() - startNanos;
+    }
+
+    void leave() {
+        left = true;
+    }
+
+    /** Wraps a callback so that it does nothing after this term of office. */
+    <T> Consumer<T> whileHeld(Consumer<T> callback) {
+        return value -> {
+            if (!left) callback.accept(value);
+        };
+    }
+
+    void after(long nanos, Runnable task) {
+        ports.host().after(nanos, () -> {
+            if (!left) task.run();
+        });
+    }
+
+    /** Only an epoch's messages wait for the receiver to know the generation. */
+    void send(Peer to, Message message) {
+        ports.links()
+                .send(to, Lane.PROMPT, new Envelope(message instanceof ToRunner ? state.generation() : 0, message));
+    }
+
+    void hail(String address, ToMember message) {
+        ports.links().hail(address, new Envelope(0, message));
+    }
+}

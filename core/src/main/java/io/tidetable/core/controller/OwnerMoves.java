@@ -1,0 +1,68 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Member;
+import io.tidetable.core.state.Placement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Chooses heirs to warm up: for every partition of an unfit owner, and to level the load of the rest. */
+final class OwnerMoves {
+    private final ClusterState state;
+    private final double[] costs;
+    private final Map<String, Double> weights = new HashMap<>();
+    private final Map<String, Double> loads = new HashMap<>();
+
+    OwnerMoves(ClusterState state, List<Member> fit, double[] costs) {
+        this.state = state;
+        this.costs = costs;
+        fit.forEach(member -> weights.put(member.name(), member.weight()));
+        for (int partition = 0; partition < costs.length; partition++) {
+            Placement placement = state.placement(partition);
+            loads.merge(
+                    placement.hasSuccessor()
+                            ? placement.successor()
+                            : placement.assigned().owner().name(),
+                    costs[partition],
+                    Double::sum);
+        }
+    }
+
+    /** @param tolerance how many times the heir's load after the move the owner's must be before it */
+    List<Decision.Groom> plan(Set<Integer> busy, double tolerance) {
+        List<Decision.Groom> grooms = new ArrayList<>();
+        int warming = (int) IntStream.range(0, costs.length)
+                .filter(p -> state.placement(p).hasSuccessor() && !busy.contains(p))
+                .count();
+        int budget = Math.max(2, costs.length / 64) - warming;
+        for (int partition = 0; partition < costs.length; partition++) {
+            Placement placement = state.placement(partition);
+            if (busy.contains(partition) || placement.hasSuccessor()) continue;
+            String owner = placement.assigned().owner().name();
+            double cost = costs[partition];
+            Optional<String> heir = placement.whole().stream()
+                    .filter(node -> !node.equals(owner) && weights.containsKey(node))
+                    .min(Comparator.comparingDouble(node -> load(node, cost)));
+            if (heir.isEmpty()) continue;
+            if (weights.containsKey(owner)) {
+                if (budget <= 0 || load(owner, 0) <= tolerance * load(heir.get(), cost)) continue;
+                budget--;
+            }
+            loads.merge(owner, -cost, Double::sum);
+            loads.merge(heir.get(), cost, Double::sum);
+            grooms.add(new Decision.Groom(partition, heir.get()));
+        }
+        return grooms;
+    }
+
+    private double load(String node, double more) {
+        return (loads.getOrDefault(node, 0.0) + more) / weights.getOrDefault(node, 1.0);
+    }
+}

@@ -1,0 +1,92 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Member;
+import io.tidetable.core.state.Placement;
+import io.tidetable.core.state.Trio;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Gives a new term to each partition whose trio has lost a member, and the first term to a new cluster's partitions. */
+final class Planner {
+    static final int LEAST_NODES = 5;
+
+    private final ClusterState state;
+    private final int spread;
+    private final int founders;
+    private final Set<String> awaited = new TreeSet<>();
+    private long plannedFor = -1;
+
+    /** @param founders how many members a new cluster waits for */
+    Planner(ClusterState state, int spread, int founders) {
+        this.state = state;
+        this.spread = spread;
+        this.founders = founders;
+    }
+
+    /** R13: the absent machines that some partition cannot do without. */
+    Set<String> awaited() {
+        return awaited;
+    }
+
+    List<Decision> repairs() {
+        if (plannedFor == state.version()) return List.of();
+        plannedFor = state.version();
+        awaited.clear();
+        if (state.layout().settled()) return List.of();
+        boolean enough = state.members().size() >= (state.layout().owners().isEmpty() ? founders : Trio.SIZE);
+        Seating seating = new Seating(state, spread);
+        List<Decision> decisions = new ArrayList<>();
+        for (int partition = 0; partition < state.partitions(); partition++) {
+            Placement placement = state.placement(partition);
+            List<String> absent = absent(placement);
+            awaited.addAll(absent);
+            boolean intact = placement.assigned().term() > 0
+                    && placement.assigned().peers().stream().allMatch(state::isMember);
+            if (intact || !absent.isEmpty() || !enough) continue;
+            seating.count(placement.assigned().names(), -1);
+            List<String> trio = trio(placement, seating);
+            seating.count(trio, 1);
+            decisions.add(new Decision.Assign(partition, trio));
+        }
+        return decisions;
+    }
+
+    /** R12: with no member of the active trio left that has run without a break, the log's tail needs all three. */
+    private List<String> absent(Placement placement) {
+        if (placement.active().peers().stream().anyMatch(state::isMember)) return List.of();
+        return placement.active().names().stream()
+                .filter(name -> state.member(name) == null && !state.retired().contains(name))
+                .toList();
+    }
+
+    private List<String> trio(Placement placement, Seating seating) {
+        // A restarted node keeps its seat, since its disk may well hold the history.
+        List<String> trio = new ArrayList<>(placement.assigned().names().stream()
+                .filter(name -> state.member(name) != null)
+                .toList());
+        String owner = owner(placement, trio, seating);
+        trio.remove(owner);
+        trio.addFirst(owner);
+        while (trio.size() < Trio.SIZE) trio.add(seating.heir(trio));
+        return trio;
+    }
+
+    private String owner(Placement placement, List<String> seated, Seating seating) {
+        if (seated.isEmpty())
+            return seating.owner(state.members().stream().map(Member::name).toList());
+        if (state.isMember(placement.assigned().owner()))
+            return placement.assigned().owner().name();
+        List<String> whole = placement.assigned().peers().stream()
+                .filter(state::isMember)
+                .map(Peer::name)
+                .filter(placement.whole()::contains)
+                .toList();
+        if (whole.contains(placement.successor())) return placement.successor();
+        return whole.isEmpty() ? seated.getFirst() : seating.owner(whole);
+    }
+}

@@ -1,0 +1,153 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToMember;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Member;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What the controller has heard from each member, and the leases that it grants in return. */
+final class Roster {
+    /** A longer gap between two looks means that the controller was held up, which is not the members' fault. */
+    private static final long LONGEST_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final class Contact {
+        ToController.@Nullable Heartbeat heartbeat;
+        long heardNanos;
+        long silentNanos;
+
+        /** All input that reached it before this is committed. */
+        long coveredNanos;
+    }
+
+    private final Office office;
+    private final ClusterState state;
+    private final Map<Peer, Contact> contacts = new LinkedHashMap<>();
+    private final Map<String, Long> signOfLife = new HashMap<>();
+    private final Peer predecessor;
+    private long lookedNanos;
+    private long horizonNanos;
+    private long horizonEpoch;
+    private boolean first = true;
+
+    Roster(Office office) {
+        this.office = office;
+        state = office.state();
+        predecessor = state.controller();
+        lookedNanos = office.now();
+        horizonNanos = Lease.never(lookedNanos);
+    }
+
+    /** Call after each decision. */
+    void follow() {
+        boolean changed = contacts.keySet().removeIf(peer -> !state.isMember(peer)) || first;
+        for (Member member : state.members()) {
+            if (contacts.containsKey(member.peer())) continue;
+            Contact contact = new Contact();
+            // A newcomer has taken no input yet. Of the others nothing is known.
+            contact.coveredNanos = first ? horizonNanos : office.now();
+            // An election took place because the predecessor fell silent.
+            if (first && member.peer().equals(predecessor))
+                contact.silentNanos = office.tuning().suspectAfter().toNanos() / 2;
+            contacts.put(member.peer(), contact);
+            changed = true;
+        }
+        first = false;
+        if (changed) office.ports().controlLog().candidates(List.copyOf(contacts.keySet()));
+    }
+
+    void age() {
+        long now = office.now();
+        long elapsed = Math.min(now - lookedNanos, LONGEST_LOOK_NANOS);
+        lookedNanos = now;
+        contacts.values().forEach(contact -> contact.silentNanos += elapsed);
+    }
+
+    void heard(Peer from, ToController.Heartbeat heartbeat) {
+        Contact contact = Objects.requireNonNull(contacts.get(from));
+        contact.heartbeat = heartbeat;
+        contact.heardNanos = office.now();
+        contact.silentNanos = 0;
+        alive(from.name());
+        grant(from, contact, majorityHeardNanos());
+    }
+
+    void alive(String node) {
+        signOfLife.put(node, office.now());
+    }
+
+    /** The members that are dead or have been silent for too long. */
+    List<Peer> suspects() {
+        long limit = office.tuning().suspectAfter().toNanos();
+        List<Peer> suspects = new ArrayList<>(0);
+        contacts.forEach((peer, contact) -> {
+            boolean replaced = peer.name().equals(office.self().name());
+            if (!peer.equals(office.self())
+                    && (replaced
+                            || contact.silentNanos > limit
+                            || office.ports().links().gone(peer))) suspects.add(peer);
+        });
+        return suspects;
+    }
+
+    /** The latest heartbeat of each member that has sent one since that moment. */
+    Map<Peer, ToController.Heartbeat> heartbeatsSince(long nanos) {
+        Map<Peer, ToController.Heartbeat> latest = new LinkedHashMap<>();
+        contacts.forEach((peer, contact) -> {
+            if (contact.heartbeat != null && contact.heardNanos >= nanos) latest.put(peer, contact.heartbeat);
+        });
+        return latest;
+    }
+
+    Map<Peer, ToController.Heartbeat> heartbeats() {
+        return heartbeatsSince(Long.MIN_VALUE);
+    }
+
+    /** R11: the committed epoch holds each of these members' input up to that moment. The horizon is the earliest of all. */
+    void covered(Map<Peer, Long> upToNanos) {
+        long earliest = office.now();
+        for (Map.Entry<Peer, Contact> entry : contacts.entrySet()) {
+            Contact contact = entry.getValue();
+            contact.coveredNanos =
+                    Math.max(contact.coveredNanos, upToNanos.getOrDefault(entry.getKey(), Long.MIN_VALUE));
+            earliest = Math.min(earliest, contact.coveredNanos);
+        }
+        horizonNanos = Math.max(horizonNanos, earliest);
+        horizonEpoch = state.committed();
+        long majority = majorityHeardNanos();
+        contacts.forEach((peer, contact) -> grant(peer, contact, majority));
+    }
+
+    long horizonNanos() {
+        return horizonNanos;
+    }
+
+    /** A heartbeat was sent before it was heard, so moving a time by that difference can only make it earlier than it was. */
+    private void grant(Peer peer, Contact contact, long majorityNanos) {
+        if (contact.heartbeat == null) return;
+        long toMemberClock = contact.heartbeat.sentNanos() - contact.heardNanos;
+        long until = Math.min(contact.heardNanos, majorityNanos) + Lease.LENGTH.toNanos();
+        office.send(peer, new ToMember.Lease(until + toMemberClock, horizonEpoch, horizonNanos + toMemberClock));
+    }
+
+    /** P7: a controller that is itself cut off must not keep its side's leases alive. */
+    private long majorityHeardNanos() {
+        long now = office.now();
+        alive(office.self().name());
+        long[] heard = office.ports().controlLog().voters().stream()
+                .distinct()
+                .mapToLong(name -> signOfLife.getOrDefault(name, Lease.never(now)))
+                .sorted()
+                .toArray();
+        return heard.length < Planner.LEAST_NODES / 2 + 1 ? Lease.never(now) : heard[(heard.length - 1) / 2];
+    }
+}

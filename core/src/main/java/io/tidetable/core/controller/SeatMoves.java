@@ -1,0 +1,74 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Member;
+import io.tidetable.core.state.Placement;
+import io.tidetable.core.state.Trio;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Chooses heirs' seats to move: off nodes that are unfit, and from nodes with more than their share to those with less. */
+record SeatMoves(ClusterState state, Seating seating, List<Member> fit, boolean forLoad) {
+    /** Adds to the moves, leaving alone the partitions that have one. */
+    void plan(Map<Integer, Decision> moves) {
+        Map<String, Double> share = shares();
+        int repairing = (int) IntStream.range(0, state.partitions())
+                .filter(p -> !state.placement(p).fullyCopied())
+                .count();
+        int budget = Math.max(4, state.partitions() / 16) - repairing;
+        Comparator<Member> neediest = Comparator.comparingDouble(member -> surplus(member.name(), share));
+        // The first pass keeps each owner's heirs among its neighbours.
+        for (boolean nearOnly : new boolean[] {true, false}) {
+            List<Member> takers = fit.stream().sorted(neediest).toList();
+            for (int partition = 0; partition < state.partitions() && budget > 0; partition++) {
+                Placement placement = state.placement(partition);
+                if (moves.containsKey(partition) || placement.hasSuccessor() || !placement.fullyCopied()) continue;
+                Optional<List<String>> better = improve(placement.assigned().names(), takers, share, nearOnly);
+                if (better.isEmpty()) continue;
+                seating.count(placement.assigned().names(), -1);
+                seating.count(better.get(), 1);
+                moves.put(partition, new Decision.Assign(partition, better.get()));
+                takers = fit.stream().sorted(neediest).toList();
+                budget--;
+            }
+        }
+    }
+
+    private Optional<List<String>> improve(
+            List<String> trio, List<Member> takers, Map<String, Double> share, boolean nearOnly) {
+        String giver = Collections.max(
+                trio.subList(1, Trio.SIZE),
+                Comparator.comparingDouble(node -> share.containsKey(node) ? surplus(node, share) : Double.MAX_VALUE));
+        boolean unfit = !share.containsKey(giver);
+        if (!unfit && !forLoad) return Optional.empty();
+        List<String> staying = trio.stream().filter(node -> !node.equals(giver)).toList();
+        for (Member taker : takers) {
+            double margin = Math.max(2, share.getOrDefault(taker.name(), 0.0) / 10);
+            if (!unfit && surplus(giver, share) - surplus(taker.name(), share) < margin) break;
+            if (trio.contains(taker.name()) || (nearOnly && !seating.near(trio.getFirst(), taker.name()))) continue;
+            boolean narrows =
+                    seating.sharesDomain(taker, staying) && !seating.sharesDomain(seating.member(giver), staying);
+            if (narrows && (nearOnly || !unfit)) continue;
+            return Optional.of(List.of(staying.get(0), staying.get(1), taker.name()));
+        }
+        return Optional.empty();
+    }
+
+    private double surplus(String node, Map<String, Double> share) {
+        return seating.seats(node) - share.getOrDefault(node, 0.0);
+    }
+
+    private Map<String, Double> shares() {
+        double weight = fit.stream().mapToDouble(Member::weight).sum();
+        return fit.stream()
+                .collect(Collectors.toMap(
+                        Member::name,
+                        member -> Math.min(1, Trio.SIZE * member.weight() / weight) * state.partitions()));
+    }
+}

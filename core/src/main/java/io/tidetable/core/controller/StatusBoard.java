@@ -1,0 +1,164 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.Tuning;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.port.ControlLog;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Member;
+import io.tidetable.core.state.Placement;
+import io.tidetable.wire.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Puts together the cluster's status. */
+public final class StatusBoard {
+    private static final Status.NodeLoad NO_LOAD = new Status.NodeLoad(0, 0, 0, 0, 0, 0, 0, 0);
+    private static final int MOST_PROBLEMS = 32;
+
+    private final Office office;
+    private final Roster roster;
+    private final Stragglers stragglers;
+
+    StatusBoard(Office office, Roster roster, Stragglers stragglers) {
+        this.office = office;
+        this.roster = roster;
+        this.stragglers = stragglers;
+    }
+
+    Status status(List<String> barrier, Set<String> awaited, List<String> barrierProblems) {
+        ClusterState state = office.state();
+        Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
+        ControlLog controlLog = office.ports().controlLog();
+        List<Status.NodeStatus> nodes = nodes(
+                state,
+                controlLog.voters(),
+                stragglers::slow,
+                peer -> Optional.ofNullable(heartbeats.get(peer))
+                        .map(ToController.Heartbeat::load)
+                        .orElse(NO_LOAD));
+        Status.Partitions partitions = partitions(state, nodes);
+        long lagNanos = office.now() - roster.horizonNanos();
+        boolean fresh = lagNanos <= 2 * state.intervalNanos();
+        List<String> problems = new ArrayList<>();
+        if (!awaited.isEmpty())
+            problems.add("waiting for " + awaited
+                    + ", without which some update logs cannot be recovered; retire a machine that is gone for good");
+        if (state.members().size() < Planner.LEAST_NODES)
+            problems.add("only %d nodes are up, and the promises need %d"
+                    .formatted(state.members().size(), Planner.LEAST_NODES));
+        if (!controlLog.problem().isEmpty()) problems.add(controlLog.problem());
+        if (partitions.recovering() > 0) problems.add(partitions.recovering() + " partitions are recovering");
+        if (partitions.shortOfCopies() > 0)
+            problems.add(partitions.shortOfCopies() + " partitions are short of three whole copies");
+        if (!fresh) problems.add("input is more than two intervals behind, so reads are marked stale");
+        problems.addAll(barrierProblems);
+        heartbeats.forEach((peer, heartbeat) -> {
+            heartbeat.problems().forEach(problem -> problems.add(peer.name() + ": " + problem));
+            if (heartbeat.diskStalled()) problems.add(peer.name() + ": its disk has stalled");
+            if (!heartbeat.stalled().isEmpty())
+                problems.add(peer.name() + ": its messages do not reach "
+                        + heartbeat.stalled().stream().map(Peer::name).toList());
+        });
+        Tally tally = office.tally();
+        return new Status(
+                Long.toHexString(state.cluster()),
+                problems.isEmpty(),
+                state.layout().settled() && fresh,
+                office.self().name(),
+                state.committed(),
+                TimeUnit.NANOSECONDS.toMillis(Math.min(lagNanos, office.sinceNanos())),
+                state.intervalMillis(),
+                state.job().number(),
+                problems.stream().limit(MOST_PROBLEMS).toList(),
+                barrier,
+                partitions,
+                nodes,
+                owners(state),
+                List.copyOf(tally.timings),
+                tally.hotKeys,
+                tally.counters());
+    }
+
+    /** What a node can say when it reaches no controller. */
+    public static Status lastKnown(ClusterState state, List<String> voters, List<String> problems, long lagNanos) {
+        List<Status.NodeStatus> nodes = nodes(state, voters, _ -> false, _ -> NO_LOAD);
+        return new Status(
+                Long.toHexString(state.cluster()),
+                false,
+                false,
+                "",
+                state.committed(),
+                TimeUnit.NANOSECONDS.toMillis(lagNanos),
+                state.intervalMillis(),
+                state.jobs().isEmpty() ? 0 : state.job().number(),
+                problems,
+                List.of(),
+                partitions(state, nodes),
+                nodes,
+                owners(state),
+                List.of(),
+                List.of(),
+                new Tally().counters());
+    }
+
+    private static List<Integer> owners(ClusterState state) {
+        return state.layout()
+                .ownersAmong(state.members().stream().map(Member::peer).toList());
+    }
+
+    /** The members, and then the nodes that have left. */
+    private static List<Status.NodeStatus> nodes(
+            ClusterState state, List<String> voters, Predicate<String> slow, Function<Peer, Status.NodeLoad> load) {
+        Seating seating = new Seating(state, 0);
+        List<Status.NodeStatus> nodes = new ArrayList<>();
+        for (Member member : state.members()) {
+            String name = member.name();
+            int owned = seating.owned(name);
+            String condition = member.draining()
+                    ? (seating.seats(name) == 0 ? "drained" : "draining")
+                    : slow.test(name) ? "slow" : "up";
+            nodes.add(new Status.NodeStatus(
+                    name,
+                    member.peer().address(),
+                    condition,
+                    voters.contains(name),
+                    member.domain(),
+                    member.weight(),
+                    owned,
+                    seating.seats(name) - owned,
+                    load.apply(member.peer())));
+        }
+        for (Peer peer : state.absent()) {
+            String condition = state.retired().contains(peer.name()) ? "retired" : "down";
+            nodes.add(new Status.NodeStatus(
+                    peer.name(), peer.address(), condition, voters.contains(peer.name()), "", 0, 0, 0, NO_LOAD));
+        }
+        return nodes;
+    }
+
+    private static Status.Partitions partitions(ClusterState state, List<Status.NodeStatus> nodes) {
+        int shortOfCopies = 0;
+        int moving = 0;
+        for (int partition = 0; partition < state.partitions(); partition++) {
+            Placement placement = state.placement(partition);
+            if (!placement.fullyCopied()
+                    || !placement.assigned().peers().stream().allMatch(state::isMember)) shortOfCopies++;
+            if (placement.hasSuccessor()) moving++;
+        }
+        long debt = nodes.stream()
+                .mapToLong(node -> node.load().replayDebtMillis())
+                .max()
+                .orElse(0);
+        // A node's heirs replay side by side, on one core each at the least.
+        int heirs = Math.clamp(state.members().size() - 1, 1, Tuning.DEFAULTS.heirSpread());
+        return new Status.Partitions(
+                state.partitions(), state.layout().unsettled(), shortOfCopies, moving, debt / heirs);
+    }
+}

@@ -1,0 +1,97 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Tells a slow machine from a busy one, and keeps a running mean of each partition's records. */
+final class Stragglers {
+    /** Late in three of the last five epochs. */
+    private static final int WINDOW = 0b11111;
+
+    private static final int STRIKES = 3;
+    private static final double SMOOTHING = 0.05;
+    private static final Duration FIRST_PROBATION = Duration.ofSeconds(60);
+
+    private final Office office;
+    private final Map<Peer, Long> firstRoundNanos = new LinkedHashMap<>();
+    private final Map<Peer, Integer> lateness = new HashMap<>();
+    private final Probation probation = new Probation(FIRST_PROBATION);
+    private double[] records = {};
+
+    Stragglers(Office office) {
+        this.office = office;
+    }
+
+    void opened() {
+        firstRoundNanos.clear();
+    }
+
+    void ran(Peer owner, long nanos) {
+        firstRoundNanos.put(owner, nanos);
+    }
+
+    void committed(Map<Peer, ToController.Prepared> prepared) {
+        ClusterState state = office.state();
+        if (records.length == 0) records = new double[state.partitions()];
+        for (int partition = 0; partition < records.length; partition++) records[partition] *= 1 - SMOOTHING;
+        Map<Peer, Long> recordsOf = new HashMap<>();
+        prepared.forEach((owner, report) -> {
+            report.touched().forEach(touched -> records[touched.partition()] += SMOOTHING * touched.records());
+            recordsOf.put(
+                    owner,
+                    report.touched().stream()
+                            .mapToLong(ToController.Touched::records)
+                            .sum());
+        });
+        lateness.keySet().retainAll(firstRoundNanos.keySet());
+        long usualNanos = median(firstRoundNanos.values());
+        double usualRecords = Math.max(1, median(recordsOf.values()));
+        firstRoundNanos.forEach((owner, nanos) -> {
+            // A copy of a hot task is as slow as the original, so more records excuse more time.
+            double excuse = Math.max(1, recordsOf.getOrDefault(owner, 0L) / usualRecords);
+            boolean late = nanos > state.intervalNanos() / 2 && nanos > 3 * excuse * usualNanos;
+            int history = (lateness.getOrDefault(owner, 0) << 1 | (late ? 1 : 0)) & WINDOW;
+            lateness.put(owner, history);
+            if (Integer.bitCount(history) >= STRIKES && !slow(owner.name()) && slowCount() < firstRoundNanos.size() / 4)
+                markSlow(owner);
+        });
+    }
+
+    private void markSlow(Peer owner) {
+        if (!office.tuning().balance()) return;
+        if (owner.equals(office.self())) office.ports().controlLog().resign();
+        probation.begin(owner.name(), office.now());
+    }
+
+    private long slowCount() {
+        return office.state().members().stream()
+                .filter(member -> slow(member.name()))
+                .count();
+    }
+
+    private static long median(Collection<Long> values) {
+        return values.stream().sorted().skip(values.size() / 2).findFirst().orElse(0L);
+    }
+
+    boolean slow(String node) {
+        return probation.holds(node, office.now());
+    }
+
+    /** Each partition's cost as an owner's load: 1 for its rows, and 1 on average for its records. */
+    double[] costs() {
+        int partitions = office.state().partitions();
+        double mean = Arrays.stream(records).sum() / partitions;
+        // Under a few records an epoch, counts are noise and cost nothing.
+        return IntStream.range(0, partitions)
+                .mapToDouble(p -> 1 + (records.length == 0 ? 0 : records[p] / (mean + 10)))
+                .toArray();
+    }
+}

@@ -1,0 +1,54 @@
+package io.tidetable.core.epoch;
+
+import io.tidetable.core.port.Program;
+import io.tidetable.core.port.Routing;
+import io.tidetable.core.state.Span;
+import io.tidetable.core.state.StreamId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** One try of a read task at a range of a stream: it gathers batches, is routed, and is then offered to every epoch until one takes it. */
+final class Attempt {
+    record Routed(List<byte[]> blocks, long checksum) {}
+
+    final StreamId stream;
+    final long from;
+    final long arrivalNanos;
+    private final List<byte[]> batches = new ArrayList<>();
+    long number;
+    long to;
+    long bytes;
+    int events;
+
+    /** Set once its blocks have been sent. */
+    @Nullable
+    Span sent;
+
+    /** Committed, or overtaken by another attempt. */
+    boolean over;
+
+    Attempt(StreamId stream, long from, long arrivalNanos) {
+        this.stream = stream;
+        this.from = from;
+        this.to = from;
+        this.arrivalNanos = arrivalNanos;
+    }
+
+    void add(Submission submission) {
+        byte[] batch = submission.eventsFrom(to);
+        batches.add(batch);
+        bytes += batch.length;
+        events += submission.request().count() - (int) (to - submission.from());
+        to = submission.to();
+    }
+
+    /** On a worker, after the last batch was added. */
+    Routed route(Program program, Routing routing) {
+        CRC32C checksum = new CRC32C();
+        batches.forEach(checksum::update);
+        List<byte[]> blocks = program.route(new Program.Input(stream.source(), stream.name(), from, batches), routing);
+        return new Routed(blocks, events == to - from ? checksum.getValue() : Span.UNCHECKED);
+    }
+}

@@ -1,0 +1,139 @@
+package io.tidetable.core.epoch;
+
+import io.tidetable.core.state.StreamId;
+import io.tidetable.core.state.StreamPosition;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One stream's unanswered batches on this node, and the attempts made of them (R1). */
+final class Backlog {
+    private final StreamId id;
+    private final List<Submission> waiting = new ArrayList<>();
+    private final Deque<Attempt> attempts = new ArrayDeque<>();
+    private final Deque<Attempt> unrouted = new ArrayDeque<>();
+    private final int rangeBytes;
+    private long committed;
+
+    /** The offset that this node's attempts reach. */
+    private long taken;
+
+    private long heldBytes;
+
+    Backlog(StreamPosition position, int rangeBytes) {
+        this.rangeBytes = rangeBytes;
+        id = position.stream();
+        committed = position.next();
+        taken = committed;
+    }
+
+    boolean continuedBy(Request.Produce request) {
+        return request.from() <= taken && taken < request.to();
+    }
+
+    void add(Submission submission, StreamPosition position) {
+        waiting.add(submission);
+        heldBytes += submission.request().events().length;
+        if (take(submission, position)) takeAll(position);
+    }
+
+    private void takeAll(StreamPosition position) {
+        waiting.sort(Comparator.comparingLong(Submission::from));
+        for (Submission submission : waiting) take(submission, position);
+    }
+
+    /** An overlap is trimmed only against what is committed, so that a resend that differs is found before any of it is used. */
+    private boolean take(Submission submission, StreamPosition position) {
+        if (!continuedBy(submission.request())) return false;
+        if (submission.from() < taken
+                && (taken != committed || !submission.dense() || submission.differsFrom(position))) return false;
+        if (unrouted.isEmpty() || unrouted.getLast().bytes >= rangeBytes) {
+            Attempt attempt = new Attempt(id, taken, submission.arrivalNanos());
+            unrouted.add(attempt);
+            attempts.add(attempt);
+        }
+        unrouted.getLast().add(submission);
+        taken = submission.to();
+        return true;
+    }
+
+    /** The next attempt to route: a full one, or any if {@code all}. */
+    @Nullable
+    Attempt seal(boolean all) {
+        return unrouted.isEmpty() || (!all && unrouted.getFirst().bytes < rangeBytes) ? null : unrouted.removeFirst();
+    }
+
+    /** @param rewind R2: whether the generation has changed */
+    void follow(StreamPosition position, boolean rewind) {
+        committed = position.next();
+        while (!attempts.isEmpty() && attempts.getFirst().to <= committed) {
+            Attempt done = attempts.removeFirst();
+            done.over = true;
+            unrouted.remove(done);
+        }
+        if (rewind || attempts.isEmpty() || attempts.getFirst().from != committed) {
+            attempts.forEach(attempt -> attempt.over = true);
+            attempts.clear();
+            unrouted.clear();
+            taken = committed;
+        }
+        takeAll(position);
+    }
+
+    /** @param horizonNanos whatever was committed before this moment is known here */
+    void answer(StreamPosition position, long epoch, long horizonNanos) {
+        waiting.removeIf(submission -> {
+            boolean answered = answer(submission, position, epoch, submission.arrivalNanos() < horizonNanos);
+            if (answered) heldBytes -= submission.request().events().length;
+            return answered;
+        });
+    }
+
+    private boolean answer(Submission submission, StreamPosition position, long epoch, boolean upToDate) {
+        boolean asksPosition = submission.from() == submission.to();
+        if (asksPosition && !upToDate) return false;
+        if (submission.from() < committed && submission.differsFrom(position)) {
+            submission.conflict(committed, true, "differ from the events that were committed there");
+        } else if (submission.to() <= committed) {
+            submission
+                    .caller()
+                    .reply(new Reply.Committed(submission.request().id(), epoch, committed, position.marks()));
+        } else if (submission.from() < committed && !submission.dense()) {
+            submission.conflict(committed, false, "overlap what is committed and cannot be trimmed");
+        } else if (submission.from() > taken && taken == committed && upToDate) {
+            submission.conflict(committed, false, "leave a gap");
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    /** When the oldest input arrived that could be committed, but is in no sent attempt. */
+    long unsentSinceNanos(long now) {
+        long oldest = now;
+        for (Attempt attempt : attempts) {
+            if (attempt.sent == null) oldest = Math.min(oldest, attempt.arrivalNanos);
+        }
+        for (Submission submission : waiting) {
+            if (continuedBy(submission.request())) oldest = Math.min(oldest, submission.arrivalNanos());
+        }
+        return oldest;
+    }
+
+    boolean idle() {
+        return attempts.isEmpty();
+    }
+
+    long heldBytes() {
+        return heldBytes;
+    }
+
+    int heldBatches() {
+        return waiting.size();
+    }
+}

@@ -1,0 +1,198 @@
+package io.tidetable.core.epoch;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.member.Programs;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.Lane;
+import io.tidetable.core.port.Program;
+import io.tidetable.core.port.Workers;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Layout;
+import io.tidetable.core.state.Span;
+import io.tidetable.core.state.StreamId;
+import io.tidetable.core.state.StreamPosition;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes producers' batches, has them routed to the owners as they come, offers them to epochs, and answers at commit. */
+public final class Intake {
+    /** How long the answer to a tick waits for read tasks. Later ones go into the next epoch. */
+    private static final Duration ROUTING_GRACE = Duration.ofMillis(60);
+
+    private static final int MOST_BATCHES = 50_000;
+
+    private final Context context;
+    private final ClusterState state;
+    private final Lease lease;
+    private final Programs programs;
+    private final BooleanSupplier hasUpdates;
+    private final Map<StreamId, Backlog> streams = new LinkedHashMap<>();
+    private final List<Attempt> sealed = new ArrayList<>();
+    private final Set<Attempt> routing = new LinkedHashSet<>();
+    private long generation = -1;
+    private long version = -1;
+    private int jobVersion;
+    private long nextAttempt;
+    private long heldBytes;
+    private int heldBatches;
+    private ToRunner.@Nullable Tick tick;
+    private long sealedByTick;
+
+    public Intake(Context context, Lease lease, Programs programs, BooleanSupplier hasUpdates) {
+        this.context = context;
+        this.state = context.state();
+        this.lease = lease;
+        this.programs = programs;
+        this.hasUpdates = hasUpdates;
+    }
+
+    public void submit(Request.Produce request, Caller caller) {
+        StreamPosition position = state.stream(new StreamId(request.source(), request.stream()));
+        Backlog stream = streams.get(position.stream());
+        if (stream == null) stream = new Backlog(position, context.tuning().rangeBytes());
+        Optional<Reply.Refused> refusal = refusal(request, position, stream);
+        if (refusal.isPresent()) {
+            caller.reply(refusal.get());
+            return;
+        }
+        streams.put(position.stream(), stream);
+        heldBytes += request.events().length;
+        heldBatches++;
+        stream.add(new Submission(request, caller, context.now()), position);
+        route(stream, false);
+        if (request.from() < position.next()) answer();
+    }
+
+    private Optional<Reply.Refused> refusal(Request.Produce request, StreamPosition position, Backlog stream) {
+        if (!lease.held())
+            return Optional.of(new Reply.Refused(
+                    request.id(), Refusal.UNAVAILABLE, "this node is cut off from the control majority"));
+        if (position.next() == 0 && state.streams().size() >= ClusterState.MOST_STREAMS) {
+            return Optional.of(new Reply.Refused(
+                    request.id(),
+                    Refusal.INVALID,
+                    "the cluster has " + ClusterState.MOST_STREAMS + " streams: reuse one"));
+        }
+        // A stream with nothing under way may go over the limit, or batches behind a refused one could hold all the
+        // room.
+        long room = stream.idle() && stream.continuedBy(request) ? 2 : 1;
+        if (heldBytes >= room * context.tuning().backlogBytes() || heldBatches >= room * MOST_BATCHES) {
+            return Optional.of(new Reply.Refused(request.id(), Refusal.BUSY, "this node's backlog of input is full"));
+        }
+        return Optional.empty();
+    }
+
+    public void reconcile() {
+        if (version != state.version()) {
+            version = state.version();
+            boolean rewind = generation != state.generation();
+            generation = state.generation();
+            streams.forEach((id, stream) -> stream.follow(state.stream(id), rewind));
+            sealed.removeIf(attempt -> attempt.over);
+            if (rewind) tick = null;
+        }
+        if (jobVersion != state.job().number()) {
+            jobVersion = state.job().number();
+            List<Attempt> old = List.copyOf(routing);
+            if (!old.isEmpty()) programs.restartUnless(() -> old.stream().noneMatch(routing::contains));
+        }
+        answer();
+        streams.values().forEach(stream -> route(stream, false));
+    }
+
+    /** Call when the horizon has moved, too. */
+    public void answer() {
+        heldBytes = 0;
+        heldBatches = 0;
+        streams.forEach((id, stream) -> {
+            stream.answer(state.stream(id), state.committed(), lease.horizonNanos());
+            heldBytes += stream.heldBytes();
+            heldBatches += stream.heldBatches();
+        });
+        streams.values().removeIf(stream -> stream.heldBatches() == 0);
+    }
+
+    private void route(Backlog stream, boolean all) {
+        if (!state.layout().settled() || !programs.ready()) return;
+        for (Attempt attempt = stream.seal(all); attempt != null; attempt = stream.seal(all)) route(attempt);
+    }
+
+    private void route(Attempt attempt) {
+        attempt.number = nextAttempt++;
+        sealed.add(attempt);
+        routing.add(attempt);
+        Layout layout = state.layout();
+        Program program = programs.current();
+        context.workers().run(Workers.Urgency.INPUT, () -> attempt.route(program, layout.routing()), routed -> {
+            routing.remove(attempt);
+            if (!attempt.over) {
+                for (int node = 0; node < layout.owners().size(); node++) {
+                    context.send(
+                            layout.owners().get(node),
+                            Lane.EPOCH,
+                            new ToRunner.Block(
+                                    attempt.number,
+                                    attempt.stream,
+                                    attempt.from,
+                                    routed.blocks().get(node)));
+                }
+                attempt.sent = new Span(attempt.from, attempt.to, routed.checksum());
+            }
+            reportIfRouted();
+        });
+    }
+
+    public void tick(ToRunner.Tick tick) {
+        if (tick.version() > state.version()) return;
+        this.tick = tick;
+        streams.values().forEach(stream -> route(stream, true));
+        sealedByTick = nextAttempt;
+        reportIfRouted();
+        if (this.tick == null) return;
+        context.host().after(ROUTING_GRACE.toNanos(), () -> {
+            if (tick.equals(this.tick)) report(tick);
+        });
+    }
+
+    private void reportIfRouted() {
+        if (tick != null && routing.stream().noneMatch(attempt -> attempt.number < sealedByTick && !attempt.over))
+            report(tick);
+    }
+
+    private void report(ToRunner.Tick answered) {
+        tick = null;
+        long now = context.now();
+        long oldest = now;
+        for (Backlog stream : streams.values()) oldest = Math.min(oldest, stream.unsentSinceNanos(now));
+        List<ToController.Range> ranges = new ArrayList<>();
+        long bytes = 0;
+        for (Attempt attempt : sealed) {
+            if (attempt.sent == null) continue;
+            if (bytes < context.tuning().epochBytes())
+                ranges.add(new ToController.Range(
+                        attempt.stream, attempt.sent, attempt.number, attempt.events, now - attempt.arrivalNanos));
+            else oldest = Math.min(oldest, attempt.arrivalNanos);
+            bytes += attempt.bytes;
+        }
+        context.tellController(new ToController.Report(
+                answered.tick(), ranges, now - oldest, hasUpdates.getAsBoolean(), context.memoryFull()));
+    }
+
+    public long backlogBytes() {
+        return heldBytes;
+    }
+}

@@ -1,0 +1,246 @@
+package io.tidetable.core.epoch;
+
+import io.tidetable.core.history.Keeper;
+import io.tidetable.core.history.Lineage;
+import io.tidetable.core.history.Replica;
+import io.tidetable.core.history.Replicas;
+import io.tidetable.core.log.Updates;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Programs;
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.Lane;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.Piece;
+import io.tidetable.core.port.PieceId;
+import io.tidetable.core.port.Program;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Layout;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs epochs over this node's partitions, one at a time.
+ *
+ * <pre>
+ * opened -> (waiting for blocks -> running) for each round -> saving lineage -> prepared -> committed
+ * any of these -> aborting -> dropped, when the generation changes
+ * </pre>
+ */
+public final class Runner {
+    private static final class Run {
+        final long generation;
+        final ToRunner.Open open;
+        final int jobVersion;
+        final int rounds;
+        final List<Peer> owners;
+        final List<Replica> replicas;
+        final Map<Integer, List<LogEntry>> updates;
+        final EpochRun work;
+        final List<Runnable> onCommit = new ArrayList<>();
+        int round;
+        boolean running;
+        boolean aborting;
+
+        Run(
+                ClusterState state,
+                ToRunner.Open open,
+                int rounds,
+                List<Replica> replicas,
+                Map<Integer, List<LogEntry>> updates,
+                EpochRun work) {
+            generation = state.generation();
+            jobVersion = state.job().number();
+            owners = state.layout().owners();
+            this.open = open;
+            this.rounds = rounds;
+            this.replicas = replicas;
+            this.updates = updates;
+            this.work = work;
+        }
+
+        long epoch() {
+            return open.epoch().epoch();
+        }
+    }
+
+    private final Context context;
+    private final ClusterState state;
+    private final Programs programs;
+    private final Replicas replicas;
+    private final Updates updates;
+    private final Keeper keeper;
+    private final Runnable released;
+    private final Staging staging = new Staging();
+    private long generation;
+    private ToRunner.@Nullable Open opened;
+    private @Nullable Run run;
+
+    /** @param released called when an aborted epoch has let go of its replicas */
+    public Runner(
+            Context context, Programs programs, Replicas replicas, Updates updates, Keeper keeper, Runnable released) {
+        this.context = context;
+        this.state = context.state();
+        this.programs = programs;
+        this.replicas = replicas;
+        this.updates = updates;
+        this.keeper = keeper;
+        this.released = released;
+        generation = state.generation();
+    }
+
+    public void open(ToRunner.Open open) {
+        opened = open;
+        advance();
+    }
+
+    public void stage(Peer from, ToRunner.Block block) {
+        staging.add(from, block);
+        advance();
+    }
+
+    public void stage(Peer from, ToRunner.Shuffle shuffle) {
+        staging.add(from, shuffle);
+        advance();
+    }
+
+    /** Commits or aborts the epoch under way, as the state says. Call before the replicas look at that state. */
+    public void settle() {
+        if (generation != state.generation()) {
+            generation = state.generation();
+            opened = null;
+            staging.clear();
+        }
+        Run ending = run;
+        if (ending == null) return;
+        if (state.recentlyCommitted(ending.epoch())) {
+            ending.onCommit.forEach(Runnable::run);
+            release(ending);
+            staging.dropOvertaken(state);
+        } else if (ending.generation != generation) {
+            abort(ending);
+        }
+    }
+
+    private void abort(Run ending) {
+        if (ending.jobVersion != state.job().number()) programs.restartUnless(() -> !ending.equals(run));
+        if (ending.aborting) return;
+        ending.aborting = true;
+        ending.work.abort(() -> context.host().execute(() -> {
+            release(ending);
+            released.run();
+        }));
+    }
+
+    private void release(Run ending) {
+        ending.replicas.forEach(replica -> replica.inEpoch(false));
+        run = null;
+    }
+
+    public void advance() {
+        if (run == null && opened != null && opened.version() <= state.version() && programs.ready()) {
+            if (opened.epoch().epoch() == state.nextEpoch()) run = begin(opened);
+            opened = null;
+        }
+        Run current = run;
+        if (current == null || current.aborting || current.running || current.round == current.rounds) return;
+        Optional<List<byte[]>> input = current.round == 0
+                ? staging.takeAdmitted(current.open.manifest())
+                : staging.takeShuffled(current.epoch(), current.round, current.owners);
+        if (input.isEmpty()) return;
+        current.running = true;
+        current.work.round(input.get(), output -> ran(current, output));
+    }
+
+    private Run begin(ToRunner.Open open) {
+        long epoch = open.epoch().epoch();
+        updates.cut(epoch);
+        List<Replica> owned = replicas.serving();
+        Layout layout = state.layout();
+        int self = layout.owners().indexOf(context.self());
+        if (IntStream.of(layout.routing().nodeOfPartition())
+                        .filter(node -> node == self)
+                        .count()
+                != owned.size()) {
+            throw new IllegalStateException("epoch " + epoch + " opened before this node had all its partitions");
+        }
+        Map<Integer, List<LogEntry>> cut = new HashMap<>();
+        List<Program.Task> tasks = new ArrayList<>(owned.size());
+        for (Replica replica : owned) {
+            List<LogEntry> entries = updates.upTo(replica.partition(), epoch);
+            if (!entries.isEmpty()) cut.put(replica.partition(), entries);
+            tasks.add(new Program.Task(
+                    replica.rows(),
+                    entries.isEmpty()
+                            ? List.of()
+                            : entries.stream().map(LogEntry::body).toList()));
+            replica.inEpoch(true);
+        }
+        Program program = programs.current();
+        return new Run(
+                state,
+                open,
+                program.rounds(),
+                owned,
+                cut,
+                program.begin(epoch, open.epoch().timeMillis(), tasks, layout.routing(), context.workers()));
+    }
+
+    private void ran(Run current, List<byte[]> output) {
+        if (current.aborting) return;
+        current.running = false;
+        if (current.round++ == 0) context.tellController(new ToController.Ran(current.epoch()));
+        if (current.round == current.rounds) {
+            prepare(current);
+            return;
+        }
+        for (int node = 0; node < current.owners.size(); node++) {
+            context.send(
+                    current.owners.get(node),
+                    Lane.EPOCH,
+                    new ToRunner.Shuffle(current.epoch(), current.round, output.get(node)));
+        }
+        advance();
+    }
+
+    private void prepare(Run current) {
+        EpochRun.Result result = current.work.result();
+        List<Piece> pieces = new ArrayList<>();
+        List<ToController.Touched> touched = new ArrayList<>();
+        for (EpochRun.Outcome outcome : result.outcomes()) {
+            int partition = outcome.partition();
+            Replica replica = Objects.requireNonNull(replicas.serving(partition));
+            List<LogEntry> applied = current.updates.getOrDefault(partition, List.of());
+            var id = new PieceId(
+                    partition,
+                    state.placement(partition).assigned().term(),
+                    PieceId.Kind.LINEAGE,
+                    replica.head(),
+                    current.epoch(),
+                    0,
+                    true);
+            Piece piece = new Lineage(current.jobVersion, current.open.epoch().timeMillis(), applied, outcome.digests())
+                    .toPiece(id, outcome.inputs());
+            pieces.add(piece);
+            touched.add(new ToController.Touched(partition, outcome.records()));
+            long bytes = piece.bytes();
+            long busyNanos = outcome.busyNanos();
+            current.onCommit.add(() -> replica.committed(current.epoch(), applied, busyNanos, bytes, context.now()));
+        }
+        long updateCount =
+                current.updates.values().stream().mapToLong(List::size).sum();
+        var prepared = new ToController.Prepared(
+                current.epoch(), touched, updateCount, result.deadLetters(), result.hotKeys());
+        keeper.replicate(pieces, () -> {
+            if (!current.aborting) context.tellController(prepared);
+        });
+    }
+}

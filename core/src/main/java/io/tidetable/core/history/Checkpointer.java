@@ -1,0 +1,217 @@
+package io.tidetable.core.history;
+
+import io.tidetable.core.Tuning;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.Piece;
+import io.tidetable.core.port.Workers;
+import io.tidetable.core.state.Checkpoints;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Placement;
+import io.tidetable.wire.Status;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Checkpoints this node's partitions in the background, at a bounded pace. A base also repairs: once it is on the
+ * trio, all three hold the whole history. Taking the deepest debt first staggers the partitions by itself.
+ */
+public final class Checkpointer {
+    private static final int MOST_WRITING = 4;
+
+    private static final class Job {
+        final Replica replica;
+        final Decision.Checkpoint checkpoint;
+        final CheckpointWriter writer;
+        final ReplayDebt.Amount covered;
+        long bytes;
+        boolean written;
+
+        Job(Replica replica, Decision.Checkpoint checkpoint, long since) {
+            this.replica = replica;
+            this.checkpoint = checkpoint;
+            writer = new CheckpointWriter(replica, checkpoint, since);
+            covered = replica.debt.clear();
+        }
+    }
+
+    private final Context context;
+    private final ClusterState state;
+    private final Replicas replicas;
+    private final Keeper keeper;
+    private final Map<Integer, Job> jobs = new LinkedHashMap<>();
+    private Peer toldController;
+    private long paceNanos;
+    private long written;
+    private long writtenBytes;
+
+    public Checkpointer(Context context, Replicas replicas, Keeper keeper) {
+        this.context = context;
+        this.state = context.state();
+        this.replicas = replicas;
+        this.keeper = keeper;
+        toldController = state.controller();
+        paceNanos = context.now();
+    }
+
+    /** Call before the replicas look at a new state, since an accepted replay moves a head. */
+    public void reconcile() {
+        jobs.values().removeIf(this::ended);
+        if (toldController.equals(state.controller())) return;
+        toldController = state.controller();
+        jobs.values().stream().filter(job -> job.written).forEach(this::tell);
+    }
+
+    private boolean ended(Job job) {
+        Replica replica = job.replica;
+        Checkpoints recorded = state.checkpoints(replica.partition());
+        boolean done = job.written
+                && recorded.newest() == job.checkpoint.epoch()
+                && recorded.newestTerm() == job.checkpoint.term();
+        if (!done && state.placement(replica.partition()).assigned().term() == job.checkpoint.term()) return false;
+        replica.pinned = 0;
+        replica.deltaFrom = done && !replica.diverged ? job.checkpoint.epoch() : 0;
+        if (!done) {
+            replica.debt.owe(job.covered);
+            return true;
+        }
+        written++;
+        replica.debt.wrote(job.checkpoint.base(), job.bytes);
+        if (replica.diverged) {
+            replica.diverged = false;
+            replica.problem = "";
+            replica.head = job.checkpoint.epoch();
+            replica.readableFrom = replica.head;
+        }
+        return true;
+    }
+
+    public void startDue() {
+        while (jobs.values().stream().filter(job -> !job.written).count() < MOST_WRITING) {
+            Optional<Replica> due = mostDue();
+            if (due.isEmpty()) return;
+            start(due.get());
+        }
+    }
+
+    private Optional<Replica> mostDue() {
+        if (state.acceptedEpoch() > state.committed()) {
+            Optional<Replica> accepted = replicas.all().filter(this::accepted).findFirst();
+            if (accepted.isPresent()) return accepted;
+        }
+        // Recovery gets the processors and the disks first.
+        if (!state.layout().settled()) return Optional.empty();
+        Tuning tuning = context.tuning();
+        long now = context.now();
+        long nanos = 0;
+        long bytes = 0;
+        Replica costliest = null;
+        Replica largest = null;
+        Replica aged = null;
+        for (Replica replica : replicas.serving()) {
+            int partition = replica.partition();
+            Placement placement = state.placement(partition);
+            nanos += replica.debt.nanos();
+            bytes += replica.debt.bytes();
+            if (replica.head == 0 || replica.head > state.committed() || jobs.containsKey(partition)) continue;
+            if (!placement.fullyCopied()) return Optional.of(replica);
+            // A warm-up needs the lineage that a checkpoint would cover.
+            if (placement.hasSuccessor()
+                    || replica.head == state.checkpoints(partition).newest()) continue;
+            if (replica.debt.ageNanos(now) > tuning.checkpointAge().toNanos()) aged = replica;
+            if (costliest == null || replica.debt.nanos() > costliest.debt.nanos()) costliest = replica;
+            if (largest == null || replica.debt.bytes() > largest.debt.bytes()) largest = replica;
+        }
+        if (nanos > tuning.replayDebt().toNanos()) return Optional.ofNullable(costliest);
+        return Optional.ofNullable(bytes > tuning.lineageBytes() ? largest : aged);
+    }
+
+    private boolean accepted(Replica replica) {
+        int partition = replica.partition();
+        return replica.diverged
+                && !replica.loading
+                && replica.head == state.head(partition)
+                && !jobs.containsKey(partition)
+                && state.placement(partition).assigned().ownedBy(context.self());
+    }
+
+    private void start(Replica replica) {
+        int partition = replica.partition();
+        Placement placement = state.placement(partition);
+        boolean base =
+                replica.deltaFrom == 0 || replica.diverged || !placement.fullyCopied() || replica.debt.wantsBase();
+        long epoch = replica.diverged ? state.acceptedEpoch() : replica.head;
+        replica.pinned = state.committed();
+        Job job = new Job(
+                replica,
+                new Decision.Checkpoint(partition, placement.assigned().term(), epoch, base),
+                base ? 0 : replica.deltaFrom);
+        jobs.put(partition, job);
+        if (base) replica.deltaFrom = replica.head;
+        writeNext(job);
+    }
+
+    private void writeNext(Job job) {
+        if (!current(job)) return;
+        int chunkBytes = context.tuning().chunkBytes();
+        context.workers().run(Workers.Urgency.BACKGROUND, () -> job.writer.next(chunkBytes), next -> {
+            if (!current(job)) return;
+            Piece piece = next.orElseThrow(() -> new IllegalStateException("a pinned epoch was freed"));
+            job.bytes += piece.bytes();
+            writtenBytes += piece.bytes();
+            long now = context.now();
+            long sendAt = Math.max(paceNanos, now);
+            paceNanos = sendAt + (long) (1e9 * piece.bytes() / context.tuning().bulkBytesPerSecond());
+            context.host().after(sendAt - now, () -> {
+                if (current(job))
+                    keeper.replicate(
+                            List.of(piece), () -> stored(job, piece.id().last()));
+            });
+        });
+    }
+
+    private void stored(Job job, boolean last) {
+        if (!last) {
+            writeNext(job);
+        } else if (current(job)) {
+            job.written = true;
+            job.replica.pinned = 0;
+            tell(job);
+            startDue();
+        }
+    }
+
+    private boolean current(Job job) {
+        return job.equals(jobs.get(job.replica.partition()));
+    }
+
+    private void tell(Job job) {
+        context.tellController(new ToController.Checkpointed(job.checkpoint));
+    }
+
+    public Status.NodeLoad load(long backlogBytes) {
+        long now = context.now();
+        long rows = 0;
+        long debtNanos = 0;
+        long oldestNanos = 0;
+        for (Replica replica : replicas.serving()) {
+            rows += replica.rows.rowCount();
+            debtNanos += replica.debt.nanos();
+            oldestNanos = Math.max(oldestNanos, replica.debt.ageNanos(now));
+        }
+        return new Status.NodeLoad(
+                rows,
+                context.ports().engine().memoryBytes(),
+                context.ports().pieces().diskBytes(),
+                backlogBytes,
+                TimeUnit.NANOSECONDS.toMillis(debtNanos),
+                written,
+                writtenBytes,
+                TimeUnit.NANOSECONDS.toMillis(oldestNanos));
+    }
+}

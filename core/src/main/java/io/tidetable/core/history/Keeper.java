@@ -1,0 +1,168 @@
+package io.tidetable.core.history;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.DiskWatch;
+import io.tidetable.core.message.ToKeeper;
+import io.tidetable.core.port.Lane;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.Piece;
+import io.tidetable.core.port.PieceId;
+import io.tidetable.core.port.PieceStore;
+import io.tidetable.core.state.Checkpoints;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Placement;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/** Keeps lineage and checkpoints on this node's disk, for itself and for others, and asks others to do the same. */
+public final class Keeper {
+    private static final int MESSAGE_BYTES = 1 << 20;
+
+    private record Call(Peer peer, Consumer<Optional<ToKeeper.Response>> then) {}
+
+    private final Context context;
+    private final ClusterState state;
+    private final PieceStore store;
+    private final DiskWatch lineageDisk;
+    private final DiskWatch checkpointDisk;
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private final Checkpoints[] cleanedFor;
+    private final BitSet emptied = new BitSet();
+    private long nextTicket;
+
+    public Keeper(Context context) {
+        this.context = context;
+        state = context.state();
+        store = context.ports().pieces();
+        lineageDisk = new DiskWatch(context);
+        checkpointDisk = new DiskWatch(context);
+        cleanedFor = new Checkpoints[state.partitions()];
+    }
+
+    /** Sends each piece to its partition's trio. It calls back once all are synced, and never if a member is lost first. */
+    public void replicate(List<Piece> pieces, Runnable synced) {
+        Map<Peer, List<Piece>> byPeer = new LinkedHashMap<>();
+        for (Piece piece : pieces) {
+            for (Peer peer : state.placement(piece.id().partition()).assigned().peers())
+                byPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(piece);
+        }
+        int[] unsynced = {1};
+        Runnable oneSynced = () -> {
+            if (--unsynced[0] == 0) synced.run();
+        };
+        byPeer.forEach((peer, share) -> {
+            for (List<Piece> batch : Batches.of(share, Piece::bytes, MESSAGE_BYTES)) {
+                unsynced[0]++;
+                Lane lane = batch.getFirst().id().kind() == PieceId.Kind.LINEAGE ? Lane.EPOCH : Lane.BULK;
+                call(
+                        peer,
+                        lane,
+                        ticket -> new ToKeeper.Store(ticket, batch),
+                        response -> response.ifPresent(_ -> oneSynced.run()));
+            }
+        });
+        oneSynced.run();
+    }
+
+    /** What a member holds of a partition; nothing if it is lost first. */
+    void list(Peer peer, int partition, Consumer<List<PieceStore.Held>> then) {
+        call(
+                peer,
+                Lane.BULK,
+                ticket -> new ToKeeper.ListPieces(ticket, partition),
+                response -> then.accept(
+                        response.map(r -> ((ToKeeper.Inventory) r).held()).orElse(List.of())));
+    }
+
+    /** Those of the pieces that a member can give. */
+    void fetch(Peer peer, List<PieceId> ids, Consumer<List<Piece>> then) {
+        if (peer.equals(context.self())) {
+            store.read(ids, then);
+            return;
+        }
+        call(
+                peer,
+                Lane.BULK,
+                ticket -> new ToKeeper.Fetch(ticket, ids),
+                response -> then.accept(
+                        response.map(r -> ((ToKeeper.Fetched) r).pieces()).orElse(List.of())));
+    }
+
+    private void call(
+            Peer peer, Lane lane, LongFunction<ToKeeper> request, Consumer<Optional<ToKeeper.Response>> then) {
+        if (!state.isMember(peer)) {
+            context.host().execute(() -> then.accept(Optional.empty()));
+            return;
+        }
+        calls.put(nextTicket, new Call(peer, then));
+        context.send(peer, lane, request.apply(nextTicket++));
+    }
+
+    public void receive(Peer from, ToKeeper message) {
+        switch (message) {
+            case ToKeeper.Store(long ticket, List<Piece> pieces) -> {
+                pieces.forEach(piece -> emptied.clear(piece.id().partition()));
+                DiskWatch disk = pieces.getFirst().id().kind() == PieceId.Kind.LINEAGE ? lineageDisk : checkpointDisk;
+                store.put(pieces, disk.watching(() -> {
+                    pieces.forEach(piece -> emptied.clear(piece.id().partition()));
+                    context.send(from, Lane.PROMPT, new ToKeeper.Stored(ticket));
+                }));
+            }
+            case ToKeeper.ListPieces(long ticket, int partition) ->
+                context.send(from, Lane.BULK, new ToKeeper.Inventory(ticket, store.inventory(partition)));
+            case ToKeeper.Fetch(long ticket, List<PieceId> ids) ->
+                store.read(ids, pieces -> context.send(from, Lane.BULK, new ToKeeper.Fetched(ticket, pieces)));
+            case ToKeeper.Response response -> {
+                Call call = calls.remove(response.ticket());
+                if (call != null) call.then.accept(Optional.of(response));
+            }
+        }
+    }
+
+    List<History.Copy> own(int partition) {
+        return History.copies(store.inventory(partition), context.self());
+    }
+
+    /** Whether this disk alone can rebuild the partition. */
+    public boolean holdsWhole(int partition) {
+        return History.chain(own(partition), state.checkpoints(partition), 0, state.head(partition), context.self())
+                .isPresent();
+    }
+
+    public boolean diskStalled() {
+        return lineageDisk.stalled() || checkpointDisk.stalled();
+    }
+
+    public void reconcile() {
+        for (Iterator<Call> open = calls.values().iterator(); open.hasNext(); ) {
+            Call call = open.next();
+            if (state.isMember(call.peer)) continue;
+            open.remove();
+            context.host().execute(() -> call.then.accept(Optional.empty()));
+        }
+        for (int partition = 0; partition < cleanedFor.length; partition++) clean(partition);
+    }
+
+    /** R14: drops what recorded checkpoints cover. A replaced heir keeps the rest until the new trio is whole. */
+    private void clean(int partition) {
+        if (emptied.get(partition)) return;
+        Placement placement = state.placement(partition);
+        Checkpoints recorded = state.checkpoints(partition);
+        if (placement.activated()
+                && placement.fullyCopied()
+                && !placement.whole().contains(context.self().name())) {
+            store.drop(partition, _ -> true);
+            emptied.set(partition);
+        } else if (!recorded.equals(cleanedFor[partition])) {
+            store.drop(partition, recorded::cover);
+            cleanedFor[partition] = recorded;
+        }
+    }
+}

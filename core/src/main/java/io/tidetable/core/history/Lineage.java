@@ -1,0 +1,31 @@
+package io.tidetable.core.history;
+
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.port.Piece;
+import io.tidetable.core.port.PieceId;
+import io.tidetable.wire.Codec;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What it takes to run one partition's task of one epoch again, apart from its shuffled input. It is the first section
+ * of a lineage piece, and the inputs are the rest. It holds the epoch's updates, so the update log can forget them.
+ */
+public record Lineage(int jobVersion, long timeMillis, List<LogEntry> updates, List<Long> digests) {
+    private static final Codec<Lineage> CODEC = Codec.of(Lineage.class);
+
+    public Piece toPiece(PieceId id, List<byte[]> inputs) {
+        List<byte[]> sections = new ArrayList<>(inputs.size() + 1);
+        sections.add(CODEC.encode(this));
+        sections.addAll(inputs);
+        return new Piece(id, sections);
+    }
+
+    static Lineage of(Piece piece) {
+        return CODEC.decode(piece.sections().getFirst());
+    }
+
+    static List<byte[]> inputs(Piece piece) {
+        return piece.sections().subList(1, piece.sections().size());
+    }
+}

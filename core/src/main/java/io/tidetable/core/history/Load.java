@@ -1,0 +1,135 @@
+package io.tidetable.core.history;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.Piece;
+import io.tidetable.core.port.Workers;
+import io.tidetable.core.state.Checkpoints;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try at bringing a replica to its partition's head: from this disk if that is enough, else with what any member
+ * holds. The next pieces are read while the last are applied.
+ */
+final class Load {
+    enum Result {
+        DONE,
+        /** Nobody holds a chain to the head. The replica is untouched. */
+        NO_CHAIN,
+        /** A piece was lost on the way. The replica is half made. */
+        BROKEN
+    }
+
+    private final Context context;
+    private final Keeper keeper;
+    private final Replay replay;
+    private final Replica replica;
+    private final Consumer<Result> done;
+    private final long head;
+    private final Checkpoints recorded;
+    private final Deque<List<History.Copy>> unread = new ArrayDeque<>();
+    private @Nullable List<Piece> ready;
+    private boolean reading;
+    private boolean applying;
+    private boolean broken;
+
+    Load(Context context, Keeper keeper, Replay replay, Consumer<Result> done) {
+        this.context = context;
+        this.keeper = keeper;
+        this.replay = replay;
+        this.done = done;
+        replica = replay.replica();
+        head = context.state().head(replica.partition());
+        recorded = context.state().checkpoints(replica.partition());
+    }
+
+    void start() {
+        List<History.Copy> copies = new ArrayList<>(keeper.own(replica.partition()));
+        if (!follow(copies)) askOthers(copies);
+    }
+
+    /** Goes on as soon as the answers so far are enough, so that a silent member costs nothing. */
+    private void askOthers(List<History.Copy> copies) {
+        Set<Peer> awaited = new LinkedHashSet<>();
+        context.state().members().forEach(member -> awaited.add(member.peer()));
+        for (Peer peer : List.copyOf(awaited)) {
+            keeper.list(peer, replica.partition(), inventory -> {
+                if (!awaited.remove(peer)) return;
+                copies.addAll(History.copies(inventory, peer));
+                if (!inventory.isEmpty() && follow(copies)) awaited.clear();
+                else if (awaited.isEmpty()) done.accept(Result.NO_CHAIN);
+            });
+        }
+    }
+
+    private boolean follow(List<History.Copy> copies) {
+        Optional<List<History.Copy>> chain = History.chain(copies, recorded, replica.head, head, context.self());
+        if (chain.isEmpty()) return false;
+        long limit = 4L * context.tuning().chunkBytes();
+        for (List<History.Copy> batch :
+                Batches.of(chain.get(), copy -> copy.held().bytes(), limit)) {
+            for (int from = 0, to = 1; to <= batch.size(); to++) {
+                if (to < batch.size()
+                        && batch.get(to).holder().equals(batch.get(from).holder())) continue;
+                unread.add(batch.subList(from, to));
+                from = to;
+            }
+        }
+        context.host().execute(this::advance);
+        return true;
+    }
+
+    private void advance() {
+        if (ready != null && !applying && !broken) {
+            apply(ready);
+            ready = null;
+        }
+        if (ready == null && !reading && !broken && !unread.isEmpty()) read(unread.removeFirst());
+        if (reading || applying) return;
+        if (!broken) {
+            replica.head = head;
+            replica.readableFrom = head;
+        }
+        done.accept(broken ? Result.BROKEN : Result.DONE);
+    }
+
+    private void read(List<History.Copy> batch) {
+        reading = true;
+        keeper.fetch(
+                batch.getFirst().holder(),
+                batch.stream().map(History.Copy::id).toList(),
+                pieces -> context.host().execute(() -> {
+                    reading = false;
+                    broken |= pieces.size() != batch.size();
+                    ready = pieces;
+                    advance();
+                }));
+    }
+
+    private void apply(List<Piece> pieces) {
+        applying = true;
+        boolean owned =
+                context.state().placement(replica.partition()).assigned().ownedBy(context.self());
+        context.workers()
+                .run(
+                        owned ? Workers.Urgency.BARRIER : Workers.Urgency.BACKGROUND,
+                        () -> replay.apply(pieces),
+                        outcome -> {
+                            applying = false;
+                            replica.debt.add(outcome.busyNanos(), outcome.lineageBytes(), context.now());
+                            if (!outcome.divergence().isEmpty() && !replica.diverged) {
+                                replica.diverged = true;
+                                replica.problem = outcome.divergence();
+                            }
+                            advance();
+                        });
+    }
+}

@@ -1,0 +1,54 @@
+package io.tidetable.core.history;
+
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.port.Host;
+import io.tidetable.core.port.Piece;
+import io.tidetable.core.port.PieceId;
+import io.tidetable.core.port.Program;
+import io.tidetable.wire.Catalog;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Applies pieces to a replica that nobody else is using. It runs on a worker. */
+record Replay(Replica replica, Catalog catalog, Map<Integer, Program> programs, Host host) {
+    /** @param divergence where a digest first differed, or empty */
+    record Outcome(long busyNanos, long lineageBytes, String divergence) {}
+
+    Outcome apply(List<Piece> pieces) {
+        long busyNanos = 0;
+        long lineageBytes = 0;
+        String divergence = "";
+        for (Piece piece : pieces) {
+            if (piece.id().kind() == PieceId.Kind.CHECKPOINT) {
+                CheckpointWriter.restore(piece, replica, catalog);
+                continue;
+            }
+            long start = host.nanos();
+            String differs = runAgain(piece);
+            if (divergence.isEmpty()) divergence = differs;
+            busyNanos += host.nanos() - start;
+            lineageBytes += piece.bytes();
+        }
+        return new Outcome(busyNanos, lineageBytes, divergence);
+    }
+
+    /** R15: returns what differs from the first run, or nothing. */
+    private String runAgain(Piece piece) {
+        Lineage lineage = Lineage.of(piece);
+        long epoch = piece.id().to();
+        Program program = Objects.requireNonNull(programs.get(lineage.jobVersion()));
+        var task = new Program.Task(
+                replica.rows, lineage.updates().stream().map(LogEntry::body).toList());
+        List<Long> digests = program.replay(epoch, lineage.timeMillis(), task, Lineage.inputs(piece));
+        lineage.updates().forEach(replica.ledger::add);
+        replica.ledger.expire(epoch);
+        for (int table = 0; table < lineage.digests().size(); table++) {
+            if (!lineage.digests().get(table).equals(digests.get(table))) {
+                return "the job is not deterministic: table '%s', partition %d, epoch %d replayed to another digest; run accept-replay to go on with the replayed rows"
+                        .formatted(catalog.tables().get(table).name(), replica.partition(), epoch);
+            }
+        }
+        return "";
+    }
+}

@@ -1,0 +1,62 @@
+package io.tidetable.core.history;
+
+/** The lineage that a partition's checkpoints do not cover, and what those checkpoints have cost. */
+final class ReplayDebt {
+    record Amount(long nanos, long bytes, long sinceNanos) {}
+
+    private long nanos;
+    private long bytes;
+    private long sinceNanos;
+    private long baseBytes;
+    private long deltaBytes;
+    private long expectedDeltaBytes;
+
+    void add(long busyNanos, long lineageBytes, long now) {
+        if (bytes == 0) sinceNanos = now;
+        nanos += busyNanos;
+        bytes += lineageBytes;
+    }
+
+    long nanos() {
+        return nanos;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    long ageNanos(long now) {
+        return bytes == 0 ? 0 : now - sinceNanos;
+    }
+
+    /** Call when a checkpoint of the head starts. */
+    Amount clear() {
+        Amount cleared = new Amount(nanos, bytes, sinceNanos);
+        nanos = 0;
+        bytes = 0;
+        return cleared;
+    }
+
+    /** Takes back what an abandoned checkpoint was to cover. */
+    void owe(Amount amount) {
+        add(amount.nanos, amount.bytes, amount.sinceNanos);
+        if (amount.bytes > 0) sinceNanos = amount.sinceNanos;
+    }
+
+    /** Deltas are worth it until they add up to most of a base, which recovery would then load twice over. */
+    boolean wantsBase() {
+        return deltaBytes + expectedDeltaBytes >= baseBytes * 2 / 3;
+    }
+
+    void wrote(boolean base, long checkpointBytes) {
+        if (base) {
+            baseBytes = checkpointBytes;
+            deltaBytes = 0;
+            // Decays, so that a partition that has cooled down tries a delta again.
+            expectedDeltaBytes -= expectedDeltaBytes / 20;
+        } else {
+            deltaBytes += checkpointBytes;
+            expectedDeltaBytes = checkpointBytes;
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.tidetable.core.history;
+
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.port.Rows;
+import java.util.List;
+
+/**
+ * One partition in this node's memory, as its owner or as an heir that is warming up.
+ *
+ * <pre>
+ * loading -> (caught up <-> replaying, as an heir) -> serving
+ * loading -> diverged -> serving, once an operator has accepted it
+ * </pre>
+ *
+ * A serving replica has readers, so it never replays again: only epochs change it.
+ */
+public final class Replica {
+    final Rows rows;
+    final RequestLedger ledger = new RequestLedger();
+    final ReplayDebt debt = new ReplayDebt();
+
+    /** The last epoch that changed it. */
+    long head;
+
+    /** Earlier epochs were replayed in place, and cannot be read. */
+    long readableFrom;
+
+    boolean loading;
+    boolean inEpoch;
+    boolean serving;
+
+    /** Why it is not caught up, if an operator should know. */
+    String problem = "";
+
+    boolean diverged;
+
+    /** The epoch that a checkpoint is reading, or 0. */
+    long pinned;
+
+    /** The epoch that the next delta may start from, or 0 if only a base can follow. */
+    long deltaFrom;
+
+    Replica(Rows rows) {
+        this.rows = rows;
+    }
+
+    public int partition() {
+        return rows.partition();
+    }
+
+    public Rows rows() {
+        return rows;
+    }
+
+    public RequestLedger ledger() {
+        return ledger;
+    }
+
+    public long head() {
+        return head;
+    }
+
+    public long readableFrom() {
+        return readableFrom;
+    }
+
+    /** While an epoch has it, even an aborted one, it is not closed. */
+    public void inEpoch(boolean inEpoch) {
+        this.inEpoch = inEpoch;
+    }
+
+    /** Call when an epoch that changed this partition has committed. */
+    public void committed(long epoch, List<LogEntry> updates, long busyNanos, long lineageBytes, long now) {
+        head = epoch;
+        updates.forEach(ledger::add);
+        debt.add(busyNanos, lineageBytes, now);
+    }
+}

@@ -1,0 +1,169 @@
+package io.tidetable.core.history;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Programs;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Placement;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The partitions in this node's memory: those that it owns or is to take over. Recovery, moves and shadows all load them here. */
+public final class Replicas {
+    private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+    private static final Duration RETRY = Duration.ofMillis(500);
+
+    private final Context context;
+    private final ClusterState state;
+    private final Keeper keeper;
+    private final Programs programs;
+    private final Runnable changed;
+    private final @Nullable Replica[] replicas;
+    private final Deque<Replica> waiting = new ArrayDeque<>();
+    private List<Replica> serving = List.of();
+    private int loads;
+    private boolean changePending;
+
+    /** @param changed asks for {@link #reconcile}, because a load has ended */
+    public Replicas(Context context, Keeper keeper, Programs programs, Runnable changed) {
+        this.context = context;
+        this.state = context.state();
+        this.keeper = keeper;
+        this.programs = programs;
+        this.changed = changed;
+        replicas = new Replica[state.partitions()];
+    }
+
+    public void reconcile() {
+        boolean servingChanged = false;
+        for (int partition = 0; partition < replicas.length; partition++) {
+            Replica before = serving(partition);
+            reconcile(partition);
+            servingChanged |= !Objects.equals(before, serving(partition));
+        }
+        if (servingChanged) serving = all().filter(replica -> replica.serving).toList();
+        startLoads();
+    }
+
+    private void reconcile(int partition) {
+        Placement placement = state.placement(partition);
+        boolean owned = placement.assigned().ownedBy(context.self());
+        boolean wanted = owned
+                || (placement.successor().equals(context.self().name())
+                        && placement.assigned().peers().contains(context.self()));
+        long head = state.head(partition);
+        Replica replica = replicas[partition];
+        if (replica != null && replica.serving && (!owned || replica.head != head)) {
+            // It has had readers, so it cannot catch up in place.
+            replica.serving = false;
+            replica.head = -1;
+        }
+        if (replica != null && (replica.loading || replica.inEpoch)) return;
+        if (replica != null && (!wanted || replica.head < 0)) {
+            replica.rows.close();
+            replica = null;
+        }
+        if (replica == null && wanted)
+            replica = new Replica(context.ports().engine().create(partition));
+        replicas[partition] = replica;
+        if (replica == null) return;
+        if (replica.head != head) {
+            replica.loading = true;
+            if (owned) waiting.addFirst(replica);
+            else waiting.addLast(replica);
+        } else if (owned && !replica.diverged) {
+            replica.serving = true;
+        }
+    }
+
+    private void startLoads() {
+        while (loads < 2 * context.workers().count() && !waiting.isEmpty() && programs.ready()) {
+            Replica replica = waiting.removeFirst();
+            loads++;
+            var replay = new Replay(replica, state.job().catalog(), programs.all(), context.host());
+            new Load(context, keeper, replay, result -> loaded(replica, result)).start();
+        }
+    }
+
+    private void loaded(Replica replica, Load.Result result) {
+        loads--;
+        if (result == Load.Result.NO_CHAIN && replica.head == 0) {
+            int partition = replica.partition();
+            replica.problem =
+                    "partition %d cannot be rebuilt: no live node holds its history up to epoch %d; it was on %s"
+                            .formatted(
+                                    partition,
+                                    state.head(partition),
+                                    state.placement(partition).active().names());
+            context.host().after(RETRY.toNanos(), () -> release(replica));
+        } else {
+            if (result != Load.Result.DONE) replica.head = -1;
+            if (replica.diverged) LOG.error(replica.problem);
+            else replica.problem = "";
+            release(replica);
+        }
+        startLoads();
+    }
+
+    /** Many loads end at about the same time, and one pass over the partitions serves them all. */
+    private void release(Replica replica) {
+        replica.loading = false;
+        if (changePending) return;
+        changePending = true;
+        context.host().after(TimeUnit.MILLISECONDS.toNanos(10), () -> {
+            changePending = false;
+            changed.run();
+        });
+    }
+
+    /** R9: the replica, if this incarnation owns the partition and has run or replayed it through its head. */
+    public @Nullable Replica serving(int partition) {
+        Replica replica = replicas[partition];
+        return replica != null && replica.serving ? replica : null;
+    }
+
+    /** The same list for as long as it holds. */
+    public List<Replica> serving() {
+        return serving;
+    }
+
+    Stream<Replica> all() {
+        return Arrays.stream(replicas).filter(Objects::nonNull);
+    }
+
+    /** Frees what no reader, scan or checkpoint can ask for any more. */
+    public void retain(long oldest, long[] scans) {
+        for (Replica replica : serving) {
+            long[] pinned = scans;
+            if (replica.pinned != 0) {
+                pinned = Arrays.copyOf(scans, scans.length + 1);
+                pinned[scans.length] = replica.pinned;
+            }
+            replica.rows.retain(oldest, pinned, replica.deltaFrom != 0 ? replica.deltaFrom : replica.head);
+            replica.ledger.expire(state.committed());
+        }
+    }
+
+    /** The partitions of others that this node follows closely enough to take over. */
+    public List<Integer> warm() {
+        long lately = state.recent(3).getFirst().epoch();
+        return all().filter(r -> !r.serving && !r.diverged && r.head >= Math.min(lately, state.head(r.partition())))
+                .map(Replica::partition)
+                .toList();
+    }
+
+    public List<String> problems() {
+        return all().map(replica -> replica.problem)
+                .filter(problem -> !problem.isEmpty())
+                .limit(8)
+                .toList();
+    }
+}

@@ -1,0 +1,128 @@
+package io.tidetable.core.history;
+
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Partitioning;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R7: the request ids that a partition has applied, with their answers. They lie in append-only pages, which expire
+ * whole, so nothing is ever rehashed at length and a checkpoint can read them beside the writer.
+ */
+public final class RequestLedger {
+    public record Answer(long bodyHash, long stamp, long position) {}
+
+    /** The first entries of a page, which never change. */
+    record Slice(long[] entries, int count) {
+        /** The entries that were applied after that committed epoch. */
+        byte[] encode(long since) {
+            ByteBuffer out = ByteBuffer.allocate(count * WIDTH * Long.BYTES);
+            for (int at = 0; at < count * WIDTH; at += WIDTH) {
+                if (entries[at + STAMP] <= since) continue;
+                for (int field = 0; field < WIDTH; field++) out.putLong(entries[at + field]);
+            }
+            return Arrays.copyOf(out.array(), out.position());
+        }
+    }
+
+    private static final int HIGH = 0;
+    private static final int LOW = 1;
+    private static final int BODY = 2;
+    private static final int STAMP = 3;
+    private static final int POSITION = 4;
+    private static final int EXPIRES = 5;
+    private static final int WIDTH = 6;
+    private static final int PAGE_ENTRIES = 1 << 15;
+    private static final int PAGE_EPOCHS = Limits.REQUEST_ID_EPOCHS / 3;
+
+    private final List<Page> pages = new ArrayList<>(0);
+
+    public static long bodyHash(byte[] body) {
+        return Partitioning.hash(body, 0, body.length);
+    }
+
+    public void add(LogEntry entry) {
+        add(new long[] {
+            entry.requestHigh(),
+            entry.requestLow(),
+            bodyHash(entry.body()),
+            entry.stamp(),
+            entry.position(),
+            entry.expires()
+        });
+    }
+
+    private void add(long[] entry) {
+        Page page = pages.isEmpty() ? null : pages.getLast();
+        if (page == null || page.count == PAGE_ENTRIES || entry[STAMP] >= page.entries[STAMP] + PAGE_EPOCHS) {
+            page = new Page();
+            pages.add(page);
+        }
+        page.add(entry);
+    }
+
+    /** @param leastExpiry the id cannot have been logged with an earlier expiry, so older pages are passed over */
+    public @Nullable Answer find(long high, long low, long leastExpiry) {
+        for (Page page : pages) {
+            int at = page.expires < leastExpiry ? -1 : page.find(high, low);
+            if (at >= 0)
+                return new Answer(page.entries[at + BODY], page.entries[at + STAMP], page.entries[at + POSITION]);
+        }
+        return null;
+    }
+
+    public void expire(long committed) {
+        pages.removeIf(page -> page.expires < committed);
+    }
+
+    List<Slice> slices() {
+        return pages.stream().map(page -> new Slice(page.entries, page.count)).toList();
+    }
+
+    void restore(byte[] encoded) {
+        long[] entry = new long[WIDTH];
+        for (var in = ByteBuffer.wrap(encoded).asLongBuffer(); in.hasRemaining(); add(entry)) in.get(entry);
+    }
+
+    private static final class Page {
+        long[] entries = new long[4 * WIDTH];
+        /** Open addressing, at most half full: an entry's number plus one. */
+        char[] index = new char[8];
+
+        int count;
+        long expires;
+
+        void add(long[] entry) {
+            if (count * WIDTH == entries.length) {
+                entries = Arrays.copyOf(entries, 2 * entries.length);
+                index = new char[2 * index.length];
+                for (int number = 0; number < count; number++) link(number);
+            }
+            System.arraycopy(entry, 0, entries, count * WIDTH, WIDTH);
+            link(count++);
+            expires = Math.max(expires, entry[EXPIRES]);
+        }
+
+        private void link(int number) {
+            int slot = home(entries[number * WIDTH + HIGH], entries[number * WIDTH + LOW]);
+            while (index[slot] != 0) slot = (slot + 1) & (index.length - 1);
+            index[slot] = (char) (number + 1);
+        }
+
+        int find(long high, long low) {
+            for (int slot = home(high, low); index[slot] != 0; slot = (slot + 1) & (index.length - 1)) {
+                int at = (index[slot] - 1) * WIDTH;
+                if (entries[at + HIGH] == high && entries[at + LOW] == low) return at;
+            }
+            return -1;
+        }
+
+        private int home(long high, long low) {
+            return (int) (((high * 31 + low) * 0x9e3779b97f4a7c15L) >>> 40) & (index.length - 1);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package io.tidetable.core.log;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.DiskWatch;
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.message.Tail;
+import io.tidetable.core.message.ToLog;
+import io.tidetable.core.port.Journal;
+import io.tidetable.core.port.Lane;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Layout;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copies of update logs, as a member of trios, its own included. A copy holds only the entries that no
+ * committed epoch is known to hold, since lineage keeps the rest.
+ */
+public final class LogCopies {
+    private record SegmentId(int partition, long term) {}
+
+    private static final class Segment {
+        final Deque<LogEntry> entries;
+        long end;
+
+        Segment(Tail tail) {
+            entries = new ArrayDeque<>(tail.entries());
+            end = tail.end();
+        }
+
+        void append(LogEntry entry) {
+            entries.add(entry);
+            end = entry.position() + 1;
+        }
+
+        Tail tail(SegmentId id) {
+            return new Tail(id.partition, id.term, end, List.copyOf(entries));
+        }
+    }
+
+    private final Context context;
+    private final ClusterState state;
+    private final Journal journal;
+    private final IntPredicate holdsWhole;
+    private final DiskWatch disk;
+    private final Map<SegmentId, Segment> segments = new LinkedHashMap<>();
+    private long trimmedFor = -1;
+    private @Nullable Layout droppedFor;
+
+    /** @param holdsWhole whether this disk has a partition's whole history */
+    public LogCopies(Context context, IntPredicate holdsWhole) {
+        this.context = context;
+        this.holdsWhole = holdsWhole;
+        state = context.state();
+        journal = context.ports().journal();
+        disk = new DiskWatch(context);
+        // R12: these segments get no more appends, which are addressed to the incarnation that began them.
+        journal.recover().forEach(record -> take(JournalRecord.CODEC.decode(record)));
+    }
+
+    private void take(JournalRecord record) {
+        switch (record) {
+            case JournalRecord.Segments(List<Tail> tails) ->
+                tails.forEach(tail -> segments.put(new SegmentId(tail.partition(), tail.term()), new Segment(tail)));
+            case JournalRecord.Entries(List<ToLog.Appended> entries) -> {
+                for (ToLog.Appended appended : entries) {
+                    Objects.requireNonNull(
+                                    segments.get(new SegmentId(appended.entry().partition(), appended.term())))
+                            .append(appended.entry());
+                }
+            }
+        }
+    }
+
+    public void receive(Peer from, ToLog.ToCopy message) {
+        switch (message) {
+            case ToLog.Append append -> append(from, append.entries());
+            case ToLog.Start start -> start(from, start.segments());
+            case ToLog.Fence fence -> fence(from, fence.takeovers());
+        }
+    }
+
+    /**
+     * The fence is the control log's term. A message is held back until this node knows its sender's generation, so
+     * by the time that it answers a new owner it refuses the old one.
+     */
+    private boolean fenced(int partition, long term) {
+        return term < state.placement(partition).assigned().term();
+    }
+
+    private void append(Peer from, List<ToLog.Appended> entries) {
+        List<ToLog.Appended> accepted = new ArrayList<>(entries.size());
+        List<Integer> refused = new ArrayList<>(0);
+        for (ToLog.Appended appended : entries) {
+            if (fenced(appended.entry().partition(), appended.term()))
+                refused.add(appended.entry().partition());
+            else accepted.add(appended);
+        }
+        write(new JournalRecord.Entries(accepted), from, new ToLog.Synced(refused));
+    }
+
+    private void start(Peer from, List<Tail> tails) {
+        List<Tail> accepted = tails.stream()
+                .filter(tail -> !fenced(tail.partition(), tail.term()))
+                .toList();
+        List<ToLog.Ready> ready = accepted.stream()
+                .map(tail -> new ToLog.Ready(tail.partition(), tail.term(), holdsWhole.test(tail.partition())))
+                .toList();
+        write(new JournalRecord.Segments(accepted), from, new ToLog.Started(ready));
+    }
+
+    private void write(JournalRecord record, Peer owner, ToLog.ToOwner answer) {
+        take(record);
+        journal.append(
+                JournalRecord.CODEC.encode(record), disk.watching(() -> context.send(owner, Lane.PROMPT, answer)));
+    }
+
+    /** R12: the answer covers every append accepted, synced yet or not. */
+    private void fence(Peer from, List<ToLog.Takeover> takeovers) {
+        List<ToLog.Held> held = new ArrayList<>();
+        List<ToLog.Takeover> lacking = new ArrayList<>();
+        for (ToLog.Takeover takeover : takeovers) {
+            SegmentId id = new SegmentId(takeover.partition(), takeover.activeTerm());
+            Segment segment = segments.get(id);
+            if (segment == null) lacking.add(takeover);
+            else held.add(new ToLog.Held(takeover, segment.tail(id)));
+        }
+        context.send(from, Lane.PROMPT, new ToLog.Fenced(held, lacking));
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    public void reconcile() {
+        if (droppedFor != state.layout()) {
+            droppedFor = state.layout();
+            segments.keySet()
+                    .removeIf(id ->
+                            id.term < state.placement(id.partition).active().term());
+        }
+        long committed = state.committed();
+        if (trimmedFor == committed) return;
+        trimmedFor = committed;
+        for (Segment segment : segments.values()) {
+            while (!segment.entries.isEmpty() && segment.entries.getFirst().stamp() <= committed)
+                segment.entries.removeFirst();
+        }
+        // Just after a commit the tails are at their shortest.
+        if (journal.wantsSnapshot()) {
+            journal.snapshot(JournalRecord.CODEC.encode(new JournalRecord.Segments(segments.entrySet().stream()
+                    .map(e -> e.getValue().tail(e.getKey()))
+                    .toList())));
+        }
+    }
+
+    public boolean diskStalled() {
+        return disk.stalled();
+    }
+}

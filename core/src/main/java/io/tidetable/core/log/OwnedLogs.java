@@ -1,0 +1,202 @@
+package io.tidetable.core.log;
+
+import io.tidetable.core.history.Replicas;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.message.Tail;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToLog;
+import io.tidetable.core.port.Lane;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Layout;
+import io.tidetable.core.state.Member;
+import io.tidetable.core.state.Placement;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the update logs of this node's partitions through their terms (R8, R12); see {@link OwnedLog}. */
+public final class OwnedLogs {
+    private final Context context;
+    private final ClusterState state;
+    private final Replicas replicas;
+    private final @Nullable OwnedLog[] logs;
+    private final Set<OwnedLog> inactive = new LinkedHashSet<>();
+    private final Set<OwnedLog> nonEmpty = new LinkedHashSet<>();
+    private @Nullable Layout seen;
+    private Peer toldController;
+    private long pendingBytes;
+
+    public OwnedLogs(Context context, Replicas replicas) {
+        this.context = context;
+        this.state = context.state();
+        this.replicas = replicas;
+        logs = new OwnedLog[state.partitions()];
+        toldController = state.controller();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    public void reconcile() {
+        if (seen != state.layout()) {
+            seen = state.layout();
+            for (int partition = 0; partition < logs.length; partition++) follow(partition, state.placement(partition));
+        }
+        nonEmpty.removeIf(this::dropCommitted);
+        advance();
+        if (!toldController.equals(state.controller())) {
+            toldController = state.controller();
+            activate(inactive.stream()
+                    .filter(log -> log.phase == OwnedLog.Phase.ACTIVATING)
+                    .toList());
+        }
+    }
+
+    private void follow(int partition, Placement placement) {
+        OwnedLog log = logs[partition];
+        boolean owned = placement.assigned().ownedBy(context.self());
+        if (log != null
+                && log.phase == OwnedLog.Phase.ACTIVATING
+                && placement.active().term() == log.trio.term()) {
+            log.phase = OwnedLog.Phase.ACTIVE;
+            log.source = log.trio;
+            log.pending.values().forEach(PendingUpdate::save);
+            inactive.remove(log);
+        }
+        if (log != null && log.trio.term() == placement.assigned().term()) return;
+        if (log != null
+                && owned
+                && log.phase != OwnedLog.Phase.FENCING
+                && log.source.term() == placement.active().term()) {
+            log.renew(placement.assigned());
+        } else {
+            if (log != null) abandon(log);
+            log = owned ? new OwnedLog(partition, placement) : null;
+            logs[partition] = log;
+        }
+        if (log != null) inactive.add(log);
+    }
+
+    private void abandon(OwnedLog log) {
+        for (PendingUpdate update : log.pending.values()) {
+            update.abandon();
+            pendingBytes -= update.entry.weight();
+        }
+        inactive.remove(log);
+        nonEmpty.remove(log);
+    }
+
+    /** An update that its epoch's lineage holds is on three disks, whatever became of its append. */
+    private boolean dropCommitted(OwnedLog log) {
+        for (Iterator<PendingUpdate> updates = log.pending.values().iterator(); updates.hasNext(); ) {
+            PendingUpdate update = updates.next();
+            if (update.entry.stamp() > state.committed()) return false;
+            update.save();
+            pendingBytes -= update.entry.weight();
+            updates.remove();
+        }
+        return true;
+    }
+
+    private void advance() {
+        Map<Peer, List<ToLog.Takeover>> fences = new LinkedHashMap<>();
+        Map<Peer, List<Tail>> starts = new LinkedHashMap<>();
+        for (OwnedLog log : inactive) {
+            if (log.phase == OwnedLog.Phase.FENCING)
+                log.longestOfAll(state.retired()).ifPresent(tail -> adopt(log, tail));
+            if (log.phase == OwnedLog.Phase.FENCING) {
+                for (String name : log.awaited(state.retired())) {
+                    Member member = state.member(name);
+                    if (member != null && log.asked.add(member.peer()))
+                        fences.computeIfAbsent(member.peer(), _ -> new ArrayList<>())
+                                .add(log.takeover());
+                }
+            } else if (log.phase == OwnedLog.Phase.LOADING && replicas.serving(log.partition) != null) {
+                Tail tail = log.start();
+                log.trio
+                        .peers()
+                        .forEach(peer -> starts.computeIfAbsent(peer, _ -> new ArrayList<>())
+                                .add(tail));
+            }
+        }
+        fences.forEach((peer, takeovers) -> context.send(peer, Lane.PROMPT, new ToLog.Fence(takeovers)));
+        starts.forEach((peer, tails) -> context.send(peer, Lane.PROMPT, new ToLog.Start(tails)));
+    }
+
+    private void adopt(OwnedLog log, Tail tail) {
+        log.phase = OwnedLog.Phase.LOADING;
+        log.nextPosition = tail.end();
+        for (LogEntry entry : tail.entries()) {
+            if (entry.stamp() > state.committed()) add(log, new PendingUpdate(entry));
+        }
+    }
+
+    public void fenced(Peer from, ToLog.Fenced answer) {
+        answer.held().forEach(held -> fenced(from, held.takeover(), held.tail()));
+        answer.lacking().forEach(takeover -> fenced(from, takeover, null));
+        advance();
+    }
+
+    private void fenced(Peer from, ToLog.Takeover takeover, @Nullable Tail tail) {
+        OwnedLog log = logs[takeover.partition()];
+        if (log != null && log.phase == OwnedLog.Phase.FENCING && log.takeover().equals(takeover))
+            log.fenced(from, tail).ifPresent(whole -> adopt(log, whole));
+    }
+
+    public void started(Peer from, ToLog.Started answer) {
+        List<OwnedLog> copied = new ArrayList<>();
+        for (ToLog.Ready ready : answer.segments()) {
+            OwnedLog log = logs[ready.partition()];
+            if (log != null && log.trio.term() == ready.term() && log.started(from, ready.whole())) copied.add(log);
+        }
+        activate(copied);
+    }
+
+    private void activate(List<OwnedLog> copied) {
+        if (!copied.isEmpty())
+            context.tellController(new ToController.Activated(
+                    copied.stream().map(OwnedLog::activation).toList()));
+    }
+
+    @Nullable
+    OwnedLog log(int partition) {
+        return logs[partition];
+    }
+
+    void add(OwnedLog log, PendingUpdate update) {
+        if (log.pending.isEmpty()) nonEmpty.add(log);
+        log.pending.put(update.requestId(), update);
+        pendingBytes += update.entry.weight();
+    }
+
+    public long pendingBytes() {
+        return pendingBytes;
+    }
+
+    /** R6: a partition's uncommitted updates with a stamp up to that epoch, in order. */
+    public List<LogEntry> upTo(int partition, long epoch) {
+        OwnedLog log = Objects.requireNonNull(logs[partition]);
+        if (log.pending.isEmpty()) return List.of();
+        List<LogEntry> entries = new ArrayList<>(log.pending.size());
+        for (PendingUpdate update : log.pending.values()) {
+            if (update.entry.stamp() <= epoch) entries.add(update.entry);
+        }
+        return entries;
+    }
+
+    public List<String> problems() {
+        return inactive.stream()
+                .filter(log -> log.phase == OwnedLog.Phase.FENCING
+                        && log.awaited(state.retired()).isEmpty())
+                .limit(8)
+                .map(log -> "partition %d cannot be served: its update log is gone from all of %s"
+                        .formatted(log.partition, log.source.names()))
+                .toList();
+    }
+}

@@ -1,0 +1,52 @@
+package io.tidetable.core.log;
+
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.state.Trio;
+import io.tidetable.wire.Reply;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A logged update whose epoch has not committed. */
+final class PendingUpdate {
+    record RequestId(long high, long low) {}
+
+    private record Waiter(Caller caller, long id) {}
+
+    final LogEntry entry;
+    private final List<Waiter> waiters = new ArrayList<>(1);
+    private boolean saved;
+    private int copies;
+
+    PendingUpdate(LogEntry entry) {
+        this.entry = entry;
+    }
+
+    RequestId requestId() {
+        return new RequestId(entry.requestHigh(), entry.requestLow());
+    }
+
+    /** Answers once the update is on three disks. */
+    void await(Caller caller, long id) {
+        waiters.add(new Waiter(caller, id));
+        if (saved) save();
+    }
+
+    /** One more member of the trio that it was first logged for has synced it. */
+    void synced() {
+        if (++copies == Trio.SIZE) save();
+    }
+
+    void save() {
+        saved = true;
+        for (Waiter waiter : waiters) waiter.caller.reply(new Reply.Saved(waiter.id, entry.stamp(), entry.position()));
+        waiters.clear();
+    }
+
+    /** R7: once logged, it is never refused. */
+    void abandon() {
+        for (Waiter waiter : waiters)
+            waiter.caller.reply(new Reply.Unknown(waiter.id, "the partition moved before the update was saved"));
+        waiters.clear();
+    }
+}

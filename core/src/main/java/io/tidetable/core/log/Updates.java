@@ -1,0 +1,163 @@
+package io.tidetable.core.log;
+
+import io.tidetable.core.history.Replica;
+import io.tidetable.core.history.Replicas;
+import io.tidetable.core.history.RequestLedger;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Takes point updates: refuses them, recognises retries (R7), or stamps (R6) and logs them. */
+public final class Updates {
+    /** How long an update waits for its partition's new segment. A change of heir takes a few milliseconds. */
+    private static final Duration PATIENCE = Duration.ofMillis(500);
+
+    private static final int MOST_PARKED = 20_000;
+
+    /** An update that has been checked against the schema. */
+    public record Checked(Request.Update request, int partition, boolean deletes, Caller caller) {}
+
+    private record Parked(Checked update, long deadlineNanos) {}
+
+    private final Context context;
+    private final ClusterState state;
+    private final Lease lease;
+    private final Replicas replicas;
+    private final OwnedLogs logs;
+    private final GroupCommit groupCommit;
+    private List<Parked> parked = new ArrayList<>();
+    private long parkedBytes;
+    private long lastCut;
+
+    public Updates(Context context, Lease lease, Replicas replicas, OwnedLogs logs, GroupCommit groupCommit) {
+        this.context = context;
+        this.state = context.state();
+        this.lease = lease;
+        this.replicas = replicas;
+        this.logs = logs;
+        this.groupCommit = groupCommit;
+    }
+
+    public void submit(Checked update) {
+        if (tryNow(update)) return;
+        if (parked.size() >= MOST_PARKED || parkedBytes >= context.tuning().pendingUpdateBytes()) {
+            refuse(update, Refusal.UNAVAILABLE, recovering(update));
+            return;
+        }
+        parked.add(new Parked(update, context.now() + PATIENCE.toNanos()));
+        parkedBytes += update.request.body().length;
+    }
+
+    /** Tries the parked updates again, and refuses those that have waited too long. */
+    public void reconcile() {
+        if (parked.isEmpty()) return;
+        List<Parked> waiting = parked;
+        parked = new ArrayList<>();
+        for (Parked one : waiting) {
+            boolean answered = tryNow(one.update);
+            if (!answered && context.now() < one.deadlineNanos) {
+                parked.add(one);
+                continue;
+            }
+            if (!answered) refuse(one.update, Refusal.UNAVAILABLE, recovering(one.update));
+            parkedBytes -= one.update.request.body().length;
+        }
+    }
+
+    private static String recovering(Checked update) {
+        return "partition " + update.partition + " is recovering";
+    }
+
+    /** Returns false if the update has to wait for its partition. */
+    private boolean tryNow(Checked update) {
+        OwnedLog log = logs.log(update.partition);
+        Replica replica = replicas.serving(update.partition);
+        if (!lease.held()) refuse(update, Refusal.UNAVAILABLE, "this node is cut off from the control majority");
+        else if (log == null) refuse(update, Refusal.NOT_OWNER, "another node owns partition " + update.partition);
+        else if (log.phase != OwnedLog.Phase.ACTIVE || replica == null) return false;
+        else if (!answerRetry(update, log, replica.ledger())) append(update, log);
+        return true;
+    }
+
+    private boolean answerRetry(Checked update, OwnedLog log, RequestLedger ledger) {
+        Request.Update request = update.request;
+        PendingUpdate pending =
+                log.pending.get(new PendingUpdate.RequestId(request.requestHigh(), request.requestLow()));
+        if (pending != null) {
+            if (Arrays.equals(pending.entry.body(), request.body())) pending.await(update.caller, request.id());
+            else refuseReuse(update);
+            return true;
+        }
+        long leastExpiry = request.born() == Request.Update.CALLER_KEY ? 0 : request.born() + Limits.REQUEST_ID_EPOCHS;
+        RequestLedger.Answer first = ledger.find(request.requestHigh(), request.requestLow(), leastExpiry);
+        if (first != null) {
+            if (first.bodyHash() == RequestLedger.bodyHash(request.body()))
+                update.caller.reply(new Reply.Saved(request.id(), first.stamp(), first.position()));
+            else refuseReuse(update);
+            return true;
+        }
+        boolean forgotten = leastExpiry != 0 && leastExpiry < state.committed();
+        if (forgotten)
+            update.caller.reply(new Reply.Unknown(
+                    request.id(), "the request id is more than " + Limits.REQUEST_ID_EPOCHS + " epochs old"));
+        return forgotten;
+    }
+
+    private void append(Checked update, OwnedLog log) {
+        Request.Update request = update.request;
+        long stamp = Math.max(lastCut + 1, state.nextEpoch());
+        if (request.born() > stamp + Limits.REQUEST_ID_EPOCHS) {
+            refuse(
+                    update,
+                    Refusal.UNAVAILABLE,
+                    "the request id names epoch " + request.born() + ", which this node has not reached");
+        } else if (logs.pendingBytes() >= context.tuning().pendingUpdateBytes()) {
+            refuse(update, Refusal.BUSY, "too many updates are waiting for an epoch");
+        } else if (!update.deletes && context.memoryFull()) {
+            refuse(update, Refusal.BUSY, "memory is at its limit, so only deletes are taken");
+        } else {
+            long expires = request.born() == Request.Update.CALLER_KEY
+                    ? stamp + Limits.CALLER_KEY_EPOCHS
+                    : Math.max(stamp, request.born()) + Limits.REQUEST_ID_EPOCHS;
+            var pending = new PendingUpdate(new LogEntry(
+                    log.partition,
+                    log.nextPosition++,
+                    stamp,
+                    request.requestHigh(),
+                    request.requestLow(),
+                    expires,
+                    update.caller.account(),
+                    request.body()));
+            pending.await(update.caller, request.id());
+            logs.add(log, pending);
+            groupCommit.add(log.trio, pending);
+        }
+    }
+
+    /** From now on updates are stamped above that epoch. */
+    public void cut(long epoch) {
+        lastCut = epoch;
+    }
+
+    public List<LogEntry> upTo(int partition, long epoch) {
+        return logs.upTo(partition, epoch);
+    }
+
+    private static void refuseReuse(Checked update) {
+        refuse(update, Refusal.ID_REUSED, "this request id was used for another update");
+    }
+
+    private static void refuse(Checked update, Refusal reason, String message) {
+        update.caller.reply(new Reply.Refused(update.request.id(), reason, message));
+    }
+}

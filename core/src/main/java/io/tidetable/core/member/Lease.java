@@ -1,0 +1,40 @@
+package io.tidetable.core.member;
+
+import io.tidetable.core.message.ToMember;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/** What the controller has promised this node, on this node's clock. It decides refusals and staleness, never what is right. */
+public final class Lease {
+    public static final Duration LENGTH = Duration.ofSeconds(1);
+
+    private final Context context;
+    private volatile long untilNanos;
+    private long horizonNanos;
+
+    public Lease(Context context) {
+        this.context = context;
+        untilNanos = context.now();
+        horizonNanos = never(context.now());
+    }
+
+    /** A horizon that is older than any input. */
+    public static long never(long now) {
+        return now - TimeUnit.DAYS.toNanos(1);
+    }
+
+    public void renew(ToMember.Lease lease) {
+        untilNanos = Math.max(untilNanos, lease.untilNanos());
+        if (lease.epoch() <= context.state().committed()) horizonNanos = Math.max(horizonNanos, lease.horizonNanos());
+    }
+
+    /** P7: writes need it. Any thread. */
+    public boolean held() {
+        return context.now() < untilNanos;
+    }
+
+    /** All input that reached the cluster before this moment is in the committed epoch. */
+    public long horizonNanos() {
+        return horizonNanos;
+    }
+}

@@ -1,0 +1,135 @@
+package io.tidetable.core.member;
+
+import io.tidetable.core.NodeConfig;
+import io.tidetable.core.message.Envelope;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToMember;
+import io.tidetable.core.port.ClusterMark;
+import io.tidetable.core.port.Lane;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Member;
+import io.tidetable.core.state.Proposal;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins the cluster and follows the control log's decisions.
+ *
+ * <pre>
+ * joining -> member -> expelled (the incarnation ends)
+ * joining -> barred (the node stops)
+ * </pre>
+ */
+public final class Membership {
+    private static final Duration JOIN_PERIOD = Duration.ofMillis(100);
+
+    private final Context context;
+    private final ClusterState state;
+    private final Lease lease;
+    private final Runnable changed;
+    private final Set<Peer> linked = new LinkedHashSet<>();
+    private final Set<String> retiring = new TreeSet<>();
+    private ToMember.Invite invite = new ToMember.Invite(0, "");
+    private @Nullable Peer askedForState;
+
+    /** @param changed called after each change of the state, while this incarnation is a member */
+    public Membership(Context context, Lease lease, Runnable changed) {
+        this.context = context;
+        this.state = context.state();
+        this.lease = lease;
+        this.changed = changed;
+    }
+
+    public void start() {
+        join();
+        context.every(JOIN_PERIOD, this::join);
+    }
+
+    private void join() {
+        if (lease.held()) return;
+        NodeConfig config = context.config();
+        var join = new ToController.Join(
+                new Member(config.self(), config.weight(), config.domain(), false),
+                context.ports().mark().cluster(),
+                retiring());
+        Set<String> addresses = new LinkedHashSet<>(config.seeds());
+        addresses.add(config.self().address());
+        if (invite.version() > 0) addresses.add(invite.address());
+        addresses.forEach(address -> context.hail(address, join));
+    }
+
+    /** Points a joining node at the controller, which need not be a seed. */
+    public void redirect(Peer joining) {
+        if (invite.version() > 0 && !context.config().seeds().contains(invite.address()))
+            context.hail(joining.address(), invite);
+    }
+
+    public void invited(ToMember.Invite newer) {
+        if (newer.version() > invite.version()) invite = newer;
+    }
+
+    public void decided(Peer from, Proposal proposal) {
+        if (proposal.baseVersion() > state.version()) {
+            if (!from.equals(askedForState))
+                context.ports().links().send(from, Lane.PROMPT, new Envelope(0, new ToController.WantState()));
+            askedForState = from;
+        } else if (state.apply(proposal)) {
+            advanced();
+        }
+    }
+
+    public void received(ToMember.State newer) {
+        askedForState = null;
+        if (newer.version() <= state.version()) return;
+        state.restore(newer.snapshot());
+        advanced();
+    }
+
+    private void advanced() {
+        invited(new ToMember.Invite(state.version(), state.controller().address()));
+        // A controller that lost its role ignores a request, so the next gap asks again.
+        askedForState = null;
+        ClusterMark mark = context.ports().mark();
+        if (mark.cluster() != 0 && mark.cluster() != state.cluster()) {
+            context.host().halt(foreignDisk(mark.cluster(), state.cluster()));
+        } else if (state.wasExpelled(context.self())) {
+            context.host().restart("expelled from the cluster");
+        } else if (state.isMember(context.self())) {
+            if (mark.cluster() == 0) mark.claim(state.cluster());
+            forgetExpelled();
+            changed.run();
+        }
+    }
+
+    private void forgetExpelled() {
+        for (Iterator<Peer> peers = linked.iterator(); peers.hasNext(); ) {
+            Peer peer = peers.next();
+            if (state.isMember(peer)) continue;
+            context.ports().links().forget(peer);
+            peers.remove();
+        }
+        state.members().forEach(member -> linked.add(member.peer()));
+    }
+
+    public static String foreignDisk(long onDisk, long cluster) {
+        return "the data folder belongs to cluster %x, but this is cluster %x: move it away to join with an empty one"
+                .formatted(onDisk, cluster);
+    }
+
+    /** Needs no quorum: the node repeats it to the controller until the control log has it. */
+    public void retire(String node) {
+        retiring.add(node);
+        context.ports().controlLog().retire(node);
+    }
+
+    public List<String> retiring() {
+        retiring.removeAll(state.retired());
+        return List.copyOf(retiring);
+    }
+}

@@ -1,0 +1,22 @@
+package io.tidetable.core.message;
+
+/**
+ * A logged update.
+ *
+ * @param expires the epoch until which its request id is remembered
+ * @param body an encoded {@link RowUpdate}
+ */
+public record LogEntry(
+        int partition,
+        long position,
+        long stamp,
+        long requestHigh,
+        long requestLow,
+        long expires,
+        String account,
+        byte[] body) {
+    /** About what it takes in memory. */
+    public int weight() {
+        return 160 + body.length;
+    }
+}

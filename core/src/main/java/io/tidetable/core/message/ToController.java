@@ -1,0 +1,68 @@
+package io.tidetable.core.message;
+
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Member;
+import io.tidetable.core.state.Span;
+import io.tidetable.core.state.StreamId;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.Status;
+import java.util.List;
+
+/** Messages for the controller. A node that is not the controller drops them. */
+public sealed interface ToController extends Message {
+    /**
+     * Hailed by a node that has no lease.
+     *
+     * @param cluster the cluster that its disk belongs to, or 0
+     * @param retiring machines that an operator retired through this node
+     */
+    record Join(Member member, long cluster, List<String> retiring) implements ToController {}
+
+    record WantState() implements ToController {}
+
+    /**
+     * @param sentNanos the sender's clock
+     * @param stalled members to which its messages do not get through
+     * @param warm partitions that it is ready to take over
+     */
+    record Heartbeat(
+            long sentNanos,
+            List<Peer> stalled,
+            boolean diskStalled,
+            List<Integer> warm,
+            List<String> retiring,
+            Status.NodeLoad load,
+            List<String> problems)
+            implements ToController {}
+
+    /**
+     * The answer to a tick.
+     *
+     * @param ranges input whose blocks are on their way to the owners
+     * @param backlogNanos the age of the oldest input that is in no range; 0 if there is none
+     * @param hasUpdates whether logged updates wait for an epoch
+     * @param full whether its memory is at the limit
+     */
+    record Report(long tick, List<Range> ranges, long backlogNanos, boolean hasUpdates, boolean full)
+            implements ToController {}
+
+    /** One attempt of a read task. */
+    record Range(StreamId stream, Span span, long attempt, int events, long ageNanos) {}
+
+    /** The first round is done. It waits for no other owner, so its timing shows who is slow. */
+    record Ran(long epoch) implements ToController {}
+
+    /** The epoch has run, and its lineage is on all three of each trio. */
+    record Prepared(long epoch, List<Touched> touched, long updates, long deadLetters, List<Status.HotKey> hotKeys)
+            implements ToController {}
+
+    record Touched(int partition, long records) {}
+
+    record Activated(List<Decision.Activate> segments) implements ToController {}
+
+    record Checkpointed(Decision.Checkpoint checkpoint) implements ToController {}
+
+    /** A client's request, passed on. */
+    record Forward(long ticket, String account, Request.ForController request) implements ToController {}
+}

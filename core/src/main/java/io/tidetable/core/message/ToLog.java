@@ -1,0 +1,37 @@
+package io.tidetable.core.message;
+
+import java.util.List;
+
+/** The update log's messages between an owner and its trios. Each carries many partitions. */
+public sealed interface ToLog extends Message {
+    /** For a member of a trio. */
+    sealed interface ToCopy extends ToLog {}
+
+    /** For an owner. */
+    sealed interface ToOwner extends ToLog {}
+
+    record Append(List<Appended> entries) implements ToCopy {}
+
+    record Appended(long term, LogEntry entry) {}
+
+    /** The oldest unanswered append is on disk, but for the entries of the fenced partitions. */
+    record Synced(List<Integer> fenced) implements ToOwner {}
+
+    /** R12: accept nothing below these terms, and give the tails of the active segments. */
+    record Fence(List<Takeover> takeovers) implements ToCopy {}
+
+    record Takeover(int partition, long term, long activeTerm) {}
+
+    /** @param lacking takeovers whose active segment this node does not have */
+    record Fenced(List<Held> held, List<Takeover> lacking) implements ToOwner {}
+
+    record Held(Takeover takeover, Tail tail) {}
+
+    /** R8: new segments, each beginning with the tail of the one before. */
+    record Start(List<Tail> segments) implements ToCopy {}
+
+    record Started(List<Ready> segments) implements ToOwner {}
+
+    /** @param whole whether the member holds the partition's whole history */
+    record Ready(int partition, long term, boolean whole) {}
+}

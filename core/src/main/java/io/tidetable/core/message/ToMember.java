@@ -1,0 +1,31 @@
+package io.tidetable.core.message;
+
+import io.tidetable.core.state.Proposal;
+import io.tidetable.wire.Reply;
+
+/** Messages about a node's place in the cluster. */
+public sealed interface ToMember extends Message {
+    /** Hailed: where the controller was, as of that version of the state. */
+    record Invite(long version, String address) implements ToMember {}
+
+    /** Hailed: that incarnation is no longer a member. */
+    record Expelled(long incarnation) implements ToMember {}
+
+    /** Hailed: that node will never be admitted. */
+    record Barred(long incarnation, String reason) implements ToMember {}
+
+    /** A committed record that took effect. */
+    record Decided(Proposal proposal) implements ToMember {}
+
+    record State(long version, byte[] snapshot) implements ToMember {}
+
+    /**
+     * Both times are on the receiver's clock, and err on the early side.
+     *
+     * @param untilNanos when it must stop taking writes
+     * @param horizonNanos all input that reached the cluster before this is in {@code epoch}
+     */
+    record Lease(long untilNanos, long epoch, long horizonNanos) implements ToMember {}
+
+    record Answer(long ticket, Reply reply) implements ToMember {}
+}

@@ -1,0 +1,22 @@
+package io.tidetable.core.message;
+
+import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.core.state.StreamId;
+import java.util.List;
+
+/** The messages of an epoch. Each counts only in the generation of its envelope. */
+public sealed interface ToRunner extends Message {
+    /** Asks for a report, if the receiver knows the state of that version. */
+    record Tick(long tick, long version) implements ToRunner {}
+
+    /** @param manifest the admitted attempts, in the order in which their records are folded */
+    record Open(long version, CommittedEpoch epoch, List<AttemptId> manifest) implements ToRunner {}
+
+    record AttemptId(long reader, long attempt) {}
+
+    /** One owner's share of a read task's output. */
+    record Block(long attempt, StreamId stream, long from, byte[] records) implements ToRunner {}
+
+    /** One owner's input to a later round, from another. */
+    record Shuffle(long epoch, int round, byte[] records) implements ToRunner {}
+}

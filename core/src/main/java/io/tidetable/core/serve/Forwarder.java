@@ -1,0 +1,94 @@
+package io.tidetable.core.serve;
+
+import io.tidetable.core.controller.StatusBoard;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.member.Membership;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Passes status and admin requests on to the controller. It works before this node is a member, too. */
+public final class Forwarder {
+    private static final Duration STATUS_WAIT = Duration.ofMillis(700);
+    private static final Duration ADMIN_WAIT = Duration.ofSeconds(30);
+    private static final int MOST_OPEN = 1024;
+
+    private final Context context;
+    private final ClusterState state;
+    private final Lease lease;
+    private final Membership membership;
+    private final Map<Long, Caller> open = new HashMap<>();
+    private long nextTicket;
+
+    public Forwarder(Context context, Lease lease, Membership membership) {
+        this.context = context;
+        this.state = context.state();
+        this.lease = lease;
+        this.membership = membership;
+    }
+
+    public void forward(Request.ForController request, Caller caller) {
+        boolean status = request instanceof Request.GetStatus;
+        if (request instanceof Request.Retire retire) {
+            caller.reply(retire(retire));
+        } else if (request instanceof Request.GetJob && state.cluster() != 0) {
+            caller.reply(new Reply.CurrentJob(
+                    request.id(), state.job().number(), state.job().spec()));
+        } else if (!lease.held()) {
+            caller.reply(
+                    status
+                            ? ownView(request.id())
+                            : new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "this node reaches no controller"));
+        } else if (open.size() >= MOST_OPEN) {
+            caller.reply(
+                    new Reply.Refused(request.id(), Refusal.BUSY, "too many requests are waiting for the controller"));
+        } else {
+            long ticket = nextTicket++;
+            open.put(ticket, caller);
+            context.tellController(new ToController.Forward(ticket, caller.account(), request));
+            long id = request.id();
+            context.host().after((status ? STATUS_WAIT : ADMIN_WAIT).toNanos(), () -> {
+                if (open.containsKey(ticket))
+                    answered(ticket, status ? ownView(id) : new Reply.Unknown(id, "the controller did not answer"));
+            });
+        }
+    }
+
+    public void answered(long ticket, Reply reply) {
+        Caller caller = open.remove(ticket);
+        if (caller != null) caller.reply(reply);
+    }
+
+    private Reply retire(Request.Retire request) {
+        String node = request.node();
+        boolean seated = IntStream.range(0, state.partitions())
+                .anyMatch(p -> state.placement(p).assigned().names().contains(node));
+        if (lease.held() && state.member(node) != null && seated) {
+            return new Reply.Refused(
+                    request.id(), Refusal.INVALID, "node '" + node + "' is up and holds partitions: drain it first");
+        }
+        membership.retire(node);
+        return new Reply.Done(request.id());
+    }
+
+    private Reply ownView(long id) {
+        List<String> problems =
+                new ArrayList<>(List.of("node '" + context.self().name() + "' reaches no controller"));
+        String control = context.ports().controlLog().problem();
+        if (!control.isEmpty()) problems.add(control);
+        return new Reply.StatusReport(
+                id,
+                StatusBoard.lastKnown(
+                        state, context.ports().controlLog().voters(), problems, context.now() - lease.horizonNanos()));
+    }
+}

@@ -1,0 +1,142 @@
+package io.tidetable.core.serve;
+
+import io.tidetable.core.epoch.Intake;
+import io.tidetable.core.log.Updates;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Member;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** Checks a client's request on the caller's thread, answers reads there, and hands the rest to the protocol thread. */
+public final class FrontDoor {
+    private final Context context;
+    private final Reads reads;
+    private final Scans scans;
+    private final Updates updates;
+    private final Intake intake;
+
+    public FrontDoor(Context context, Reads reads, Scans scans, Updates updates, Intake intake) {
+        this.context = context;
+        this.reads = reads;
+        this.scans = scans;
+        this.updates = updates;
+        this.intake = intake;
+    }
+
+    public void handle(Request request, Caller caller) {
+        View view = reads.view();
+        long cluster = switch (request) {
+            case Request.Read read -> read.cluster();
+            case Request.Update update -> update.cluster();
+            case Request.Produce produce -> produce.cluster();
+            default -> 0;
+        };
+        if (cluster != 0 && cluster != view.cluster()) {
+            caller.reply(new Reply.Refused(
+                    request.id(),
+                    Refusal.OTHER_CLUSTER,
+                    "this is cluster %x, not %x".formatted(view.cluster(), cluster)));
+            return;
+        }
+        try {
+            if (request instanceof Request.Read read) {
+                RowUpdate.checkKey(view.catalog(), read.table(), read.key());
+                reads.read(read, caller);
+            } else {
+                context.host().execute(checked(request, view, caller));
+            }
+        } catch (MalformedException e) {
+            caller.reply(new Reply.Refused(request.id(), Refusal.INVALID, String.valueOf(e.getMessage())));
+        }
+    }
+
+    private Runnable checked(Request request, View view, Caller caller) {
+        return switch (request) {
+            case Request.Update update -> {
+                require(
+                        update.body().length <= Limits.UPDATE_BYTES,
+                        "an update takes at most " + Limits.UPDATE_BYTES + " bytes");
+                require(
+                        update.born() >= Request.Update.CALLER_KEY && update.born() < Long.MAX_VALUE / 2,
+                        "a request id names an impossible epoch");
+                RowUpdate change = RowUpdate.CODEC.decode(update.body());
+                change.check(view.catalog());
+                var checked = new Updates.Checked(
+                        update,
+                        Partitioning.of(change.table(), change.key(), view.served().length),
+                        change.delete(),
+                        caller);
+                yield () -> updates.submit(checked);
+            }
+            case Request.Produce produce -> {
+                check(produce, view.catalog());
+                yield () -> intake.submit(produce, caller);
+            }
+            case Request.Scan scan -> {
+                require(
+                        scan.table() >= 0
+                                && scan.table() < view.catalog().tables().size(),
+                        "unknown table number");
+                require(scan.partition() >= 0 && scan.partition() < view.served().length, "unknown partition");
+                yield () -> scans.page(scan, caller);
+            }
+            case Request.Pin pin -> () -> scans.pin(pin, caller);
+            case Request.ListStreams list -> () -> scans.listStreams(list, caller);
+            case Request.Sync sync -> () -> reads.sync(sync, caller);
+            case Request.GetMap get -> () -> caller.reply(map(get.id()));
+            case Request.Hello _, Request.Read _, Request.ForController _ ->
+                throw new MalformedException("unexpected " + request.getClass().getSimpleName());
+        };
+    }
+
+    private static void check(Request.Produce batch, Catalog catalog) {
+        require(batch.source() >= 0 && batch.source() < catalog.sources().size(), "unknown source number");
+        require(catalog.sources().get(batch.source()).live(), "the current job does not read this source");
+        int nameBytes = batch.stream().getBytes(StandardCharsets.UTF_8).length;
+        require(
+                nameBytes > 0 && nameBytes <= Limits.STREAM_NAME_BYTES,
+                "a stream's name takes 1 to " + Limits.STREAM_NAME_BYTES + " bytes");
+        require(batch.events().length <= Limits.BATCH_BYTES, "a batch takes at most " + Limits.BATCH_BYTES + " bytes");
+        require(
+                batch.from() >= 0
+                        && batch.count() >= 0
+                        && batch.to() >= batch.from()
+                        && batch.to() - batch.from() >= batch.count(),
+                "a batch needs an offset for each event");
+        require(
+                Packed.skipRecords(batch.events(), 0, batch.count()) == batch.events().length,
+                "a batch has more events than it says");
+    }
+
+    private static void require(boolean holds, String problem) {
+        if (!holds) throw new MalformedException(problem);
+    }
+
+    private Reply map(long id) {
+        ClusterState state = context.state();
+        List<Peer> nodes = state.members().stream().map(Member::peer).toList();
+        return new Reply.ClusterMap(
+                id,
+                state.cluster(),
+                state.generation(),
+                state.committed(),
+                state.intervalMillis(),
+                nodes.stream()
+                        .map(peer -> new Reply.Endpoint(peer.name(), peer.address()))
+                        .toList(),
+                state.layout().ownersAmong(nodes),
+                state.job().catalog());
+    }
+}

@@ -1,0 +1,176 @@
+package io.tidetable.core.serve;
+
+import io.tidetable.core.history.Replica;
+import io.tidetable.core.history.Replicas;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.Rows;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.core.state.Layout;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Publishes committed epochs, and answers point reads from them on the caller's thread (R9, R10). */
+public final class Reads {
+    private static final byte[] NO_ROW = {};
+    private static final int MOST_WAITING = 50_000;
+    private static final int LONGEST_WAIT_MILLIS = 60_000;
+
+    private record Waiter(Request request, Caller caller, BooleanSupplier ready, Runnable then, long deadlineNanos) {}
+
+    private final Context context;
+    private final ClusterState state;
+    private final Lease lease;
+    private final Replicas replicas;
+    private List<Waiter> waiters = new ArrayList<>();
+    private List<Replica> serving = List.of();
+    private View.@Nullable Served[] served;
+    private volatile View view;
+
+    public Reads(Context context, Lease lease, Replicas replicas) {
+        this.context = context;
+        this.state = context.state();
+        this.lease = lease;
+        this.replicas = replicas;
+        served = new View.Served[state.partitions()];
+        view = current();
+    }
+
+    View view() {
+        return view;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    public void publish() {
+        if (serving != replicas.serving()) {
+            serving = replicas.serving();
+            served = new View.Served[state.partitions()];
+            for (Replica replica : serving)
+                served[replica.partition()] = new View.Served(replica.rows(), replica.readableFrom());
+        }
+        view = current();
+        if (waiters.isEmpty()) return;
+        List<Waiter> waiting = waiters;
+        waiters = new ArrayList<>();
+        long now = context.now();
+        for (Waiter waiter : waiting) {
+            if (waiter.ready.getAsBoolean()) waiter.then.run();
+            else if (now < waiter.deadlineNanos) waiters.add(waiter);
+            else
+                waiter.caller.reply(new Reply.Refused(
+                        waiter.request.id(), Refusal.UNAVAILABLE, "this node is still at epoch " + state.committed()));
+        }
+    }
+
+    private View current() {
+        Layout layout = state.layout();
+        return new View(
+                state.cluster(),
+                state.job().catalog(),
+                state.recent(context.tuning().readableEpochs()),
+                served,
+                layout.routing().nodeOfPartition(),
+                layout.owners().indexOf(context.self()),
+                lease.horizonNanos() + 2 * state.intervalNanos());
+    }
+
+    public long oldestReadable() {
+        return view.readable().getFirst().epoch();
+    }
+
+    /** Whether this node serves all that it owns. Any thread. */
+    public boolean complete() {
+        View now = view;
+        return IntStream.range(0, now.served().length)
+                .allMatch(p -> now.ownerOf()[p] >= 0 && (now.ownerOf()[p] != now.self() || now.served()[p] != null));
+    }
+
+    /** Any thread. */
+    void read(Request.Read request, Caller caller) {
+        View seen = view;
+        int partition = Partitioning.of(request.table(), request.key(), seen.served().length);
+        View.Served rows = seen.served()[partition];
+        if (rows == null) {
+            caller.reply(seen.unserved(request.id(), partition));
+            return;
+        }
+        long needed = request.exact() ? request.epoch() : Math.max(request.epoch(), rows.from());
+        if (needed > seen.newest().epoch()) {
+            context.host()
+                    .execute(() -> whenAt(needed, request.waitMillis(), request, caller, () -> read(request, caller)));
+            return;
+        }
+        CommittedEpoch epoch = request.exact() ? seen.find(needed).orElse(null) : seen.newest();
+        if (epoch == null || epoch.epoch() < rows.from()) {
+            caller.reply(gone(request.id(), needed));
+            return;
+        }
+        try {
+            byte[] row = rows.rows().read(request.table(), request.key(), epoch.epoch(), epoch.timeMillis());
+            caller.reply(new Reply.Row(
+                    request.id(),
+                    epoch.epoch(),
+                    stale(seen, epoch),
+                    seen.catalog().version(),
+                    row != null,
+                    row == null ? NO_ROW : row));
+        } catch (Rows.GoneException overtaken) {
+            // This thread was held up while the epoch was freed or the partition left.
+            caller.reply(
+                    request.exact()
+                            ? gone(request.id(), needed)
+                            : new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "the partition has moved on"));
+        }
+    }
+
+    /** A read of several keys names its epoch after another node gave it as the newest, and that node's answer says if it was stale. */
+    private boolean stale(View seen, CommittedEpoch epoch) {
+        int behind = seen.readable().size() - 1 - seen.readable().lastIndexOf(epoch);
+        return behind > 1 || context.now() > seen.freshUntilNanos();
+    }
+
+    static Reply.Refused gone(long id, long epoch) {
+        return new Reply.Refused(id, Refusal.EPOCH_GONE, "epoch " + epoch + " is not readable on this node");
+    }
+
+    /** Whatever was acknowledged before now had reached the cluster, so it is in the first epoch whose horizon is later. */
+    void sync(Request.Sync request, Caller caller) {
+        long asked = context.now();
+        await(
+                request,
+                caller,
+                request.waitMillis(),
+                () -> lease.horizonNanos() > asked,
+                () -> caller.reply(new Reply.AtEpoch(request.id(), state.committed())));
+    }
+
+    /** R10: a node that is behind waits, then refuses. */
+    void whenAt(long epoch, int waitMillis, Request request, Caller caller, Runnable then) {
+        await(request, caller, waitMillis, () -> view.newest().epoch() >= epoch, then);
+    }
+
+    private void await(Request request, Caller caller, int waitMillis, BooleanSupplier ready, Runnable then) {
+        if (ready.getAsBoolean()) {
+            then.run();
+        } else if (waiters.size() >= MOST_WAITING) {
+            caller.reply(new Reply.Refused(request.id(), Refusal.BUSY, "too many reads are waiting for an epoch"));
+        } else {
+            waiters.add(new Waiter(
+                    request,
+                    caller,
+                    ready,
+                    then,
+                    context.now() + TimeUnit.MILLISECONDS.toNanos(Math.clamp(waitMillis, 0, LONGEST_WAIT_MILLIS))));
+        }
+    }
+}

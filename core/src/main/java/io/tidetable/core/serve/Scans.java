@@ -1,0 +1,153 @@
+package io.tidetable.core.serve;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.Rows;
+import io.tidetable.core.port.Workers;
+import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Reads whole tables at one epoch, which a lease keeps readable. */
+public final class Scans {
+    private static final int MOST_SCANS = 16;
+    private static final int MOST_CURSORS = 256;
+    private static final int LONGEST_LEASE_MILLIS = 120_000;
+    private static final int PIN_WAIT_MILLIS = 1000;
+
+    private record CursorId(int table, int partition) {}
+
+    private record Position(Rows.Cursor cursor, int page) {}
+
+    private record Page(Rows.Cursor cursor, byte[] rows) {}
+
+    private static final class Scan {
+        final CommittedEpoch epoch;
+        final List<Reply.StreamOffset> streams;
+        final Map<CursorId, Position> cursors = new HashMap<>();
+        int reading;
+        long leaseNanos;
+        long usedNanos;
+
+        Scan(CommittedEpoch epoch, List<Reply.StreamOffset> streams) {
+            this.epoch = epoch;
+            this.streams = streams;
+        }
+    }
+
+    private final Context context;
+    private final Reads reads;
+    private final Map<Long, Scan> scans = new LinkedHashMap<>();
+
+    public Scans(Context context, Reads reads) {
+        this.context = context;
+        this.reads = reads;
+    }
+
+    void pin(Request.Pin request, Caller caller) {
+        if (request.leaseMillis() > 0) {
+            reads.whenAt(request.epoch(), PIN_WAIT_MILLIS, request, caller, () -> caller.reply(lease(request)));
+        } else {
+            scans.remove(request.scan());
+            caller.reply(new Reply.Done(request.id()));
+        }
+    }
+
+    private Reply lease(Request.Pin request) {
+        Scan scan = scans.get(request.scan());
+        if (scan == null) {
+            Optional<CommittedEpoch> epoch = reads.view().find(request.epoch());
+            if (epoch.isEmpty()) return Reads.gone(request.id(), request.epoch());
+            if (scans.size() >= MOST_SCANS)
+                return new Reply.Refused(request.id(), Refusal.BUSY, "a node runs at most " + MOST_SCANS + " scans");
+            scan = new Scan(
+                    epoch.get(),
+                    context.state().streams().stream()
+                            .map(s -> new Reply.StreamOffset(
+                                    s.stream().source(), s.stream().name(), s.nextAt(request.epoch())))
+                            .filter(stream -> stream.nextOffset() > 0)
+                            .toList());
+            scans.put(request.scan(), scan);
+        }
+        if (scan.epoch.epoch() != request.epoch())
+            return new Reply.Refused(request.id(), Refusal.INVALID, "this scan is at epoch " + scan.epoch.epoch());
+        scan.leaseNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(request.leaseMillis(), LONGEST_LEASE_MILLIS));
+        scan.usedNanos = context.now();
+        return new Reply.Done(request.id());
+    }
+
+    void listStreams(Request.ListStreams request, Caller caller) {
+        Scan scan = scans.get(request.scan());
+        caller.reply(scan == null ? ended(request.id()) : new Reply.Streams(request.id(), scan.streams));
+    }
+
+    void page(Request.Scan request, Caller caller) {
+        Scan scan = scans.get(request.scan());
+        View view = reads.view();
+        View.Served served = view.served()[request.partition()];
+        if (scan == null) caller.reply(ended(request.id()));
+        else if (served == null) caller.reply(view.unserved(request.id(), request.partition()));
+        else if (served.from() > scan.epoch.epoch()) caller.reply(Reads.gone(request.id(), scan.epoch.epoch()));
+        else if (scan.cursors.size() + scan.reading >= MOST_CURSORS && request.page() == 0)
+            caller.reply(new Reply.Refused(request.id(), Refusal.BUSY, "too many partitions are being scanned"));
+        else page(scan, served.rows(), request, caller);
+    }
+
+    private void page(Scan scan, Rows rows, Request.Scan request, Caller caller) {
+        CursorId id = new CursorId(request.table(), request.partition());
+        Position position = scan.cursors.remove(id);
+        if (request.page() != 0 && (position == null || position.page != request.page())) {
+            caller.reply(new Reply.Refused(
+                    request.id(),
+                    Refusal.EPOCH_GONE,
+                    "page " + request.page() + " is not the next of partition " + request.partition()));
+            return;
+        }
+        scan.usedNanos = context.now();
+        scan.reading++;
+        int bytes = context.tuning().chunkBytes();
+        Supplier<Optional<Page>> read = () -> {
+            try {
+                Rows.Cursor cursor = request.page() == 0 || position == null
+                        ? rows.scan(request.table(), scan.epoch.epoch(), scan.epoch.timeMillis())
+                        : position.cursor;
+                return Optional.of(new Page(cursor, cursor.next(bytes)));
+            } catch (Rows.GoneException gone) {
+                return Optional.empty();
+            }
+        };
+        context.workers().run(Workers.Urgency.BACKGROUND, read, page -> {
+            scan.reading--;
+            if (page.isEmpty()) {
+                caller.reply(Reads.gone(request.id(), scan.epoch.epoch()));
+                return;
+            }
+            Rows.Cursor cursor = page.get().cursor;
+            if (!cursor.done()) scan.cursors.put(id, new Position(cursor, request.page() + 1));
+            caller.reply(new Reply.Page(request.id(), page.get().rows, cursor.done()));
+        });
+    }
+
+    private static Reply.Refused ended(long id) {
+        return new Reply.Refused(id, Refusal.EPOCH_GONE, "the scan's lease has ended on this node");
+    }
+
+    /** Ends the leases that have run out, and gives the epochs of the rest. */
+    public long[] pinned() {
+        long now = context.now();
+        scans.values().removeIf(scan -> scan.reading == 0 && now - scan.usedNanos > scan.leaseNanos);
+        return scans.values().stream()
+                .mapToLong(scan -> scan.epoch.epoch())
+                .distinct()
+                .sorted()
+                .toArray();
+    }
+}

@@ -1,0 +1,44 @@
+package io.tidetable.core.serve;
+
+import io.tidetable.core.port.Rows;
+import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a network thread needs to answer a read. Publishing an epoch is storing a new view.
+ *
+ * @param readable the committed epochs that can be read, oldest first
+ * @param served by partition; null where this node serves none
+ * @param freshUntilNanos R11: after this, its reads are stale
+ */
+record View(
+        long cluster,
+        Catalog catalog,
+        List<CommittedEpoch> readable,
+        @Nullable Served[] served,
+        int[] ownerOf,
+        int self,
+        long freshUntilNanos) {
+    /** @param from the first epoch that these rows hold */
+    record Served(Rows rows, long from) {}
+
+    CommittedEpoch newest() {
+        return readable.getLast();
+    }
+
+    Optional<CommittedEpoch> find(long epoch) {
+        return readable.stream().filter(e -> e.epoch() == epoch).findFirst();
+    }
+
+    /** Why that partition is not served here. */
+    Reply.Refused unserved(long id, int partition) {
+        return self >= 0 && ownerOf[partition] == self
+                ? new Reply.Refused(id, Refusal.UNAVAILABLE, "partition " + partition + " is recovering")
+                : new Reply.Refused(id, Refusal.NOT_OWNER, "another node owns partition " + partition);
+    }
+}

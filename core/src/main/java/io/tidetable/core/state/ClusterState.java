@@ -1,0 +1,338 @@
+package io.tidetable.core.state;
+
+import io.tidetable.core.port.ControlLog;
+import io.tidetable.core.port.Peer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** What the control log has decided. Voters, the controller and every member each apply the same records to a copy. */
+public final class ClusterState implements ControlLog.Machine {
+    public static final int MOST_STREAMS = 1_000_000;
+    private static final int RECENT_EPOCHS = 16;
+    private static final int REMEMBERED_EXPULSIONS = 4096;
+    private static final int IDLE_STREAM_EPOCHS = 2048;
+
+    private long version;
+    private long cluster;
+    private int intervalMillis;
+    private long generation;
+    private long nextEpoch = 1;
+    private long acceptedEpoch;
+    private Peer controller = new Peer("", 0, "");
+    private final List<CommittedEpoch> recent = new ArrayList<>(List.of(new CommittedEpoch(0, 0)));
+    private final Map<String, Member> members = new TreeMap<>();
+    private final Map<String, Peer> absent = new TreeMap<>();
+    private final LinkedHashSet<Long> expelled = new LinkedHashSet<>();
+    private final Set<String> retired = new TreeSet<>();
+    private final List<JobVersion> jobs = new ArrayList<>();
+    private final Map<StreamId, StreamPosition> streams = new LinkedHashMap<>();
+    private Placement[] placements = {};
+    private Checkpoints[] checkpoints = {};
+    private long[] heads = {};
+    private @Nullable Layout layout;
+
+    @Override
+    public void apply(byte[] record) {
+        apply(Proposal.CODEC.decode(record));
+    }
+
+    /** Returns whether the proposal took effect. */
+    public boolean apply(Proposal proposal) {
+        if (proposal.baseVersion() != version) return false;
+        version++;
+        if (proposal.decisions().stream().anyMatch(Decision.Disruptive.class::isInstance)) generation++;
+        proposal.decisions().forEach(this::decide);
+        while (jobs.size() > 1 && noLineageBefore(jobs.get(1).firstEpoch())) jobs.removeFirst();
+        return true;
+    }
+
+    private void decide(Decision decision) {
+        switch (decision) {
+            case Decision.Found found -> found(found);
+            case Decision.Takeover takeover -> controller = takeover.controller();
+            case Decision.Abort _ -> nextEpoch++;
+            case Decision.Admit admit -> {
+                members.put(admit.member().name(), admit.member());
+                absent.remove(admit.member().name());
+            }
+            case Decision.Expel expel -> expel(expel.peer());
+            case Decision.Drain drain ->
+                members.computeIfPresent(
+                        drain.node(), (_, m) -> new Member(m.peer(), m.weight(), m.domain(), drain.draining()));
+            case Decision.Retire retire -> retired.add(retire.node());
+            case Decision.Assign assign -> assign(assign);
+            case Decision.Groom groom -> {
+                Placement old = placements[groom.partition()];
+                placements[groom.partition()] =
+                        new Placement(old.assigned(), old.active(), old.whole(), groom.successor());
+            }
+            case Decision.Activate activate -> activate(activate);
+            case Decision.Checkpoint checkpoint -> checkpoint(checkpoint);
+            case Decision.Commit commit -> commit(commit);
+            case Decision.Deploy deploy -> jobs.add(new JobVersion(deploy.job(), deploy.catalog(), nextEpoch));
+            case Decision.AcceptReplay _ -> acceptedEpoch = nextEpoch++;
+        }
+    }
+
+    private void found(Decision.Found found) {
+        cluster = found.cluster();
+        intervalMillis = found.intervalMillis();
+        placements = Collections.nCopies(found.partitions(), Placement.NONE).toArray(Placement[]::new);
+        checkpoints = Collections.nCopies(found.partitions(), Checkpoints.NONE).toArray(Checkpoints[]::new);
+        heads = new long[found.partitions()];
+        layout = null;
+    }
+
+    private void expel(Peer peer) {
+        members.remove(peer.name());
+        absent.put(peer.name(), peer);
+        expelled.add(peer.incarnation());
+        if (expelled.size() > REMEMBERED_EXPULSIONS) expelled.removeFirst();
+        layout = null;
+    }
+
+    private void assign(Decision.Assign assign) {
+        Placement old = placements[assign.partition()];
+        List<Peer> peers = assign.trio().stream()
+                .map(name -> Objects.requireNonNull(members.get(name)).peer())
+                .toList();
+        List<String> whole = peers.stream()
+                .filter(old.assigned().peers()::contains)
+                .map(Peer::name)
+                .filter(old.whole()::contains)
+                .toList();
+        placements[assign.partition()] =
+                new Placement(new Trio(old.assigned().term() + 1, peers), old.active(), whole, "");
+        layout = null;
+    }
+
+    private void activate(Decision.Activate activate) {
+        Placement old = placements[activate.partition()];
+        if (old.assigned().term() != activate.term() || old.activated()) return;
+        placements[activate.partition()] =
+                new Placement(old.assigned(), old.assigned(), activate.whole(), old.successor());
+        layout = null;
+    }
+
+    private void checkpoint(Decision.Checkpoint done) {
+        int partition = done.partition();
+        Placement placement = placements[partition];
+        Checkpoints old = checkpoints[partition];
+        if (placement.assigned().term() != done.term() || done.epoch() < old.newest()) return;
+        checkpoints[partition] = done.base()
+                ? new Checkpoints(done.epoch(), done.term(), done.epoch(), done.term())
+                : new Checkpoints(old.base(), old.baseTerm(), done.epoch(), done.term());
+        // Only an accepted replay is checkpointed above the head.
+        heads[partition] = Math.max(heads[partition], done.epoch());
+        if (done.base() && !placement.fullyCopied()) {
+            placements[partition] = new Placement(
+                    placement.assigned(),
+                    placement.active(),
+                    placement.assigned().names(),
+                    placement.successor());
+        }
+    }
+
+    private void commit(Decision.Commit commit) {
+        long epoch = commit.epoch().epoch();
+        if (epoch != nextEpoch) throw new IllegalStateException("epoch " + epoch + " commits in place of " + nextEpoch);
+        nextEpoch++;
+        recent.add(commit.epoch());
+        if (recent.size() > RECENT_EPOCHS) recent.removeFirst();
+        BitSet.valueOf(commit.touched()).stream().forEach(partition -> heads[partition] = epoch);
+        for (Decision.Consumed consumed : commit.input())
+            streams.put(consumed.stream(), stream(consumed.stream()).advance(epoch, consumed.spans()));
+        if (epoch % IDLE_STREAM_EPOCHS == 0) {
+            streams.replaceAll((_, s) -> s.marks().getLast().epoch() < epoch - IDLE_STREAM_EPOCHS ? s.keeping(1) : s);
+        }
+    }
+
+    private boolean noLineageBefore(long epoch) {
+        return IntStream.range(0, heads.length).allMatch(p -> checkpoints[p].newest() >= Math.min(heads[p], epoch - 1));
+    }
+
+    @Override
+    public byte[] snapshot() {
+        return new StateImage(
+                        StateImage.FORMAT,
+                        version,
+                        cluster,
+                        intervalMillis,
+                        generation,
+                        nextEpoch,
+                        acceptedEpoch,
+                        controller,
+                        recent,
+                        List.copyOf(members.values()),
+                        List.copyOf(absent.values()),
+                        List.copyOf(expelled),
+                        List.copyOf(retired),
+                        jobs,
+                        List.of(placements),
+                        List.of(checkpoints),
+                        LongStream.of(heads).boxed().toList(),
+                        List.copyOf(streams.values()))
+                .encode();
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+        StateImage image = StateImage.decode(snapshot);
+        version = image.version();
+        cluster = image.cluster();
+        intervalMillis = image.intervalMillis();
+        generation = image.generation();
+        nextEpoch = image.nextEpoch();
+        acceptedEpoch = image.acceptedEpoch();
+        controller = image.controller();
+        replace(recent, image.recent());
+        replace(expelled, image.expelled());
+        replace(retired, image.retired());
+        replace(jobs, image.jobs());
+        members.clear();
+        image.members().forEach(member -> members.put(member.name(), member));
+        absent.clear();
+        image.absent().forEach(peer -> absent.put(peer.name(), peer));
+        streams.clear();
+        image.streams().forEach(stream -> streams.put(stream.stream(), stream));
+        placements = image.placements().toArray(Placement[]::new);
+        checkpoints = image.checkpoints().toArray(Checkpoints[]::new);
+        heads = image.heads().stream().mapToLong(Long::longValue).toArray();
+        layout = null;
+    }
+
+    private static <T> void replace(Collection<T> target, List<T> content) {
+        target.clear();
+        target.addAll(content);
+    }
+
+    public long version() {
+        return version;
+    }
+
+    /** 0 until the cluster is founded. */
+    public long cluster() {
+        return cluster;
+    }
+
+    public int intervalMillis() {
+        return intervalMillis;
+    }
+
+    public long intervalNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+    }
+
+    public long generation() {
+        return generation;
+    }
+
+    /** The only number that may be opened. It is above every epoch opened in an earlier generation. */
+    public long nextEpoch() {
+        return nextEpoch;
+    }
+
+    /** The number given to replayed state that an operator accepted. It matters while it is above the committed epoch. */
+    public long acceptedEpoch() {
+        return acceptedEpoch;
+    }
+
+    public long committed() {
+        return recent.getLast().epoch();
+    }
+
+    /** The latest committed epochs, oldest first. */
+    public List<CommittedEpoch> recent(int count) {
+        return List.copyOf(recent.subList(Math.max(0, recent.size() - count), recent.size()));
+    }
+
+    public boolean recentlyCommitted(long epoch) {
+        return recent.stream().anyMatch(e -> e.epoch() == epoch);
+    }
+
+    public Peer controller() {
+        return controller;
+    }
+
+    /** In order of name. */
+    public Collection<Member> members() {
+        return members.values();
+    }
+
+    public @Nullable Member member(String name) {
+        return members.get(name);
+    }
+
+    public boolean isMember(Peer peer) {
+        Member member = members.get(peer.name());
+        return member != null && member.peer().equals(peer);
+    }
+
+    /** The last incarnation of each node that was a member and is not now. */
+    public Collection<Peer> absent() {
+        return absent.values();
+    }
+
+    public boolean wasExpelled(Peer peer) {
+        return expelled.contains(peer.incarnation());
+    }
+
+    public Set<String> retired() {
+        return retired;
+    }
+
+    /** The current job, after those that some lineage may still name. */
+    public List<JobVersion> jobs() {
+        return jobs;
+    }
+
+    public JobVersion job() {
+        return jobs.getLast();
+    }
+
+    public int partitions() {
+        return placements.length;
+    }
+
+    public Placement placement(int partition) {
+        return placements[partition];
+    }
+
+    public Checkpoints checkpoints(int partition) {
+        return checkpoints[partition];
+    }
+
+    /** The last epoch that changed the partition; 0 if none has. R13: it tells "empty" from "missing". */
+    public long head(int partition) {
+        return heads[partition];
+    }
+
+    public StreamPosition stream(StreamId stream) {
+        StreamPosition known = streams.get(stream);
+        return known != null ? known : StreamPosition.start(stream);
+    }
+
+    public Collection<StreamPosition> streams() {
+        return streams.values();
+    }
+
+    /** The same object for as long as no term, segment or member has changed. */
+    public Layout layout() {
+        if (layout == null) layout = Layout.of(this);
+        return layout;
+    }
+}

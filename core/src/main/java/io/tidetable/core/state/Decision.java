@@ -1,0 +1,50 @@
+package io.tidetable.core.state;
+
+import io.tidetable.core.port.Peer;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import java.util.List;
+
+/** One change to the {@link ClusterState}. */
+public sealed interface Decision {
+    /** R2, R3: a decision that raises the generation, which voids routed input and any open epoch. */
+    sealed interface Disruptive extends Decision {}
+
+    record Found(long cluster, int partitions, int intervalMillis) implements Decision {}
+
+    /** A new controller. It comes after an {@link Abort} of whatever its predecessor may have opened. */
+    record Takeover(Peer controller) implements Disruptive {}
+
+    /** Uses up the next epoch's number. */
+    record Abort() implements Disruptive {}
+
+    record Admit(Member member) implements Decision {}
+
+    record Expel(Peer peer) implements Disruptive {}
+
+    record Drain(String node, boolean draining) implements Decision {}
+
+    record Retire(String node) implements Decision {}
+
+    /** A new term, for the members of these names. The owner comes first. */
+    record Assign(int partition, List<String> trio) implements Disruptive {}
+
+    /** Names the heir that is to warm up, or none. */
+    record Groom(int partition, String successor) implements Decision {}
+
+    /** R8: the log's tail is on the term's trio, so its segment takes over. Void if the owner has been deposed. */
+    record Activate(int partition, long term, List<String> whole) implements Decision {}
+
+    /** R14: a checkpoint is on the term's trio. Void if the term has ended. */
+    record Checkpoint(int partition, long term, long epoch, boolean base) implements Decision {}
+
+    /** @param touched a bit for each partition that has lineage for this epoch */
+    record Commit(CommittedEpoch epoch, byte[] touched, List<Consumed> input) implements Decision {}
+
+    record Consumed(StreamId stream, List<Span> spans) {}
+
+    record Deploy(JobSpec job, Catalog catalog) implements Disruptive {}
+
+    /** R15: gives the next epoch's number to the replayed state of the partitions whose digests differ. */
+    record AcceptReplay() implements Disruptive {}
+}

@@ -1,0 +1,44 @@
+package io.tidetable.core.state;
+
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.Routing;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * What follows from the placements.
+ *
+ * @param owners the incarnations that own partitions, in routing order
+ * @param unsettled how many partitions lack an active segment on three members
+ */
+public record Layout(List<Peer> owners, Routing routing, int unsettled) {
+    static Layout of(ClusterState state) {
+        Map<Peer, Integer> indexes = new LinkedHashMap<>();
+        int[] nodeOfPartition = new int[state.partitions()];
+        int unsettled = 0;
+        for (int partition = 0; partition < nodeOfPartition.length; partition++) {
+            Placement placement = state.placement(partition);
+            Trio trio = placement.assigned();
+            nodeOfPartition[partition] =
+                    trio.term() == 0 ? -1 : indexes.computeIfAbsent(trio.owner(), _ -> indexes.size());
+            if (!placement.activated() || !trio.peers().stream().allMatch(state::isMember)) unsettled++;
+        }
+        return new Layout(List.copyOf(indexes.keySet()), new Routing(nodeOfPartition, indexes.size()), unsettled);
+    }
+
+    /** For each partition, its owner's index in that list, or -1. */
+    public List<Integer> ownersAmong(List<Peer> nodes) {
+        int[] indexes = owners.stream().mapToInt(nodes::indexOf).toArray();
+        return IntStream.of(routing.nodeOfPartition())
+                .map(node -> node < 0 ? -1 : indexes[node])
+                .boxed()
+                .toList();
+    }
+
+    /** Whether an epoch can run. */
+    public boolean settled() {
+        return unsettled == 0 && !owners.isEmpty();
+    }
+}

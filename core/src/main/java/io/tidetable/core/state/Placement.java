@@ -1,0 +1,27 @@
+package io.tidetable.core.state;
+
+import java.util.List;
+
+/**
+ * Where a partition lives.
+ *
+ * @param assigned the trio of the newest term
+ * @param active the trio of the newest log segment. It trails {@code assigned} until the owner has copied the log's tail.
+ * @param whole the members of the assigned trio that hold the partition's whole history
+ * @param successor the heir that is warming up to take over, or empty
+ */
+public record Placement(Trio assigned, Trio active, List<String> whole, String successor) {
+    static final Placement NONE = new Placement(Trio.NONE, Trio.NONE, List.of(), "");
+
+    public boolean activated() {
+        return assigned.term() > 0 && assigned.term() == active.term();
+    }
+
+    public boolean fullyCopied() {
+        return whole.size() == Trio.SIZE;
+    }
+
+    public boolean hasSuccessor() {
+        return !successor.isEmpty();
+    }
+}

@@ -1,0 +1,43 @@
+package io.tidetable.core.state;
+
+import io.tidetable.core.port.Peer;
+import io.tidetable.wire.Codec;
+import io.tidetable.wire.MalformedException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The stored and sent form of a {@link ClusterState}. */
+record StateImage(
+        int format,
+        long version,
+        long cluster,
+        int intervalMillis,
+        long generation,
+        long nextEpoch,
+        long acceptedEpoch,
+        Peer controller,
+        List<CommittedEpoch> recent,
+        List<Member> members,
+        List<Peer> absent,
+        List<Long> expelled,
+        List<String> retired,
+        List<JobVersion> jobs,
+        List<Placement> placements,
+        List<Checkpoints> checkpoints,
+        List<Long> heads,
+        List<StreamPosition> streams) {
+    static final int FORMAT = 1;
+    private static final Codec<StateImage> CODEC = Codec.of(StateImage.class);
+
+    byte[] encode() {
+        return CODEC.encode(this);
+    }
+
+    static StateImage decode(byte[] bytes) {
+        int format = ByteBuffer.wrap(bytes).getInt();
+        if (format != FORMAT)
+            throw new MalformedException(
+                    "the control state has format " + format + ", and this version reads " + FORMAT);
+        return CODEC.decode(bytes);
+    }
+}

@@ -1,0 +1,22 @@
+package io.tidetable.core.state;
+
+import io.tidetable.core.port.Peer;
+import java.util.List;
+
+/** The three incarnations that keep a partition during one term: its owner, then its heirs. Term 0 has none. */
+public record Trio(long term, List<Peer> peers) {
+    public static final int SIZE = 3;
+    static final Trio NONE = new Trio(0, List.of());
+
+    public Peer owner() {
+        return peers.getFirst();
+    }
+
+    public boolean ownedBy(Peer peer) {
+        return term > 0 && owner().equals(peer);
+    }
+
+    public List<String> names() {
+        return peers.stream().map(Peer::name).toList();
+    }
+}
