@@ -122,7 +122,7 @@ final class Model {
         return true;
     }
 
-    /** Touches the rows in a loop without branches, so that their cache misses overlap. */
+    /** Touches the rows in loops without branches, so that their cache misses overlap. */
     private void prefetch(Events events) {
         long sum = 0;
         for (int i = 0; i < events.count; i++) {
@@ -130,6 +130,10 @@ final class Model {
             int video = events.video[i] * VIDEO_WIDTH;
             sum += viewers[viewer] + viewers[viewer + DROPPED.ordinal()] + viewers[viewer + LAST_VIDEO.ordinal()];
             sum += videos[video] + videos[video + FLAG.ordinal()] + elementOfVideo[events.video[i]];
+        }
+        for (int i = 0; i < events.count; i++) {
+            int viewer = Math.clamp(events.viewer[i], sliceFrom, sliceTo - 1);
+            sum += Float.floatToRawIntBits(vectors[vectorAt(viewer) + elementOfVideo[events.video[i]]]);
         }
         prefetched += sum;
     }
