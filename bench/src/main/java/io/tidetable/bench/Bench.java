@@ -38,6 +38,7 @@ public final class Bench {
 
     /** @param progress takes a line for each phase, and each second's figures */
     public Bench(ClientOptions options, Plan plan, Share share, Consumer<String> progress) {
+        if (share.index() == 0) Checker.requireMemory(plan);
         this.options = options;
         this.plan = plan;
         this.workload = new Workload(plan);
@@ -45,9 +46,9 @@ public final class Bench {
         this.progress = progress;
     }
 
-    public Report run(Script script) throws IOException, InterruptedException {
-        try (Tidetable client = Tidetable.connect(options);
-                Meeting meeting = new Meeting(share, plan)) {
+    /** Writes this share's rows as the model expects to find them. */
+    public Bench preload() throws InterruptedException {
+        try (Tidetable client = Tidetable.connect(options)) {
             progress.accept(String.format(
                     Locale.ROOT,
                     "Loading %,d viewers and %,d videos (seed %d)",
@@ -55,6 +56,14 @@ public final class Bench {
                     plan.keys().videos(),
                     plan.seed()));
             Rows.preload(client, workload, share.index());
+        }
+        return this;
+    }
+
+    /** Call once, after {@link #preload}. */
+    public Report run(Script script) throws IOException, InterruptedException {
+        try (Tidetable client = Tidetable.connect(options);
+                Meeting meeting = new Meeting(share, plan)) {
             ClusterWatch cluster = new ClusterWatch(plan, Rows.modelSize(client));
             long startMillis;
             Run run;
@@ -99,7 +108,7 @@ public final class Bench {
             throws InterruptedException {
         progress.accept("Replaying the run on the model");
         List<Evidence> evidence = records.stream().map(ShareRecord::evidence).toList();
-        long vectorBytes = Runtime.getRuntime().maxMemory() / 3;
+        long vectorBytes = Runtime.getRuntime().maxMemory() / 4;
         Checker checker = new Checker(workload, Rows.modelSize(client), startMillis, evidence, vectorBytes);
         progress.accept("Comparing every row");
         return Patience.retry("an export", RECOVERY, () -> {

@@ -42,6 +42,18 @@ public final class ReportText {
                 report.cluster().everyPartitionCheckpointed() ? "of" : "not of",
                 report.generator().busiestShare() * 100,
                 report.generator().bottleneck() ? ", and was itself a bottleneck" : "");
+        int[] lagging = report.timeline().stream()
+                .filter(second -> second.second() >= 0
+                        && second.lagMs() > 2L * report.cluster().intervalMs())
+                .mapToInt(Report.Second::second)
+                .toArray();
+        if (lagging.length > 0)
+            line(
+                    out,
+                    "Lag passed two intervals in %d seconds, between %d s and %d s.",
+                    lagging.length,
+                    lagging[0],
+                    lagging[lagging.length - 1] + 1);
         printCheck(report, out);
         report.oldReads().examples().stream().limit(3).forEach(example -> line(out, "  old: %s", example));
         line(

@@ -1,6 +1,7 @@
 package io.tidetable.bench.check;
 
 import io.tidetable.bench.load.Events;
+import io.tidetable.bench.load.Plan;
 import io.tidetable.bench.load.Side;
 import io.tidetable.bench.load.Target;
 import io.tidetable.bench.load.Workload;
@@ -18,6 +19,8 @@ public final class Checker {
      * @param gaps what could not be checked, because a client never learned its outcome
      */
     public record Outcome(long readsChecked, long rowsChecked, Findings.Summary wrong, Findings.Summary gaps) {}
+
+    private static final int NUMBERS_PER_UPDATE = 4;
 
     private final Workload workload;
     private final long startMillis;
@@ -43,6 +46,17 @@ public final class Checker {
         model = new Model(workload, modelSize, sliceViewers);
         evidence.forEach(share -> wrong.addAll(share.brokenPromises()));
         for (int from = 0; from < viewers; from += sliceViewers) replay(from, Math.min(viewers, from + sliceViewers));
+    }
+
+    /** Fails before a run, rather than after it, if this process could not check it. */
+    public static void requireMemory(Plan plan) {
+        long numbers = plan.updateSchedule().total() * plan.clients().shares() * NUMBERS_PER_UPDATE;
+        for (Side side : Side.values())
+            numbers += (long) plan.keys().of(side) * Column.of(side).size();
+        long heapBytes = 2 * numbers * Long.BYTES;
+        if (heapBytes > Runtime.getRuntime().maxMemory())
+            throw new IllegalArgumentException("checking this run needs a larger heap: set TIDETABLE_JAVA_OPTS=-Xmx"
+                    + Math.ceilDiv(heapBytes, 1L << 30) + "g, or use fewer viewers");
     }
 
     private void replay(int fromViewer, int toViewer) {

@@ -39,6 +39,11 @@ public record Report(
         List<Latency> readsByTenth,
         List<Second> timeline) {
 
+    /** Whether every answer was checked and right, however slow. */
+    public boolean allRight() {
+        return wrongAnswers == 0 && check.gaps().count() == 0;
+    }
+
     /** Something that a scenario did or saw, timed from the end of the warm-up. */
     public record Note(double second, String text) {}
 
