@@ -1,8 +1,11 @@
 package io.tidetable.control;
 
+import io.tidetable.control.net.Sockets;
+import io.tidetable.control.seats.Roster;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -27,5 +30,9 @@ public record ControlConfig(
 
     public ControlConfig {
         seeds = List.copyOf(seeds);
+        Sockets.controlPort(address);
+        seeds.forEach(Sockets::controlPort);
+        if (seeds.size() < Roster.SEATS || Set.copyOf(seeds).size() < seeds.size())
+            throw new IllegalArgumentException("a cluster needs five or more different seeds, not " + seeds);
     }
 }

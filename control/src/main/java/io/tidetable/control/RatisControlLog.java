@@ -1,21 +1,129 @@
 package io.tidetable.control;
 
+import io.tidetable.control.net.ControlPort;
+import io.tidetable.control.net.Dialer;
+import io.tidetable.control.net.Kind;
+import io.tidetable.control.net.PooledDialer;
+import io.tidetable.control.net.Sockets;
+import io.tidetable.control.raft.Leadership;
+import io.tidetable.control.raft.RatisHost;
 import io.tidetable.core.port.ControlLog;
+import io.tidetable.core.port.Peer;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
-/** The control log on embedded Apache Ratis. */
-public abstract class RatisControlLog implements ControlLog, AutoCloseable {
+/** The control log on embedded Apache Ratis. Every node runs one; see docs/control-log.md. */
+public final class RatisControlLog implements ControlLog, AutoCloseable {
+    private final Consumer<Throwable> onFatal;
+    private final Leadership leadership = new Leadership();
+    private final PooledDialer dialer;
+    private final RatisHost host;
+    private final SeatDriver seats;
+    private final ControlPort port;
+    private final AtomicBoolean ended = new AtomicBoolean();
+
+    /** @param network stands between this node and its sockets, so that tests can cut links */
+    RatisControlLog(ControlConfig config, Supplier<Machine> machines, UnaryOperator<Dialer> network)
+            throws IOException {
+        ControlConfig.Tls tls = config.tls().orElse(null);
+        Sockets sockets =
+                tls == null ? Sockets.PLAIN : Sockets.mutualTls(tls.authority(), tls.certificate(), tls.key());
+        this.onFatal = config.onFatal();
+        this.dialer = new PooledDialer(sockets);
+        Dialer links = network.apply(dialer);
+        // The port comes first: a second process for the same node must fail before it touches the folder.
+        this.port = new ControlPort(config.bindHost(), config.address(), sockets);
+        try {
+            this.host = new RatisHost(
+                    config.folder(),
+                    new RatisHost.Shared(() -> new GuardedMachine(machines.get(), this::fail), leadership, links));
+            this.seats = new SeatDriver(config, host, links);
+        } catch (IOException | RuntimeException e) {
+            port.close();
+            throw e;
+        }
+        Thread.ofPlatform().daemon().name("control-port").start(() -> port.run(this::handle));
+        Thread.ofPlatform().daemon().name("control-seats").start(this::keepSeats);
+    }
+
     /**
-     * Opens the node's ports and returns; the group forms in the background.
+     * Opens the control port and returns; the group forms in the background.
      *
-     * @throws IOException if a port or the folder cannot be opened
+     * @throws IOException if the port or the folder cannot be opened
      */
     public static RatisControlLog start(ControlConfig config, Supplier<ControlLog.Machine> machines)
             throws IOException {
-        throw new IOException("the control log cannot run yet");
+        return new RatisControlLog(config, machines, UnaryOperator.identity());
     }
 
     @Override
-    public abstract void close();
+    public void listen(Listener listener, Executor executor) {
+        leadership.listen(listener, executor);
+        host.nudge();
+    }
+
+    @Override
+    public void propose(byte[] record) {
+        leadership.propose(record);
+    }
+
+    @Override
+    public void resign() {
+        host.resign();
+    }
+
+    @Override
+    public void candidates(List<Peer> nodes) {
+        seats.candidates(nodes);
+    }
+
+    @Override
+    public List<String> voters() {
+        return seats.voters();
+    }
+
+    @Override
+    public void retire(String node) {
+        seats.retire(node);
+    }
+
+    @Override
+    public String problem() {
+        return seats.problem();
+    }
+
+    /** To the other nodes this is the same as a crash. */
+    @Override
+    public void close() {
+        ended.set(true);
+        port.close();
+        seats.stop();
+        dialer.close();
+    }
+
+    private byte[] handle(Kind kind, byte[] body) throws IOException {
+        return kind == Kind.SEATS ? seats.handle(body) : host.handle(kind, body);
+    }
+
+    private void keepSeats() {
+        try {
+            seats.run();
+        } catch (InterruptedException | RuntimeException | Error e) {
+            fail(e);
+        }
+    }
+
+    /** On a thread of its own, since the caller may hold locks that closing needs. */
+    private void fail(Throwable cause) {
+        if (ended.getAndSet(true)) return;
+        Thread.ofPlatform().name("control-fatal").start(() -> {
+            close();
+            onFatal.accept(cause);
+        });
+    }
 }

@@ -1,0 +1,38 @@
+package io.tidetable.control;
+
+import io.tidetable.core.port.ControlLog;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Reports a machine that throws. Every voter would meet the same record, so leaving and rejoining cannot help. */
+record GuardedMachine(ControlLog.Machine machine, Consumer<Throwable> onFailure) implements ControlLog.Machine {
+    @Override
+    public void apply(byte[] record) {
+        guard(() -> {
+            machine.apply(record);
+            return record;
+        });
+    }
+
+    @Override
+    public byte[] snapshot() {
+        return guard(machine::snapshot);
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+        guard(() -> {
+            machine.restore(snapshot);
+            return snapshot;
+        });
+    }
+
+    private byte[] guard(Supplier<byte[]> work) {
+        try {
+            return work.get();
+        } catch (RuntimeException e) {
+            onFailure.accept(new IllegalStateException("the control log's state cannot be used: " + e, e));
+            throw e;
+        }
+    }
+}

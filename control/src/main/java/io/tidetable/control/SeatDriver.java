@@ -1,0 +1,160 @@
+package io.tidetable.control;
+
+import io.tidetable.control.net.Dialer;
+import io.tidetable.control.net.Kind;
+import io.tidetable.control.seats.Call;
+import io.tidetable.control.seats.Report;
+import io.tidetable.control.seats.SeatHost;
+import io.tidetable.control.seats.SeatKeeper;
+import io.tidetable.core.port.Peer;
+import io.tidetable.wire.Codec;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link SeatKeeper} on real time and sockets. Its lock can be held by disk work, so no getter takes it. */
+final class SeatDriver {
+    private static final Logger LOG = LoggerFactory.getLogger(SeatDriver.class);
+    private static final Codec<Call> CALL = Codec.of(Call.class);
+    private static final Codec<Report> REPORT = Codec.of(Report.class);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+    /** The other calls write to disk, and may start a server in a cold process. */
+    private static final Duration WORK_TIMEOUT = Duration.ofSeconds(15);
+
+    private static final Duration PROBLEM_LOG_DELAY = Duration.ofSeconds(3);
+
+    private final ControlConfig config;
+    private final SeatHost host;
+    private final Dialer dialer;
+    private final SeatKeeper keeper;
+    private final Semaphore wake = new Semaphore(0);
+    private final Set<String> retired = ConcurrentHashMap.newKeySet();
+    private volatile List<Peer> candidates = List.of();
+    private volatile List<String> voters;
+    private volatile String problem;
+    private volatile boolean stopped;
+    private long logProblemAtNanos = System.nanoTime() + PROBLEM_LOG_DELAY.toNanos();
+    private String loggedProblem = "";
+
+    SeatDriver(ControlConfig config, SeatHost host, Dialer dialer) {
+        this.config = config;
+        this.host = host;
+        this.dialer = dialer;
+        this.keeper = new SeatKeeper(
+                config.node(),
+                config.address(),
+                config.seeds(),
+                host,
+                new SecureRandom(),
+                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        this.voters = keeper.voters();
+        this.problem = keeper.problem();
+    }
+
+    /** Returns once stopped. */
+    void run() throws InterruptedException {
+        while (!stopped) {
+            long pauseMillis = conclude(callAll(begin()));
+            if (wake.tryAcquire(pauseMillis, TimeUnit.MILLISECONDS)) wake.drainPermits();
+        }
+    }
+
+    byte[] handle(byte[] body) throws IOException {
+        return REPORT.encode(answer(CALL.decode(body)));
+    }
+
+    synchronized void stop() {
+        stopped = true;
+        wake.release();
+        host.leave();
+    }
+
+    void candidates(List<Peer> nodes) {
+        candidates = List.copyOf(nodes);
+    }
+
+    void retire(String node) {
+        retired.add(node);
+        wake.release();
+    }
+
+    List<String> voters() {
+        return voters;
+    }
+
+    String problem() {
+        return problem;
+    }
+
+    private synchronized Map<String, Call> begin() {
+        if (stopped) return Map.of();
+        keeper.candidates(candidates);
+        for (String node : List.copyOf(retired)) {
+            retired.remove(node);
+            keeper.retire(node);
+        }
+        return keeper.begin();
+    }
+
+    private synchronized long conclude(Map<String, Report> answers) {
+        if (stopped) return 0;
+        long pauseMillis = keeper.conclude(answers);
+        voters = keeper.voters();
+        problem = keeper.problem();
+        logProblem();
+        return pauseMillis;
+    }
+
+    private synchronized Report answer(Call call) throws IOException {
+        if (stopped) throw new IOException("this node has stopped");
+        Report report = keeper.answer(call);
+        if (keeper.hurried()) wake.release();
+        return report;
+    }
+
+    /** An election's moment without a leader is not worth a line. */
+    private void logProblem() {
+        long now = System.nanoTime();
+        if (problem.isEmpty()) loggedProblem = "";
+        else if (now - logProblemAtNanos < 0 || problem.equals(loggedProblem)) return;
+        else {
+            LOG.warn("{}: {}", config.node(), problem);
+            loggedProblem = problem;
+        }
+        logProblemAtNanos = now + PROBLEM_LOG_DELAY.toNanos();
+    }
+
+    private Map<String, Report> callAll(Map<String, Call> calls) throws InterruptedException {
+        if (calls.isEmpty()) return Map.of();
+        Map<String, Report> answers = new ConcurrentHashMap<>();
+        List<Thread> callers = new ArrayList<>();
+        calls.forEach((address, call) -> callers.add(Thread.startVirtualThread(() -> {
+            try {
+                answers.put(address, call(address, call));
+            } catch (IOException | RuntimeException e) {
+                LOG.debug("no answer from {}", address, e);
+            }
+        })));
+        // A socket's timeout covers reads only; a write to a frozen node has to be cut off.
+        long deadline = System.nanoTime() + WORK_TIMEOUT.toNanos();
+        for (Thread caller : callers) {
+            if (!caller.join(Duration.ofNanos(deadline - System.nanoTime()))) caller.interrupt();
+        }
+        return Map.copyOf(answers);
+    }
+
+    private Report call(String address, Call call) throws IOException {
+        if (address.equals(config.address())) return answer(call);
+        Duration timeout = call.request() instanceof Call.Probe ? PROBE_TIMEOUT : WORK_TIMEOUT;
+        return REPORT.decode(dialer.call(address, Kind.SEATS, CALL.encode(call), timeout));
+    }
+}

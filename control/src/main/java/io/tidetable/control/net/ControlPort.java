@@ -1,0 +1,93 @@
+package io.tidetable.control.net;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ProtocolException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLHandshakeException;
+import org.apache.ratis.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The one port of the control log. Each connection has a virtual thread. */
+public final class ControlPort implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(ControlPort.class);
+    private static final int MAX_CONNECTIONS = 4096;
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+    public interface Handler {
+        byte[] handle(Kind kind, byte[] body) throws IOException;
+    }
+
+    private final ServerSocket listener;
+    private final Sockets sockets;
+    private final Set<Socket> open = ConcurrentHashMap.newKeySet();
+
+    public ControlPort(String bindHost, String baseAddress, Sockets sockets) throws IOException {
+        this.sockets = sockets;
+        int port = Sockets.controlPort(baseAddress).getPort();
+        try {
+            this.listener = new ServerSocket(port, 1024, InetAddress.getByName(bindHost));
+        } catch (IOException e) {
+            throw new IOException("cannot open the control port " + bindHost + ":" + port + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Accepts connections until the port is closed. */
+    public void run(Handler handler) {
+        while (!listener.isClosed()) {
+            try {
+                Socket socket = listener.accept();
+                open.add(socket);
+                if (open.size() > MAX_CONNECTIONS || listener.isClosed()) drop(socket);
+                else Thread.ofVirtual().name("control-peer").start(() -> serve(socket, handler));
+            } catch (IOException e) {
+                if (listener.isClosed()) return;
+                LOG.warn("the control port cannot accept: {}", e.toString());
+                LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        IOUtils.cleanup(LOG, listener);
+        open.forEach(this::drop);
+    }
+
+    private void serve(Socket socket, Handler handler) {
+        try {
+            Connection connection = sockets.wrap(socket, false);
+            connection.readTimeout(IDLE_TIMEOUT);
+            while (!listener.isClosed()) connection.write(reply(connection.read(), handler));
+        } catch (ProtocolException | SSLHandshakeException e) {
+            LOG.warn("refused a control connection from {}: {}", socket.getRemoteSocketAddress(), e.getMessage());
+        } catch (IOException e) {
+            LOG.debug("a control connection ended", e);
+        } finally {
+            drop(socket);
+        }
+    }
+
+    private static Connection.Frame reply(Connection.Frame request, Handler handler) {
+        try {
+            return new Connection.Frame(request.kind(), handler.handle(Kind.values()[request.kind()], request.body()));
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("refused a control request", e);
+            return new Connection.Frame(Connection.ERROR, e.toString().getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    private void drop(Socket socket) {
+        open.remove(socket);
+        IOUtils.cleanup(LOG, socket);
+    }
+}

@@ -1,0 +1,229 @@
+package io.tidetable.control.raft;
+
+import io.tidetable.control.net.Dialer;
+import io.tidetable.control.net.Kind;
+import io.tidetable.control.net.Sockets;
+import io.tidetable.control.seats.Seat;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ratis's transport, over the control port. Ratis's own transports answer for any addressee, which would let one
+ * process count as two voters. This one answers only for its own seat, and not at all once it is closed.
+ */
+final class RaftLinks implements RaftServerRpc, ServerFactory {
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    /** Ratis makes this by reflection, from its name. */
+    public static final class Type implements RpcType {
+        @Override
+        public String name() {
+            return Type.class.getName();
+        }
+
+        @Override
+        public RpcFactory newFactory(Parameters parameters) {
+            return parameters.getNonNull(name(), RaftLinks.class);
+        }
+    }
+
+    private final Seat self;
+    private final Dialer dialer;
+    private final Snapshots snapshots;
+    private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
+    private final Map<RaftPeerId, Long> answeredNanos = new ConcurrentHashMap<>();
+    private final Object appendLock = new Object();
+    private volatile @Nullable RaftServer server;
+    private volatile @Nullable Long ledNanos;
+    private volatile boolean open;
+
+    RaftLinks(Seat self, Dialer dialer, Snapshots snapshots) {
+        this.self = self;
+        this.dialer = dialer;
+        this.snapshots = snapshots;
+    }
+
+    Parameters asParameters() {
+        Parameters parameters = new Parameters();
+        parameters.put(new Type().name(), this, RaftLinks.class);
+        return parameters;
+    }
+
+    /** Whether the seat has answered a call that this leader sent within that time. */
+    boolean answeredWithin(Seat seat, Duration time) {
+        return within(answeredNanos.get(Members.id(seat)), time);
+    }
+
+    boolean ledWithin(Duration time) {
+        return within(ledNanos, time);
+    }
+
+    byte[] handle(Kind kind, byte[] body) throws IOException {
+        MessageLite reply = switch (kind) {
+            case VOTE -> {
+                var request = RequestVoteRequestProto.parseFrom(body);
+                yield addressee(request.getServerRequest()).requestVote(request);
+            }
+            case TAKE_OVER -> {
+                var request = StartLeaderElectionRequestProto.parseFrom(body);
+                yield addressee(request.getServerRequest()).startLeaderElection(request);
+            }
+            case APPEND -> append(AppendEntriesRequestProto.parseFrom(body));
+            case SNAPSHOT -> install(InstallSnapshotRequestProto.parseFrom(body));
+            case SEATS -> throw new IOException("not a Raft request");
+        };
+        // The log may be read for a regroup from the moment of closing, so no later promise may leave.
+        requireOpen();
+        return reply.toByteArray();
+    }
+
+    /** One at a time, because Ratis would acknowledge a repeated append before the first one's fsync. */
+    private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+        synchronized (appendLock) {
+            AppendEntriesReplyProto reply =
+                    addressee(request.getServerRequest()).appendEntries(request);
+            if (reply.getResult() != AppendResult.NOT_LEADER) ledNanos = System.nanoTime();
+            return reply;
+        }
+    }
+
+    private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException {
+        synchronized (appendLock) {
+            InstallSnapshotReplyProto reply =
+                    addressee(request.getServerRequest()).installSnapshot(request);
+            if (request.getSnapshotChunk().getDone()) snapshots.sync();
+            ledNanos = System.nanoTime();
+            return reply;
+        }
+    }
+
+    private RaftServer addressee(RaftRpcRequestProto request) throws IOException {
+        requireOpen();
+        RaftPeerId addressee = RaftPeerId.valueOf(request.getReplyId());
+        if (!addressee.equals(Members.id(self))) throw new IOException("this is not " + addressee);
+        return Objects.requireNonNull(server);
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        long sentNanos = System.nanoTime();
+        var reply = AppendEntriesReplyProto.parseFrom(call(Kind.APPEND, request.getServerRequest(), request));
+        if (reply.getResult() != AppendResult.NOT_LEADER)
+            answeredNanos.put(RaftPeerId.valueOf(request.getServerRequest().getReplyId()), sentNanos);
+        return checkedPart(request, reply);
+    }
+
+    /**
+     * A follower answers a heartbeat with the end of its own log, and Ratis's default sender counts all of that as
+     * replicated, even a deposed leader's tail. So the reply is cut down to what the heartbeat has checked.
+     */
+    static AppendEntriesReplyProto checkedPart(AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
+        if (request.getEntriesCount() > 0 || reply.getResult() != AppendResult.SUCCESS) return reply;
+        return request.hasPreviousLog()
+                ? reply.toBuilder()
+                        .setNextIndex(request.getPreviousLog().getIndex() + 1)
+                        .build()
+                : reply.toBuilder()
+                        .setResult(AppendResult.INCONSISTENCY)
+                        .setNextIndex(0)
+                        .build();
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        return RequestVoteReplyProto.parseFrom(call(Kind.VOTE, request.getServerRequest(), request));
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        return InstallSnapshotReplyProto.parseFrom(call(Kind.SNAPSHOT, request.getServerRequest(), request));
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        return StartLeaderElectionReplyProto.parseFrom(call(Kind.TAKE_OVER, request.getServerRequest(), request));
+    }
+
+    private byte[] call(Kind kind, RaftRpcRequestProto header, MessageLite request) throws IOException {
+        requireOpen();
+        RaftPeerId peer = RaftPeerId.valueOf(header.getReplyId());
+        String address = addresses.get(peer);
+        if (address == null) throw new IOException("no address for " + peer);
+        try {
+            return dialer.call(address, kind, request.toByteArray(), TIMEOUT);
+        } catch (SocketTimeoutException e) {
+            // This is an InterruptedIOException, after which Ratis would never send to the peer again.
+            throw new IOException(peer + " is silent", e);
+        }
+    }
+
+    private void requireOpen() throws IOException {
+        if (!open) throw new IOException(Members.id(self) + " does not run");
+    }
+
+    private static boolean within(@Nullable Long nanos, Duration time) {
+        return nanos != null && System.nanoTime() - nanos < time.toNanos();
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer raftServer) {
+        server = raftServer;
+        return this;
+    }
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> peers) {
+        peers.forEach(peer -> addresses.put(peer.getId(), peer.getAddress()));
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return Sockets.controlPort(self.address());
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new Type();
+    }
+
+    /** The dialer drops a connection that fails. */
+    @Override
+    public void handleException(RaftPeerId peer, Exception e, boolean reconnect) {}
+
+    @Override
+    public void start() {
+        open = true;
+    }
+
+    @Override
+    public void close() {
+        open = false;
+    }
+}

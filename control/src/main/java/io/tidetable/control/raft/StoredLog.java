@@ -1,0 +1,100 @@
+package io.tidetable.control.raft;
+
+import io.tidetable.control.seats.Position;
+import io.tidetable.control.seats.View;
+import io.tidetable.core.port.ControlLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What can be read of a seat that no longer runs: its snapshot, and the unbroken entries after it. Nothing is changed.
+ *
+ * <p>An unreadable tail of the last segment is what a power cut leaves, so it counts as never written.
+ */
+final class StoredLog {
+    private final List<LogEntryProto> tail = new ArrayList<>();
+    private byte[] state = new byte[0];
+    private View end = View.NONE;
+    private boolean intact = true;
+
+    StoredLog(Path seatFolder) throws IOException {
+        Snapshots snapshots = new Snapshots(seatFolder);
+        List<LogSegmentPath> segments = segments(seatFolder);
+        Snapshots.Snapshot snapshot = snapshots.read().orElse(null);
+        if (snapshot == null) {
+            intact = segments.isEmpty() && snapshots.files().isEmpty();
+            return;
+        }
+        state = snapshot.state();
+        end = snapshot.view();
+        for (LogSegmentPath segment : segments) {
+            // A disk that cannot be read at all is a fault to wait out, not damage.
+            Files.newInputStream(segment.getPath()).close();
+            try {
+                LogSegment.readSegmentFile(
+                        segment.getPath().toFile(),
+                        segment.getStartEnd(),
+                        RatisSettings.APPEND_BYTES,
+                        RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION,
+                        null,
+                        this::add);
+            } catch (IOException | RuntimeException e) {
+                LoggerFactory.getLogger(StoredLog.class)
+                        .warn("cannot read all of {}: {}", segment.getPath(), e.toString());
+            }
+            String name = segment.getPath().getFileName().toString();
+            boolean closed = !name.contains("inprogress");
+            if (closed
+                    && Long.parseLong(name.substring(name.lastIndexOf('-') + 1))
+                            > end.at().index()) intact = false;
+        }
+    }
+
+    View end() {
+        return end;
+    }
+
+    boolean intact() {
+        return intact;
+    }
+
+    /** The state after every entry. */
+    byte[] image(ControlLog.Machine machine) {
+        machine.restore(state);
+        Fragments fragments = new Fragments();
+        tail.forEach(entry -> fragments.add(entry).ifPresent(machine::apply));
+        return machine.snapshot();
+    }
+
+    private void add(LogEntryProto entry) {
+        Position at = end.at();
+        if (entry.getIndex() > at.index() + 1) intact = false;
+        // An older term is a deposed leader's tail, left behind by an installed snapshot.
+        if (entry.getIndex() != at.index() + 1 || entry.getTerm() < at.term()) return;
+        tail.add(entry);
+        end = new View(
+                end.cluster(),
+                new Position(at.generation(), entry.getTerm(), entry.getIndex()),
+                entry.hasConfigurationEntry() ? Members.roster(entry.getConfigurationEntry()) : end.roster());
+    }
+
+    private static List<LogSegmentPath> segments(Path seatFolder) throws IOException {
+        List<LogSegmentPath> segments = new ArrayList<>();
+        for (Path group : CheckedFile.list(RatisSettings.logFolder(seatFolder))) {
+            for (Path file : CheckedFile.list(group.resolve("current")))
+                Optional.ofNullable(LogSegmentPath.matchLogSegment(file)).ifPresent(segments::add);
+        }
+        segments.sort(Comparator.comparing(LogSegmentPath::getStartEnd));
+        return segments;
+    }
+}

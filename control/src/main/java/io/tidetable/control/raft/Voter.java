@@ -1,0 +1,242 @@
+package io.tidetable.control.raft;
+
+import io.tidetable.control.net.Kind;
+import io.tidetable.control.seats.Roster;
+import io.tidetable.control.seats.Seat;
+import io.tidetable.control.seats.SeatHost;
+import io.tidetable.control.seats.View;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.JavaUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One Ratis server, for the life of one seat. */
+final class Voter {
+    private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+    /** After this long without a majority a leader stops acting as one, whatever Ratis has noticed. */
+    private static final Duration SILENCE = Duration.ofSeconds(1);
+    /** A leader that reaches its followers but applies nothing for this long has a stuck disk. */
+    private static final Duration STALL = Duration.ofSeconds(4);
+
+    private static final Duration WATCH_INTERVAL = Duration.ofMillis(100);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
+    private static final int MAX_QUEUED = 256;
+
+    private final Seat self;
+    private final RaftGroupId groupId;
+    private final Leadership leadership;
+    private final RaftLinks links;
+    private final AppliedLog applied;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final ClientId clientId = ClientId.randomId();
+    private final Semaphore roleChanged = new Semaphore(0);
+    /** Ratis's asynchronous calls block until the request is appended, so they get a thread. */
+    private final ExecutorService requests = new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new ArrayBlockingQueue<>(MAX_QUEUED),
+            Thread.ofPlatform().daemon().name("control-requests").factory(),
+            new ThreadPoolExecutor.AbortPolicy());
+
+    private volatile CompletableFuture<Boolean> reconfiguration = CompletableFuture.completedFuture(true);
+    private volatile CompletableFuture<Boolean> handover = CompletableFuture.completedFuture(true);
+
+    /** @param image the state that a founder starts from; absent for a seat that the leader will fill */
+    Voter(Seat self, View group, Optional<byte[]> image, Path folder, RatisHost.Shared shared) throws IOException {
+        this.self = self;
+        this.groupId = Members.group(group);
+        this.leadership = shared.leadership();
+        Snapshots snapshots = new Snapshots(folder);
+        this.links = new RaftLinks(self, shared.dialer(), snapshots);
+        this.applied = new AppliedLog(group, shared.machines().get(), snapshots, leadership, roleChanged::release);
+        if (image.isPresent()) {
+            Snapshots.Snapshot first = new Snapshots.Snapshot(group, View.NONE, image.get());
+            snapshots.write(first);
+            applied.restore(first);
+        }
+        List<Seat> peers = image.isPresent() ? group.roster().seats() : List.of();
+        this.server = RaftServer.newBuilder()
+                .setServerId(Members.id(self))
+                .setGroup(RaftGroup.valueOf(groupId, Members.peers(peers)))
+                .setOption(RaftStorage.StartupOption.FORMAT)
+                .setProperties(RatisSettings.of(folder))
+                .setParameters(links.asParameters())
+                .setStateMachine(applied)
+                .build();
+        try {
+            server.start();
+            this.division = server.getDivision(groupId);
+            Path root = division.getRaftStorage().getStorageDir().getRoot().toPath();
+            for (Path made : List.of(root, RatisSettings.logFolder(folder), folder)) CheckedFile.sync(made);
+        } catch (IOException | RuntimeException e) {
+            stop();
+            throw new IOException("cannot start a voter in " + folder + ": " + e, e);
+        }
+        Thread.ofPlatform().daemon().name("control-watch").start(this::watch);
+    }
+
+    byte[] handle(Kind kind, byte[] body) throws IOException {
+        return links.handle(kind, body);
+    }
+
+    SeatHost.Standing standing() {
+        boolean leading = leads();
+        return new SeatHost.Standing(
+                division.getInfo().isAlive() && !applied.stopped(),
+                leading,
+                leading || links.ledWithin(SILENCE),
+                roster(),
+                applied.configuration(),
+                !reconfiguration.isDone());
+    }
+
+    void reconfigure(List<Seat> seats) {
+        LOG.info("{} changes the control seats to {}", self.node(), seats);
+        var change = SetConfigurationRequest.Arguments.newBuilder()
+                .setServersInNewConf(Members.peers(seats))
+                .build();
+        reconfiguration = submit(() -> server.setConfigurationAsync(
+                new SetConfigurationRequest(clientId, server.getId(), groupId, CallId.getAndIncrement(), change)));
+    }
+
+    void resign() {
+        List<Seat> others = roster().seats().stream()
+                .filter(seat -> links.answeredWithin(seat, SILENCE))
+                .toList();
+        if (!division.getInfo().isLeader() || others.isEmpty() || !handover.isDone()) return;
+        RaftPeerId heir = Members.id(others.get(ThreadLocalRandom.current().nextInt(others.size())));
+        handover = submit(() -> server.transferLeadershipAsync(new TransferLeadershipRequest(
+                clientId, server.getId(), groupId, CallId.getAndIncrement(), heir, SILENCE.toMillis())));
+        leadership.end();
+    }
+
+    /** Looks at once whether the listener should be told that this node leads. */
+    void nudge() {
+        roleChanged.release();
+    }
+
+    /** Falls silent at once. Closing can hang on a failed disk, so it is awaited only for a while. */
+    void stop() {
+        links.close();
+        applied.stop();
+        requests.shutdown();
+        nudge();
+        Thread closer = Thread.ofPlatform().daemon().name("control-close").start(() -> IOUtils.cleanup(LOG, server));
+        try {
+            if (!closer.join(CLOSE_TIMEOUT)) LOG.warn("{} is slow to close", server.getId());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private Roster roster() {
+        return Members.roster(division.getRaftConf());
+    }
+
+    /** Ratis calls a leader ready once it has applied an entry of its own term, and so all that came before. */
+    private boolean leads() {
+        return division.getInfo().isLeader()
+                && division.getInfo().isLeaderReady()
+                && roster().majority(seat -> seat.equals(self) || links.answeredWithin(seat, SILENCE));
+    }
+
+    private void watch() {
+        DivisionInfo info = division.getInfo();
+        long lastApplied = -1;
+        long progressNanos = System.nanoTime();
+        try {
+            while (!applied.stopped()) {
+                long term = info.getCurrentTerm();
+                boolean leads = leads() && info.getCurrentTerm() == term && handover.isDone();
+                applied.lead(leads ? new Leadership.Session(term, this::propose) : null);
+
+                long index = info.getLastAppliedIndex();
+                if (!leads
+                        || index != lastApplied
+                        || index + 1 >= division.getRaftLog().getNextIndex()) progressNanos = System.nanoTime();
+                else if (System.nanoTime() - progressNanos > STALL.toNanos()) resign();
+                lastApplied = index;
+
+                Duration pause = info.isLeader() ? WATCH_INTERVAL : SILENCE;
+                if (roleChanged.tryAcquire(pause.toMillis(), TimeUnit.MILLISECONDS)) roleChanged.drainPermits();
+            }
+        } catch (InterruptedException | RuntimeException e) {
+            if (!applied.stopped()) LOG.warn("{} cannot go on voting", server.getId(), e);
+            applied.stop();
+        }
+    }
+
+    private void propose(Leadership.Session session, byte[] record) {
+        var _ = submit(() -> append(session, record)).thenAccept(committed -> {
+            if (!committed) leadership.end(session);
+        });
+    }
+
+    /** Completes with the first fragment that fails, or else with the last. */
+    private CompletableFuture<RaftClientReply> append(Leadership.Session session, byte[] record) throws IOException {
+        CompletableFuture<RaftClientReply> outcome = null;
+        for (ByteString fragment : Fragments.cut(session.term, record)) {
+            if (!leadership.isCurrent(session)) throw new IOException("the proposal's session has ended");
+            CompletableFuture<RaftClientReply> reply = server.submitClientRequestAsync(RaftClientRequest.newBuilder()
+                    .setClientId(clientId)
+                    .setServerId(server.getId())
+                    .setGroupId(groupId)
+                    .setCallId(CallId.getAndIncrement())
+                    .setMessage(Message.valueOf(fragment))
+                    .setType(RaftClientRequest.writeRequestType())
+                    .build());
+            outcome = outcome == null
+                    ? reply
+                    : outcome.thenCompose(
+                            first -> first.isSuccess() ? reply : CompletableFuture.completedFuture(first));
+        }
+        return Objects.requireNonNull(outcome);
+    }
+
+    private interface Submission {
+        CompletableFuture<RaftClientReply> submit() throws IOException;
+    }
+
+    /** Never blocks, and completes with whether the request succeeded. */
+    private CompletableFuture<Boolean> submit(Submission request) {
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(
+                        queued -> JavaUtils.callAsUnchecked(queued::submit, CompletionException::new), requests)
+                .handle((reply, error) -> {
+                    boolean succeeded = error == null && reply.isSuccess();
+                    if (!succeeded) LOG.debug("a control request failed", error != null ? error : reply.getException());
+                    return succeeded;
+                });
+    }
+}

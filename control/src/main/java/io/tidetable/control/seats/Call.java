@@ -1,0 +1,23 @@
+package io.tidetable.control.seats;
+
+import java.util.List;
+
+/**
+ * A request from one node to another. Each is answered with a {@link Report}, and may be repeated.
+ *
+ * @param retiring machines that an operator has retired on the calling node
+ */
+public record Call(Seat from, long cluster, List<String> retiring, Request request) {
+    public sealed interface Request {}
+
+    public record Probe() implements Request {}
+
+    /** Asks for a durable promise to a new group. It is valid only for the id under which the node reported. */
+    public record Plan(long seat, View group, View known) implements Request {}
+
+    /** Every witness has promised: the group starts from this state. */
+    public record Start(long seat, byte[] image) implements Request {}
+
+    /** The leader is about to add this seat to the committed configuration. */
+    public record Invite(long seat, View known) implements Request {}
+}

@@ -1,0 +1,51 @@
+package io.tidetable.control.seats;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The answers to one round of calls, by the address that was called. */
+record Census(Map<String, Report> answers) {
+    Collection<Report> reports() {
+        return answers.values();
+    }
+
+    /** Leaves out the nodes of other clusters, whose word counts for nothing. */
+    Census within(long cluster) {
+        Map<String, Report> own = new TreeMap<>(answers);
+        own.values().removeIf(report -> report.cluster() != 0 && report.cluster() != cluster);
+        return new Census(own);
+    }
+
+    /** The answer of the seat's machine, which may have restarted at another address. */
+    Optional<Report> of(Seat seat) {
+        return Stream.concat(Stream.ofNullable(answers.get(seat.address())), reports().stream())
+                .filter(report -> report.self().node().equals(seat.node()))
+                .findFirst();
+    }
+
+    /** Whether the seat's machine has said that it gave the seat up. Silence proves nothing. */
+    boolean gone(Seat seat) {
+        return of(seat).filter(report -> report.self().id() != seat.id()).isPresent();
+    }
+
+    Optional<Report> leader() {
+        return reports().stream().filter(Report::leading).findAny();
+    }
+
+    /** The cluster that a majority of these addresses belong to, or 0. */
+    long clusterOf(List<String> founders) {
+        List<Long> clusters = founders.stream()
+                .flatMap(address -> Stream.ofNullable(answers.get(address)))
+                .map(Report::cluster)
+                .toList();
+        return clusters.stream()
+                .filter(cluster -> Collections.frequency(clusters, cluster) >= Roster.MAJORITY)
+                .findAny()
+                .orElse(0L);
+    }
+}

@@ -1,0 +1,316 @@
+package io.tidetable.control.seats;
+
+import io.tidetable.core.port.Peer;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when this node takes and gives up a seat, and when it founds a group. It owns no thread, socket, file or
+ * clock. Its driver repeats {@link #begin}, the calls, and {@link #conclude}, and passes on other nodes' calls.
+ *
+ * <p>Leaving is always safe, so time decides only that. Safety rests on {@link Regroup} and {@link Founding}.
+ */
+public final class SeatKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(SeatKeeper.class);
+    private static final long BUSY_MILLIS = 200;
+    private static final long CALM_MILLIS = 1000;
+    private static final long IDLE_MILLIS = 5000;
+    private static final long PATIENCE_MILLIS = 10_000;
+
+    private final List<String> seeds;
+    private final SeatHost host;
+    private final RandomGenerator random;
+    private final LongSupplier clockMillis;
+    private final Shelf shelf;
+    private final Tenure tenure;
+    private final Reseating reseating;
+    private final Contacts contacts = new Contacts();
+    private final Set<String> retiring = new TreeSet<>();
+
+    /** What held when a round's calls went out. The answers say nothing of seats that were made later. */
+    private record Round(
+            Seat self, Phase phase, SeatHost.Standing standing, Set<String> called, Set<String> retiring) {}
+
+    private Round round;
+    private @Nullable Founding founding;
+    private @Nullable String leaderAddress;
+    private @Nullable Long adriftSinceMillis;
+    private boolean hurried;
+    private String problem = "looking for the control group";
+
+    public SeatKeeper(
+            String node,
+            String address,
+            List<String> seeds,
+            SeatHost host,
+            RandomGenerator random,
+            LongSupplier clockMillis) {
+        this.seeds = seeds;
+        this.host = host;
+        this.random = random;
+        this.clockMillis = clockMillis;
+        this.shelf = new Shelf(host);
+        this.tenure = new Tenure(node, address, host, shelf, random);
+        this.reseating = new Reseating(host, random);
+        this.round = new Round(tenure.self(), Phase.FREE, SeatHost.Standing.NONE, Set.of(), Set.of());
+        shelf.reload();
+        contacts.add(shelf.known().roster().all());
+    }
+
+    /** The calls of the next round, by address. They may include this node's own. */
+    public Map<String, Call> begin() {
+        hurried = false;
+        if (tenure.phase() == Phase.FREE && !shelf.fault().isEmpty()) shelf.reload();
+        SeatHost.Standing standing = checkServer();
+        Map<String, Call> calls = new TreeMap<>();
+        requests(standing)
+                .forEach((address, request) ->
+                        calls.put(address, new Call(tenure.self(), tenure.cluster(), List.copyOf(retiring), request)));
+        round = new Round(tenure.self(), tenure.phase(), standing, Set.copyOf(calls.keySet()), Set.copyOf(retiring));
+        return calls;
+    }
+
+    /**
+     * Takes the round's answers, and returns how many milliseconds to pause.
+     *
+     * @throws ForeignFolderException if the node must stop
+     */
+    public long conclude(Map<String, Report> answers) {
+        Census everyone = new Census(new TreeMap<>(answers));
+        long seedsCluster = everyone.clusterOf(founders());
+        if (seedsCluster != 0 && tenure.cluster() != 0 && seedsCluster != tenure.cluster())
+            throw new ForeignFolderException(tenure.self().node(), tenure.cluster(), seedsCluster);
+        if (founding != null) {
+            if (founding.advance(everyone)) return 0;
+            founding = null;
+            return random.nextLong(BUSY_MILLIS);
+        }
+        long cluster = tenure.cluster() != 0 ? tenure.cluster() : seedsCluster;
+        Census census = everyone.within(cluster);
+        learn(census);
+        if (!round.self().equals(tenure.self()) || round.phase() != tenure.phase()) return 0;
+        return switch (tenure.phase()) {
+            case FREE -> whileFree(census, everyone, cluster);
+            case PROMISED -> whilePromised(everyone);
+            case VOTING -> round.standing().led() ? whileLed(census) : whileAdrift(census);
+        };
+    }
+
+    public Report answer(Call call) {
+        if (call.cluster() == 0 || tenure.cluster() == 0 || call.cluster() == tenure.cluster()) {
+            hurried |= contacts.met(call.from()) && host.standing().leading();
+            call.retiring().forEach(this::retireSeatsOf);
+            switch (call.request()) {
+                case Call.Probe _ -> {}
+                case Call.Plan plan -> tenure.promise(plan, call.from());
+                case Call.Start start -> tenure.start(start);
+                case Call.Invite invite -> tenure.join(invite);
+            }
+            if (!(call.request() instanceof Call.Probe)) {
+                adriftSinceMillis = null;
+                leaderAddress = null;
+                hurried = true;
+            }
+        }
+        return new Report(
+                tenure.self(),
+                tenure.phase(),
+                host.standing().leading(),
+                tenure.cluster(),
+                tenure.cluster() == 0 && shelf.blank(),
+                shelf.ledger(),
+                shelf.holdings(),
+                founding == null ? 0 : founding.generation(),
+                shelf.fault(),
+                problem);
+    }
+
+    /** Whether something has happened since {@link #begin} that should cut the pause short. */
+    public boolean hurried() {
+        return hurried;
+    }
+
+    public void candidates(List<Peer> nodes) {
+        reseating.candidates(nodes);
+    }
+
+    public void retire(String node) {
+        retiring.add(node);
+        leaderAddress = null;
+        hurried = true;
+    }
+
+    public List<String> voters() {
+        return shelf.known().roster().seats().stream().map(Seat::node).toList();
+    }
+
+    public String problem() {
+        return shelf.fault().isEmpty()
+                ? problem
+                : "the control log's disk on " + tenure.self().node() + " fails: " + shelf.fault();
+    }
+
+    private List<String> founders() {
+        return seeds.subList(0, Roster.SEATS);
+    }
+
+    private SeatHost.Standing checkServer() {
+        if (tenure.phase() != Phase.VOTING) return SeatHost.Standing.NONE;
+        SeatHost.Standing standing = host.standing();
+        shelf.learn(standing.applied());
+        View known = shelf.known();
+        if (!standing.alive()) tenure.leave("its server has stopped");
+        else if (!shelf.fault().isEmpty()) tenure.leave("its disk fails: " + shelf.fault());
+        else if (new Holding(tenure.self().id(), tenure.under(), View.NONE, true).supersededBy(known))
+            tenure.leave("the group has gone on without it");
+        else {
+            // Old logs are kept until the new one has caught up with a configuration that counts on it.
+            if (standing.applied().roster().has(tenure.self().id()))
+                shelf.drop(held -> held.supersededBy(standing.applied()));
+            if (standing.led()) contacts.keepOnly(standing.roster());
+            else contacts.add(standing.roster().all());
+            return standing;
+        }
+        return SeatHost.Standing.NONE;
+    }
+
+    private Map<String, Call.Request> requests(SeatHost.Standing standing) {
+        if (founding != null) return founding.requests();
+        if (!standing.leading()) reseating.reset();
+        List<String> probed;
+        if (tenure.phase() == Phase.PROMISED) probed = List.of(tenure.founder().address());
+        else if (tenure.phase() == Phase.FREE && leaderAddress != null) probed = List.of(leaderAddress);
+        else if (standing.led()) probed = standing.leading() || !retiring.isEmpty() ? contacts.addresses() : List.of();
+        else
+            probed = Stream.of(
+                            seeds, contacts.addresses(), List.of(tenure.self().address()))
+                    .flatMap(List::stream)
+                    .toList();
+        Map<String, Call.Request> requests = new TreeMap<>(reseating.requests());
+        probed.forEach(address -> requests.putIfAbsent(address, new Call.Probe()));
+        return requests;
+    }
+
+    private void learn(Census census) {
+        census.reports().forEach(report -> shelf.learn(report.ledger().known()));
+        contacts.add(shelf.known().roster().all());
+        retiring.forEach(this::retireSeatsOf);
+        for (Seat seat : contacts.seats()) {
+            if (census.reports().stream()
+                    .anyMatch(report -> report.ledger().retired().contains(seat.id()))) shelf.retire(seat.id());
+        }
+    }
+
+    private void retireSeatsOf(String node) {
+        contacts.named(node).forEach(seat -> shelf.retire(seat.id()));
+    }
+
+    private long whileFree(Census census, Census everyone, long cluster) {
+        Optional<Report> leader = census.leader();
+        boolean askedLeaderOnly = leaderAddress != null;
+        leaderAddress = leader.map(report -> report.self().address()).orElse(null);
+        View known = shelf.known();
+        boolean voter = known.roster().names(tenure.self().node());
+        if (leader.isPresent()) {
+            settle();
+            contacts.keepOnly(known.roster());
+            if (!voter) shelf.drop(held -> held.supersededBy(known));
+            return voter ? CALM_MILLIS : IDLE_MILLIS;
+        }
+        if (askedLeaderOnly) return 0;
+        Verdict verdict = cluster == 0
+                ? Regroup.ofNewCluster(everyone, founders())
+                : Regroup.ofSurvivors(census, cluster, known, shelf::retired);
+        switch (verdict) {
+            case Verdict.Wait(String why, List<Seat> needed) -> {
+                contacts.add(needed);
+                if (!round.called().containsAll(contacts.addresses())) return 0;
+                problem = why;
+            }
+            case Verdict.Found found -> {
+                problem = "waiting for " + found.founder() + " to found the control group";
+                if (found.founder().equals(tenure.self()) && shelf.attempt(() -> found(found, cluster))) return 0;
+            }
+        }
+        boolean involved = !contacts.named(tenure.self().node()).isEmpty()
+                || founders().contains(tenure.self().address());
+        return involved && shelf.fault().isEmpty() ? BUSY_MILLIS : CALM_MILLIS;
+    }
+
+    private void found(Verdict.Found found, long cluster) throws IOException {
+        byte[] image = found.source().isPresent() ? host.image(found.source().get()) : host.firstImage();
+        View group = new View(
+                cluster != 0 ? cluster : random.nextLong(1, Long.MAX_VALUE),
+                Position.base(found.generation()),
+                found.roster());
+        LOG.info(
+                "{} founds control generation {} on {}",
+                tenure.self().node(),
+                found.generation(),
+                found.roster().seats());
+        founding = new Founding(group, shelf.known(), found.witnesses(), image);
+    }
+
+    private long whilePromised(Census census) {
+        problem = "waiting for " + tenure.founder() + " to found the control group";
+        boolean abandoned = census.of(tenure.founder())
+                .map(report -> report.founding() != tenure.under().generation())
+                .orElseGet(this::outOfPatience);
+        if (abandoned) tenure.leave("the group that it promised to did not start");
+        return abandoned ? 0 : BUSY_MILLIS;
+    }
+
+    private long whileLed(Census census) {
+        settle();
+        SeatHost.Standing before = round.standing();
+        if (!before.leading()) return BUSY_MILLIS;
+        SeatHost.Standing now = host.standing();
+        if (!now.equals(before) || now.changing() || !now.applied().roster().equals(now.roster())) return BUSY_MILLIS;
+        if (reseating.review(census, now.applied(), tenure.self(), clockMillis.getAsLong())) return 0;
+        return host.standing().changing() ? BUSY_MILLIS : CALM_MILLIS;
+    }
+
+    private long whileAdrift(Census census) {
+        Roster roster = round.standing().roster();
+        List<Seat> silent = roster.all().stream()
+                .filter(seat -> census.of(seat).isEmpty() && !shelf.retired(seat))
+                .toList();
+        Predicate<Seat> mayVote =
+                seat -> silent.contains(seat) || (census.of(seat).isPresent() && !census.gone(seat));
+        boolean leaderSeen = census.leader().isPresent();
+        problem = leaderSeen
+                ? ""
+                : "the control group has no leader"
+                        + (silent.isEmpty() ? " yet" : "; waiting for " + Regroup.names(silent));
+        if (host.standing().led()) return 0;
+        if (outOfPatience() && (leaderSeen || silent.isEmpty())) tenure.leave("no leader has reached it for long");
+        else if (!leaderSeen && !roster.has(tenure.self().id())) tenure.leave("the leader that invited it is gone");
+        else if (!leaderSeen && !roster.majority(mayVote)) tenure.leave("no quorum is left");
+        else return BUSY_MILLIS;
+        return 0;
+    }
+
+    private void settle() {
+        problem = "";
+        adriftSinceMillis = null;
+        retiring.removeAll(round.retiring());
+    }
+
+    private boolean outOfPatience() {
+        long now = clockMillis.getAsLong();
+        if (adriftSinceMillis == null) adriftSinceMillis = now;
+        return now - adriftSinceMillis >= PATIENCE_MILLIS;
+    }
+}

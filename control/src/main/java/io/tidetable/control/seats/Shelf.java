@@ -1,0 +1,115 @@
+package io.tidetable.control.seats;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The node's disk, as last read or written. A failure is remembered until a fresh read and write both succeed. */
+final class Shelf {
+    private static final int RETIRED_KEPT = 32;
+
+    private final SeatHost host;
+    private final List<Holding> holdings = new ArrayList<>();
+    private Ledger ledger = Ledger.EMPTY;
+    private boolean damaged;
+    private String fault = "";
+
+    interface DiskWork {
+        void run() throws IOException;
+    }
+
+    Shelf(SeatHost host) {
+        this.host = host;
+    }
+
+    /** Whether the work succeeded. */
+    boolean attempt(DiskWork work) {
+        try {
+            work.run();
+            return true;
+        } catch (IOException e) {
+            fault = e.toString();
+            return false;
+        }
+    }
+
+    /** Only while no server runs. */
+    void reload() {
+        boolean faulted = !fault.isEmpty();
+        fault = "";
+        holdings.clear();
+        attempt(() -> {
+            SeatHost.Contents contents = host.read();
+            holdings.addAll(contents.holdings());
+            damaged |= contents.damaged();
+            if (!known().exists()) ledger = contents.ledger();
+            if (faulted) host.save(ledger);
+        });
+    }
+
+    void learn(View committed) {
+        if (committed.newerThan(known())) save(new Ledger(committed, ledger.retired()));
+    }
+
+    void retire(long seatId) {
+        if (ledger.retired().contains(seatId)) return;
+        save(new Ledger(
+                known(),
+                Stream.concat(Stream.of(seatId), ledger.retired().stream())
+                        .limit(RETIRED_KEPT)
+                        .toList()));
+    }
+
+    boolean promise(long seatId, View under) {
+        return attempt(() -> {
+            host.promise(seatId, under);
+            holdings.add(new Holding(seatId, under, View.NONE, true));
+        });
+    }
+
+    void drop(Predicate<Holding> unwanted) {
+        for (Holding held : holdings()) {
+            if (fault.isEmpty() && unwanted.test(held) && attempt(() -> host.drop(held.seat()))) holdings.remove(held);
+        }
+    }
+
+    /** A promise alone ties the disk to no cluster, since a first founding may come to nothing. */
+    long cluster() {
+        return Stream.concat(Stream.of(known()), holdings.stream().map(Holding::log))
+                .filter(View::exists)
+                .findFirst()
+                .orElse(View.NONE)
+                .cluster();
+    }
+
+    boolean blank() {
+        return cluster() == 0 && !damaged && holdings.stream().allMatch(Holding::intact);
+    }
+
+    boolean retired(Seat seat) {
+        return ledger.retired().contains(seat.id());
+    }
+
+    View known() {
+        return ledger.known();
+    }
+
+    Ledger ledger() {
+        return ledger;
+    }
+
+    List<Holding> holdings() {
+        return List.copyOf(holdings);
+    }
+
+    String fault() {
+        return fault;
+    }
+
+    private void save(Ledger next) {
+        ledger = next;
+        if (fault.isEmpty()) attempt(() -> host.save(next));
+    }
+}

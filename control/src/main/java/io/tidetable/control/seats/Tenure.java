@@ -1,0 +1,97 @@
+package io.tidetable.control.seats;
+
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This process's seat id and its {@link Phase}. An id is spent on one group at most, and never comes back. */
+final class Tenure {
+    private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
+
+    private final SeatHost host;
+    private final Shelf shelf;
+    private final RandomGenerator random;
+    private Seat self;
+    private Seat founder;
+    private Phase phase = Phase.FREE;
+    private View under = View.NONE;
+
+    Tenure(String node, String address, SeatHost host, Shelf shelf, RandomGenerator random) {
+        this.host = host;
+        this.shelf = shelf;
+        this.random = random;
+        this.self = new Seat(node, address, random.nextLong());
+        this.founder = self;
+    }
+
+    Seat self() {
+        return self;
+    }
+
+    Phase phase() {
+        return phase;
+    }
+
+    /** The group in which the id was promised or taken. */
+    View under() {
+        return under;
+    }
+
+    /** The node to whose plan the id was promised. */
+    Seat founder() {
+        return founder;
+    }
+
+    long cluster() {
+        return phase == Phase.VOTING ? under.cluster() : shelf.cluster();
+    }
+
+    void promise(Call.Plan plan, Seat from) {
+        if (!accept(plan.seat(), plan.group(), plan.known())) return;
+        phase = Phase.PROMISED;
+        founder = from;
+        if (!plan.group().roster().has(self.id())) leave("it is only a witness of the new group");
+    }
+
+    void start(Call.Start start) {
+        if (phase == Phase.PROMISED && start.seat() == self.id()) vote(() -> host.found(self, under, start.image()));
+    }
+
+    void join(Call.Invite invite) {
+        if (accept(invite.seat(), invite.known(), invite.known())) vote(() -> host.join(self, under));
+    }
+
+    void leave(String why) {
+        LOG.info("{} gives up its control seat: {}", self.node(), why);
+        host.leave();
+        long left = self.id();
+        boolean invited = phase == Phase.VOTING && !under.roster().has(left);
+        self = new Seat(self.node(), self.address(), random.nextLong());
+        phase = Phase.FREE;
+        under = View.NONE;
+        if (shelf.fault().isEmpty()) shelf.reload();
+        // A leader adds only a seat that has caught up, so no configuration can name this one.
+        if (invited)
+            shelf.drop(
+                    held -> held.seat() == left && held.intact() && !held.log().exists());
+    }
+
+    private boolean accept(long seatId, View group, View known) {
+        if (phase != Phase.FREE || seatId != self.id() || !shelf.fault().isEmpty()) return false;
+        if (cluster() != 0 && cluster() != group.cluster()) return false;
+        shelf.learn(known);
+        if (!shelf.promise(seatId, group)) {
+            leave("its disk fails: " + shelf.fault());
+            return false;
+        }
+        under = group;
+        return true;
+    }
+
+    private void vote(Shelf.DiskWork startServer) {
+        phase = Phase.VOTING;
+        if (shelf.attempt(startServer))
+            LOG.info("{} takes a control seat in generation {}", self.node(), under.generation());
+        else leave("its disk fails: " + shelf.fault());
+    }
+}

@@ -1,0 +1,37 @@
+package io.tidetable.control;
+
+import io.tidetable.core.port.ControlLog;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A machine whose state is one line per record: its text, or the size and checksum of a long one. */
+final class Lines implements ControlLog.Machine {
+    private final List<String> lines = new ArrayList<>();
+
+    static String line(byte[] record) {
+        if (record.length < 100) return new String(record, StandardCharsets.UTF_8);
+        return record.length + " bytes, " + Arrays.hashCode(record);
+    }
+
+    List<String> lines() {
+        return List.copyOf(lines);
+    }
+
+    @Override
+    public void apply(byte[] record) {
+        lines.add(line(record));
+    }
+
+    @Override
+    public byte[] snapshot() {
+        return String.join("\n", lines).getBytes(StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+        lines.clear();
+        new String(snapshot, StandardCharsets.UTF_8).lines().forEach(lines::add);
+    }
+}
