@@ -1,5 +1,8 @@
 package io.tidetable.cli;
 
+import io.tidetable.cli.cluster.ClusterCommand;
+import io.tidetable.cli.node.NodeCommand;
+import io.tidetable.cli.node.SecretsCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -22,6 +25,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
         mixinStandardHelpOptions = true,
         versionProvider = Main.Version.class,
         subcommands = {
+            ClusterCommand.class,
+            NodeCommand.class,
+            SecretsCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

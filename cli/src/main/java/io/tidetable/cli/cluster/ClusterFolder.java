@@ -1,0 +1,114 @@
+package io.tidetable.cli.cluster;
+
+import io.tidetable.cli.node.Settings;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.LocalCluster.Member;
+import io.tidetable.node.net.Address;
+import io.tidetable.node.security.PrivateFiles;
+import io.tidetable.node.security.SecretsFolder;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The files of a local cluster.
+ *
+ * <pre>
+ * cluster.json       the nodes, for clients and scripts
+ * cluster.conf       the settings that all nodes share
+ * job.jar            the job that it was made with, unless that was the default
+ * secrets/
+ * n1/  n1.conf  n1.options  n1.log
+ * </pre>
+ */
+public record ClusterFolder(Path dir) {
+    /** Options for a client with the admin's credentials. */
+    public ClientOptions clientOptions() throws IOException {
+        ClientOptions options =
+                ClientOptions.of(io.tidetable.client.LocalCluster.read(dir).addresses());
+        String[] credentials = Files.readString(PrivateFiles.checked(secrets().adminCredentials()))
+                .strip()
+                .split(":", 2);
+        if (credentials.length < 2) throw new IOException(secrets().adminCredentials() + " is not ACCOUNT:SECRET");
+        options = options.withCredentials(credentials[0], credentials[1]);
+        return usesTls() ? options.withTrustedAuthority(secrets().authority()) : options;
+    }
+
+    public SecretsFolder secrets() {
+        return new SecretsFolder(dir.resolve("secrets"));
+    }
+
+    boolean isUsed() {
+        return Files.exists(nodesFile());
+    }
+
+    boolean usesTls() throws IOException {
+        return settings().get("tls").filter(Boolean::parseBoolean).isPresent();
+    }
+
+    /** Waits for any other command that is starting or stopping this cluster. Closing the result lets go. */
+    FileChannel lock() throws IOException {
+        FileChannel file =
+                FileChannel.open(dir.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        file.lock();
+        return file;
+    }
+
+    LocalNode node(int index, Address address, long pid) {
+        String id = "n" + (index + 1);
+        return new LocalNode(id, dir.resolve(id), address, pid);
+    }
+
+    List<LocalNode> nodes() {
+        List<Member> members = io.tidetable.client.LocalCluster.read(dir).nodes();
+        return IntStream.range(0, members.size())
+                .mapToObj(i -> node(
+                        i,
+                        Address.parse(members.get(i).address()),
+                        members.get(i).pid()))
+                .toList();
+    }
+
+    void save(List<LocalNode> nodes) throws IOException {
+        PrivateFiles.write(nodesFile(), json(nodes));
+    }
+
+    static String json(List<LocalNode> nodes) {
+        List<Member> members = nodes.stream()
+                .map(node -> new Member(
+                        node.id(),
+                        node.pid(),
+                        node.dir().toString(),
+                        node.address().toString(),
+                        node.address().http().toString(),
+                        node.address().resp().toString()))
+                .toList();
+        return JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(Map.of("nodes", members)) + "\n";
+    }
+
+    Settings settings() throws IOException {
+        return Settings.read(settingsFile());
+    }
+
+    void save(Settings shared) throws IOException {
+        shared.write(settingsFile());
+    }
+
+    Path job() {
+        return dir.resolve("job.jar");
+    }
+
+    private Path nodesFile() {
+        return dir.resolve(io.tidetable.client.LocalCluster.FILE);
+    }
+
+    private Path settingsFile() {
+        return dir.resolve("cluster.conf");
+    }
+}

@@ -1,0 +1,171 @@
+package io.tidetable.cli.cluster;
+
+import io.tidetable.cli.node.Settings;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Tidetable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/**
+ * A cluster on this machine, one process a node. All its state is in its folder, so the nodes outlive this object and
+ * its JVM, unless it is closed.
+ */
+@SuppressWarnings("try") // the folder's lock only needs to be held
+public final class LocalCluster implements AutoCloseable {
+    /**
+     * @param nodes five for a new cluster, unless given; a used folder keeps all the nodes that it has
+     * @param settings for every node, by the names of {@code cluster start}'s flags; a folder remembers them
+     */
+    public record Options(OptionalInt nodes, OptionalInt basePort, Settings settings, Duration timeout) {
+        public static final Options DEFAULTS =
+                new Options(OptionalInt.empty(), OptionalInt.empty(), Settings.NONE, Duration.ofMinutes(3));
+
+        public Options withNodes(int count) {
+            return new Options(OptionalInt.of(count), basePort, settings, timeout);
+        }
+
+        /** Without one, a new cluster gets free ports. */
+        public Options withBasePort(int port) {
+            return new Options(nodes, OptionalInt.of(port), settings, timeout);
+        }
+
+        /** For example {@code with("partitions", 64).with("param", "model=8").with("checkpoint-age", "5s")}. */
+        public Options with(String setting, Object value) {
+            return new Options(nodes, basePort, settings.with(setting, value), timeout);
+        }
+    }
+
+    private final ClusterFolder folder;
+
+    private LocalCluster(Path dir) throws IOException {
+        folder = new ClusterFolder(dir.toRealPath());
+    }
+
+    /** Starts the nodes that are not running, and returns once the cluster serves. A new cluster that fails is stopped. */
+    public static LocalCluster start(Path dir, Options options) throws IOException {
+        ClusterPlan.check(options);
+        Files.createDirectories(dir);
+        LocalCluster cluster = new LocalCluster(dir);
+        try (FileChannel lock = cluster.folder.lock()) {
+            boolean used = cluster.folder.isUsed();
+            if (used) ClusterPlan.amend(cluster.folder, options);
+            else ClusterPlan.found(cluster.folder, options);
+            try {
+                cluster.serve(options.timeout);
+            } catch (IOException | RuntimeException e) {
+                if (!used) cluster.killAll();
+                throw e;
+            }
+        }
+        return cluster;
+    }
+
+    /** The cluster in a used folder, whether or not it runs. */
+    public static LocalCluster open(Path dir) throws IOException {
+        if (!new ClusterFolder(dir).isUsed()) throw new IllegalArgumentException("there is no cluster in " + dir);
+        return new LocalCluster(dir);
+    }
+
+    public Path dir() {
+        return folder.dir();
+    }
+
+    public List<LocalNode> nodes() {
+        return folder.nodes();
+    }
+
+    public LocalNode node(String id) {
+        return nodes().stream()
+                .filter(node -> node.id().equals(id))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("there is no node " + id + " in " + dir()));
+    }
+
+    /** With the admin's credentials. */
+    public ClientOptions clientOptions() throws IOException {
+        return folder.clientOptions();
+    }
+
+    public Tidetable connect() throws IOException {
+        return Tidetable.connect(clientOptions());
+    }
+
+    /** Starts one node, unless it runs, and does not wait for it. */
+    public void launch(String id) throws IOException {
+        try (FileChannel lock = folder.lock()) {
+            if (node(id).process().isEmpty()) spawn(node(id));
+        }
+    }
+
+    /** Starts the nodes that are not running, and returns once the cluster serves. */
+    public void revive() throws IOException {
+        try (FileChannel lock = folder.lock()) {
+            serve(Options.DEFAULTS.timeout);
+        }
+    }
+
+    /**
+     * Kills all nodes. There is nobody to hand partitions to, and all that was acknowledged is on disk already.
+     *
+     * @return how many were running
+     */
+    public int stop() throws IOException {
+        try (FileChannel lock = folder.lock()) {
+            return killAll();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        stop();
+    }
+
+    private int killAll() throws IOException {
+        List<LocalNode> running =
+                nodes().stream().filter(node -> node.process().isPresent()).toList();
+        LocalNode.kill(running);
+        return running.size();
+    }
+
+    private void serve(Duration timeout) throws IOException {
+        Readiness readiness = new Readiness(folder);
+        Map<String, Process> started = new HashMap<>();
+        if (Await.until(timeout, () -> startMissing(started) && readiness.serves(nodes()))) return;
+        throw new IOException("the cluster did not serve within " + timeout.toSeconds() + " s: "
+                + readiness.problems(nodes()) + ". The nodes' logs are in " + dir());
+    }
+
+    /** Looks again each time, since a node that was killed a moment ago may at first seem to run. */
+    private boolean startMissing(Map<String, Process> started) throws IOException {
+        boolean allRun = true;
+        for (LocalNode node : nodes()) {
+            Process process = started.get(node.id());
+            if (process != null && !process.isAlive())
+                throw new IOException("node " + node.id() + " stopped. " + node.log() + " ends:\n" + node.lastWords());
+            if (process == null && node.process().isEmpty()) {
+                started.put(node.id(), spawn(node));
+                allRun = false;
+            }
+        }
+        return allRun;
+    }
+
+    private Process spawn(LocalNode node) throws IOException {
+        ClusterPlan.awaitPorts(node);
+        List<LocalNode> nodes = nodes();
+        Settings fixed =
+                Settings.NONE.with("secrets", folder.secrets().folder()).with("nodes-per-machine", nodes.size());
+        Process process = node.spawn(Settings.over(folder.settings(), fixed));
+        folder.save(nodes.stream()
+                .map(other -> other.equals(node) ? node.withPid(process.pid()) : other)
+                .toList());
+        return process;
+    }
+}

@@ -1,0 +1,52 @@
+package io.tidetable.cli.cluster;
+
+import io.tidetable.node.net.Address;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.OptionalInt;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Blocks of loopback ports, ten a node. */
+public final class PortBlocks {
+    static final String HOST = "127.0.0.1";
+    private static final int USUAL_BASE = 7400;
+    /** Below the ports that systems hand to outgoing connections, one of which could take a stopped node's. */
+    private static final int RANDOM_FROM = 20_000;
+
+    private static final int RANDOM_TO = 32_000;
+    private static final int TRIES = 100;
+
+    private PortBlocks() {}
+
+    /** A random base port with that many nodes' ports free after it. */
+    public static int findFree(int nodes) throws IOException {
+        for (int i = 0; i < TRIES; i++) {
+            int base = ThreadLocalRandom.current().nextInt(RANDOM_FROM, RANDOM_TO) / Address.PORTS * Address.PORTS;
+            if (firstBusy(base, nodes).isEmpty()) return base;
+        }
+        throw new IOException("found no " + nodes * Address.PORTS + " free ports in a row");
+    }
+
+    /** The usual base port, if the ports after it are free. */
+    static OptionalInt usual(int nodes) throws IOException {
+        return firstBusy(USUAL_BASE, nodes).isEmpty() ? OptionalInt.of(USUAL_BASE) : OptionalInt.empty();
+    }
+
+    static Address address(int base, int node) {
+        return new Address(HOST, base + node * Address.PORTS);
+    }
+
+    static OptionalInt firstBusy(int base, int nodes) throws IOException {
+        for (int port = base; port < Math.min(base + nodes * Address.PORTS, 1 << 16); port++) {
+            try (ServerSocket probe = new ServerSocket()) {
+                probe.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+            } catch (BindException e) {
+                return OptionalInt.of(port);
+            }
+        }
+        return OptionalInt.empty();
+    }
+}

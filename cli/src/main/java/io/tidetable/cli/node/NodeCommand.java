@@ -1,0 +1,89 @@
+package io.tidetable.cli.node;
+
+import io.tidetable.node.Server;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code tidetable node}. */
+@Command(
+        name = "node",
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        description = {
+            "Runs one node in the foreground.",
+            "Each flag is also a key of the settings file (memory-limit = 8GiB) and a variable (TIDETABLE_NODE_MEMORY_LIMIT)."
+                    + " Flags override variables, which override the file."
+        })
+public final class NodeCommand implements Callable<Integer> {
+    public static final int MIN_NODES = 5;
+
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
+    private static final long CLOSE_SECONDS = 5;
+
+    @Option(names = "--config", paramLabel = "FILE", description = "A settings file.")
+    Optional<Path> file = Optional.empty();
+
+    @Mixin
+    final NodeSettings flags = new NodeSettings();
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    CommandSpec command;
+
+    public static void checkClusterSize(int nodes, String setting) {
+        if (nodes < MIN_NODES)
+            throw new IllegalArgumentException(setting + ": a cluster needs at least " + MIN_NODES
+                    + " nodes to survive the loss of two, not " + nodes);
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        NodeSettings settings = new NodeSettings();
+        if (file.isPresent())
+            Settings.read(file.get()).applyTo(settings, file.get().toString());
+        Settings.ofEnvironment(System.getenv()).applyTo(settings, "the environment");
+        Settings.ofFlags(command, "flags").applyTo(settings, "the command line");
+        Server server = new Server(settings.config());
+        Thread.setDefaultUncaughtExceptionHandler(NodeCommand::die);
+        CountDownLatch closed = new CountDownLatch(1);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, settings.shared.handoverLimit, closed)));
+        try {
+            server.run();
+        } finally {
+            closed.countDown();
+        }
+        return 0;
+    }
+
+    /** A stop that was asked for is a success, though Java would exit with the signal's number. */
+    private static void stop(Server server, Duration handover, CountDownLatch closed) {
+        if (closed.getCount() == 0) return;
+        try {
+            server.stop(handover);
+            Runtime.getRuntime().halt(closed.await(CLOSE_SECONDS, TimeUnit.SECONDS) ? 0 : 1);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** A process that has lost a thread to an error of the JVM would keep its ports and serve nobody. */
+    private static void die(Thread thread, Throwable cause) {
+        try {
+            LOG.error("thread {} failed", thread.getName(), cause);
+        } finally {
+            if (cause instanceof VirtualMachineError) Runtime.getRuntime().halt(1);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.tidetable.cli.node;
+
+import io.tidetable.node.ServerConfig;
+import io.tidetable.node.net.Address;
+import io.tidetable.node.security.SecretsFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** All settings of one node. */
+final class NodeSettings {
+    @Option(
+            names = "--id",
+            paramLabel = "NAME",
+            description = "The node's name, unique in its cluster and kept through restarts. Required.")
+    Optional<String> id = Optional.empty();
+
+    @Option(names = "--data", paramLabel = "DIR", description = "Its data folder. Required.")
+    Optional<Path> data = Optional.empty();
+
+    @Option(
+            names = "--secrets",
+            paramLabel = "DIR",
+            description = "The folder made by 'tidetable secrets create'. Required.")
+    Optional<Path> secrets = Optional.empty();
+
+    @Option(
+            names = "--seeds",
+            paramLabel = "HOST:PORT,...",
+            description = "The advertised addresses of five or more nodes; the same list on every node. Required.")
+    Optional<String> seeds = Optional.empty();
+
+    @Option(
+            names = "--bind",
+            paramLabel = "HOST:PORT",
+            description = "Where to listen: this port and the nine after it. Default: 127.0.0.1:7400.")
+    String bind = "127.0.0.1:7400";
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST[:PORT]",
+            description = "How other nodes and clients reach it. Default: the bind address.")
+    Optional<String> advertise = Optional.empty();
+
+    @Option(
+            names = "--weight",
+            paramLabel = "X",
+            description = "Its share of the partitions, against other nodes' weights. Default: 1.")
+    double weight = 1;
+
+    @Option(
+            names = "--domain",
+            paramLabel = "NAME",
+            description = "Its failure domain, such as a rack or zone. Default: one of its own.")
+    Optional<String> domain = Optional.empty();
+
+    @Mixin
+    final SharedSettings shared = new SharedSettings();
+
+    /** @throws IllegalArgumentException naming the setting that is missing or wrong */
+    ServerConfig config() throws IOException {
+        String name = name("id", required("id", id));
+        Address bound = Address.parse(bind);
+        if (!(weight >= 0.01 && weight <= 1000)) throw new IllegalArgumentException("weight must be from 0.01 to 1000");
+        return new ServerConfig(
+                name,
+                required("data", data),
+                bound.host(),
+                advertised(bound),
+                new SecretsFolder(required("secrets", secrets)),
+                shared.tls,
+                shared.threads(),
+                shared.clientLimits(),
+                new ServerConfig.Protocol(
+                        seedList(),
+                        weight,
+                        name("domain", domain.orElse(name)),
+                        shared.memoryLimitBytes(),
+                        shared.founding.founding(),
+                        shared.tuning.tuning()));
+    }
+
+    private Address advertised(Address bound) {
+        Address address = advertise
+                .map(text -> Address.parse(text.matches(".*:\\d+") ? text : text + ":" + bound.port()))
+                .orElse(bound);
+        if (address.port() != bound.port())
+            throw new IllegalArgumentException("advertise must have the port of bind, " + bound.port());
+        if (address.host().matches("0\\.0\\.0\\.0|[0:]+"))
+            throw new IllegalArgumentException(
+                    "others cannot reach " + address + ": set advertise to this machine's name");
+        return address;
+    }
+
+    private List<String> seedList() {
+        List<String> list = Stream.of(required("seeds", seeds).split(","))
+                .map(seed -> Address.parse(seed).toString())
+                .toList();
+        if (Set.copyOf(list).size() < list.size()) throw new IllegalArgumentException("seeds names an address twice");
+        NodeCommand.checkClusterSize(list.size(), "seeds");
+        return list;
+    }
+
+    private static String name(String setting, String value) {
+        if (value.matches("[A-Za-z0-9][\\w.-]{0,63}")) return value;
+        throw new IllegalArgumentException(setting + " must be 1 to 64 letters, digits and the signs _ . -");
+    }
+
+    private static <T> T required(String setting, Optional<T> value) {
+        return value.orElseThrow(() -> new IllegalArgumentException("the setting " + setting + " is required"));
+    }
+}

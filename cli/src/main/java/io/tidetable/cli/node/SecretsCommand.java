@@ -1,0 +1,81 @@
+package io.tidetable.cli.node;
+
+import io.tidetable.gateway.access.AccountsFile;
+import io.tidetable.gateway.access.Right;
+import io.tidetable.node.security.SecretsFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code tidetable secrets}. */
+@Command(name = "secrets", description = "Makes a cluster's certificates, secret and accounts.")
+public final class SecretsCommand {
+    private static final String HOSTS =
+            "Every name or IP address by which nodes are reached. *.example.com covers a domain.";
+    private static final String FOLDER = "The secrets folder.";
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    CommandSpec command;
+
+    @Command(
+            name = "create",
+            description = "Makes all secrets of a new cluster, with an account 'admin' that has every right.")
+    void create(
+            @Parameters(paramLabel = "DIR", description = FOLDER) Path folder,
+            @Option(
+                            names = "--hosts",
+                            split = ",",
+                            paramLabel = "HOST",
+                            defaultValue = "localhost",
+                            description = HOSTS)
+                    List<String> hosts)
+            throws IOException, GeneralSecurityException {
+        SecretsFolder secrets = new SecretsFolder(folder);
+        secrets.create(hosts);
+        command.commandLine()
+                .getOut()
+                .printf(
+                        "Made %s. Copy it to every node, for --secrets.%nClients trust %s. The admin's credentials are in %s.%n",
+                        folder, secrets.authority(), secrets.adminCredentials());
+    }
+
+    @Command(
+            name = "certify",
+            description = "Makes the nodes a new certificate, as is needed for hosts that the old one lacks.")
+    void certify(
+            @Parameters(paramLabel = "DIR", description = FOLDER) Path folder,
+            @Option(names = "--hosts", split = ",", paramLabel = "HOST", required = true, description = HOSTS)
+                    List<String> hosts)
+            throws IOException, GeneralSecurityException {
+        SecretsFolder secrets = new SecretsFolder(folder).checked();
+        secrets.certify(hosts);
+        command.commandLine().getOut().printf("Made %s and %s.%n", secrets.certificate(), secrets.key());
+    }
+
+    @Command(
+            name = "add-account",
+            description =
+                    "Adds an account, and prints its credentials as ACCOUNT:SECRET. They are shown only this once.")
+    void addAccount(
+            @Parameters(paramLabel = "DIR", description = FOLDER) Path folder,
+            @Parameters(paramLabel = "NAME", description = "The account's name.") String name,
+            @Option(
+                            names = "--rights",
+                            split = ",",
+                            paramLabel = "RIGHT",
+                            required = true,
+                            description = "Any of read, update, ingest and admin.")
+                    Set<Right> rights)
+            throws IOException {
+        String secret = AccountsFile.add(new SecretsFolder(folder).checked().accounts(), name, rights);
+        command.commandLine().getOut().println(name + ":" + secret);
+    }
+}

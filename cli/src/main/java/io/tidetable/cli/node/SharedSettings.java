@@ -1,0 +1,115 @@
+package io.tidetable.cli.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.tidetable.node.ServerConfig;
+import io.tidetable.node.client.ClientLimits;
+import io.tidetable.node.threads.WorkerPriority;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Optional;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The settings that all nodes of a cluster can have in common. {@code cluster start} passes them on. */
+public final class SharedSettings {
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--tls", description = "Demand TLS and credentials on loopback too, as is always done beyond it.")
+    boolean tls;
+
+    @Option(
+            names = "--memory-limit",
+            paramLabel = "SIZE",
+            converter = Units.Size.class,
+            description =
+                    "Memory for a node's rows, past which input is pushed back on. Default: 80%% of the machine's, less the heap.")
+    Optional<Long> memoryLimitBytes = Optional.empty();
+
+    @Option(
+            names = "--nodes-per-machine",
+            paramLabel = "N",
+            converter = Units.Count.class,
+            description = "How many nodes share this machine; the defaults for memory and threads are divided by it.")
+    int sharing = 1;
+
+    @Option(
+            names = "--workers",
+            paramLabel = "N",
+            converter = Units.Count.class,
+            description = "Threads for batch work. Default: one a core.")
+    Optional<Integer> workers = Optional.empty();
+
+    @Option(
+            names = "--worker-priority",
+            paramLabel = "normal|low|idle",
+            description = "How far workers yield to reads and updates.")
+    WorkerPriority workerPriority = WorkerPriority.IDLE;
+
+    @Option(
+            names = "--network-threads",
+            paramLabel = "N",
+            converter = Units.Count.class,
+            description = "Threads for clients, and as many for bulk traffic. Default: one for four cores.")
+    Optional<Integer> networkThreads = Optional.empty();
+
+    @Option(
+            names = "--max-connections",
+            paramLabel = "N",
+            converter = Units.Count.class,
+            description = "Connections on a node's client port.")
+    int connections = ClientLimits.DEFAULTS.connections();
+
+    @Option(
+            names = "--max-in-flight",
+            paramLabel = "N",
+            converter = Units.Count.class,
+            description = "Unanswered requests on one connection.")
+    int inFlight = ClientLimits.DEFAULTS.inFlight();
+
+    @Option(
+            names = "--client-buffer-size",
+            paramLabel = "SIZE",
+            converter = Units.Size.class,
+            description = "Memory for large requests on their way in, and as much for unread replies.")
+    long clientBufferBytes = ClientLimits.DEFAULTS.bufferBytes();
+
+    @Option(
+            names = "--handover-limit",
+            paramLabel = "TIME",
+            converter = Units.TimeOrZero.class,
+            description = "How long SIGTERM waits for partitions to move; 0s stops at once.")
+    Duration handoverLimit = Duration.ofSeconds(30);
+
+    @Mixin
+    final FoundingSettings founding = new FoundingSettings();
+
+    @Mixin
+    final TuningSettings tuning = new TuningSettings();
+
+    /** @throws IllegalArgumentException with the cause, if a node would not start with these */
+    public void check() throws IOException {
+        founding.founding();
+        tuning.tuning();
+    }
+
+    ServerConfig.Threads threads() {
+        // Nodes that share a machine get twice their share of workers: they are not all busy at once.
+        return new ServerConfig.Threads(
+                workers.orElse(Math.min(CORES, Math.ceilDiv(2 * CORES, sharing))),
+                workerPriority,
+                networkThreads.orElse(Math.ceilDiv(CORES, 4 * sharing)));
+    }
+
+    ClientLimits clientLimits() {
+        return new ClientLimits(connections, inFlight, clientBufferBytes);
+    }
+
+    /** However many nodes and heaps there are, rows get a quarter of a node's share at least. */
+    long memoryLimitBytes() {
+        long share =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / sharing;
+        return memoryLimitBytes.orElse(
+                Math.max(share / 4, share / 5 * 4 - Runtime.getRuntime().maxMemory()));
+    }
+}

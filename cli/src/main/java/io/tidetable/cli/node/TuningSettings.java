@@ -1,0 +1,135 @@
+package io.tidetable.cli.node;
+
+import io.tidetable.core.Tuning;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** The protocol's limits and timings, as settings. */
+final class TuningSettings {
+    private static final Tuning DEFAULTS = Tuning.DEFAULTS;
+
+    @Option(
+            names = "--suspect-after",
+            paramLabel = "TIME",
+            converter = Units.Time.class,
+            description = "Silence after which a node is expelled.")
+    Duration suspectAfter = DEFAULTS.suspectAfter();
+
+    @Option(
+            names = "--stall-after",
+            paramLabel = "TIME",
+            converter = Units.Time.class,
+            description = "How long a link or disk may make no progress before a node is set aside.")
+    Duration stallAfter = DEFAULTS.stallAfter();
+
+    @Option(
+            names = "--update-linger",
+            paramLabel = "TIME",
+            converter = Units.TimeOrZero.class,
+            description = "The least time between two group commits of updates.")
+    Duration updateLinger = DEFAULTS.updateLinger();
+
+    @Option(
+            names = "--range-size",
+            paramLabel = "SIZE",
+            converter = Units.BlockSize.class,
+            description = "Input gathered for one read task.")
+    int rangeBytes = DEFAULTS.rangeBytes();
+
+    @Option(
+            names = "--epoch-size",
+            paramLabel = "SIZE",
+            converter = Units.Size.class,
+            description = "Input that one node offers to one epoch.")
+    long epochBytes = DEFAULTS.epochBytes();
+
+    @Option(
+            names = "--backlog-size",
+            paramLabel = "SIZE",
+            converter = Units.Size.class,
+            description = "Uncommitted input that one node holds before it pushes back.")
+    long backlogBytes = DEFAULTS.backlogBytes();
+
+    @Option(
+            names = "--pending-update-size",
+            paramLabel = "SIZE",
+            converter = Units.Size.class,
+            description = "Uncommitted updates that one node holds before it refuses more.")
+    long pendingUpdateBytes = DEFAULTS.pendingUpdateBytes();
+
+    @Option(
+            names = "--readable-epochs",
+            paramLabel = "N",
+            converter = Units.Count.class,
+            description = "Committed epochs that stay readable.")
+    int readableEpochs = DEFAULTS.readableEpochs();
+
+    @Option(
+            names = "--replay-debt",
+            paramLabel = "TIME",
+            converter = Units.Time.class,
+            description = "Processor time to replay one node, above which it checkpoints.")
+    Duration replayDebt = DEFAULTS.replayDebt();
+
+    @Option(
+            names = "--checkpoint-age",
+            paramLabel = "TIME",
+            converter = Units.Time.class,
+            description = "The oldest that a partition's lineage may get.")
+    Duration checkpointAge = DEFAULTS.checkpointAge();
+
+    @Option(
+            names = "--lineage-size",
+            paramLabel = "SIZE",
+            converter = Units.Size.class,
+            description = "Lineage of one node's partitions, above which it checkpoints.")
+    long lineageBytes = DEFAULTS.lineageBytes();
+
+    @Option(
+            names = "--chunk-size",
+            paramLabel = "SIZE",
+            converter = Units.BlockSize.class,
+            description = "The size of a checkpoint's parts and a scan's pages.")
+    int chunkBytes = DEFAULTS.chunkBytes();
+
+    @Option(
+            names = "--bulk-rate",
+            paramLabel = "RATE",
+            converter = Units.Rate.class,
+            description = "The pace of one node's checkpoints and repairs.")
+    long bulkBytesPerSecond = DEFAULTS.bulkBytesPerSecond();
+
+    @Option(
+            names = "--heir-spread",
+            paramLabel = "N",
+            converter = Units.Count.class,
+            description = "Over how many nodes one node's heirs are spread.")
+    int heirSpread = DEFAULTS.heirSpread();
+
+    @Option(
+            names = "--balance",
+            paramLabel = "true|false",
+            arity = "1",
+            description = "Whether partitions move away from loaded and slow nodes.")
+    boolean balance = DEFAULTS.balance();
+
+    Tuning tuning() {
+        if (heirSpread < 2) throw new IllegalArgumentException("heir-spread must be at least 2");
+        return new Tuning(
+                suspectAfter,
+                stallAfter,
+                updateLinger,
+                rangeBytes,
+                epochBytes,
+                backlogBytes,
+                pendingUpdateBytes,
+                readableEpochs,
+                replayDebt,
+                checkpointAge,
+                lineageBytes,
+                chunkBytes,
+                bulkBytesPerSecond,
+                heirSpread,
+                balance);
+    }
+}

@@ -1,0 +1,70 @@
+package io.tidetable.node;
+
+import io.tidetable.core.port.Caller;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.Status;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves a node's partitions to others before it stops, so that nobody has to recover them. */
+final class Handover {
+    private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    private final String id;
+    private final BiConsumer<Request, Caller> node;
+    private final long deadlineNanos;
+
+    Handover(String id, BiConsumer<Request, Caller> node, Duration limit) {
+        this.id = id;
+        this.node = node;
+        deadlineNanos = System.nanoTime() + limit.toNanos();
+    }
+
+    /** Returns when the node owns nothing, when the cluster cannot take its partitions, or at the deadline. */
+    void run() throws InterruptedException {
+        LOG.info("handing partitions over");
+        Reply reply = ask(new Request.Drain(0, id, true));
+        boolean moving = reply instanceof Reply.Done;
+        while (moving) {
+            reply = ask(new Request.GetStatus(0));
+            if (!(reply instanceof Reply.StatusReport(long _, Status status))) break;
+            if (status.nodes().stream().noneMatch(member -> member.id().equals(id) && member.owned() > 0)) {
+                LOG.info("handed all partitions over");
+                return;
+            }
+            moving = !status.controller().isEmpty();
+            Thread.sleep(POLL);
+        }
+        String why = switch (reply) {
+            case Reply.Refused refused -> refused.message();
+            case Reply.Unknown unknown -> unknown.message();
+            default -> "there is no controller";
+        };
+        LOG.warn("stopping without a full handover, so the heirs will recover the rest: {}", why);
+    }
+
+    private Reply ask(Request request) {
+        Reply late = new Reply.Unknown(0, "the time for it is up");
+        long leftNanos = deadlineNanos - System.nanoTime();
+        if (leftNanos <= 0) return late;
+        CompletableFuture<Reply> answer = new CompletableFuture<>();
+        node.accept(request, new Caller() {
+            @Override
+            public void reply(Reply reply) {
+                answer.complete(reply);
+            }
+
+            @Override
+            public String account() {
+                return "node " + id;
+            }
+        });
+        return answer.completeOnTimeout(late, leftNanos, TimeUnit.NANOSECONDS).join();
+    }
+}

@@ -1,0 +1,115 @@
+package io.tidetable.node;
+
+import io.tidetable.core.Node;
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.ControlLog;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.Ports;
+import io.tidetable.node.client.ClientPolicy;
+import io.tidetable.node.client.ClientPort;
+import io.tidetable.node.link.PeerTrust;
+import io.tidetable.node.link.TcpLinks;
+import io.tidetable.node.threads.ProtocolThread;
+import io.tidetable.node.threads.WorkerPool;
+import io.tidetable.storage.Storage;
+import io.tidetable.wire.Request;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One life of a node: the protocol with its own threads, links, clients, storage and rows. All end together. */
+final class Incarnation implements AutoCloseable {
+    /** What outlives incarnations. */
+    record Surroundings(ServerConfig config, PeerTrust trust, ClientPolicy policy, ControlLog controlLog) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
+    private static final long WORKERS_END_MILLIS = 1_000;
+
+    private final ProtocolThread host;
+    private final Storage storage;
+    private final Peer self;
+    private final OffHeapEngine engine = new OffHeapEngine();
+    private final WorkerPool workers;
+    private final TcpLinks links;
+    private final ClientPort clients;
+    private final CompletableFuture<Node> node = new CompletableFuture<>();
+
+    private Incarnation(Surroundings around, ProtocolThread host, Storage storage) {
+        ServerConfig config = around.config;
+        ServerConfig.Threads threads = config.threads();
+        this.host = host;
+        this.storage = storage;
+        self = new Peer(config.id(), host.randomLong() | 1, config.advertised().toString());
+        workers = new WorkerPool(host, threads.workers(), threads.workerPriority());
+        links = new TcpLinks(
+                self,
+                around.trust,
+                new TcpLinks.Threads(host, host.loop(), threads.network()),
+                (from, envelope) -> node.join().receive(from, envelope));
+        clients = new ClientPort(around.policy, host.loop(), this::handle);
+        Ports ports = new Ports(
+                host, workers, links, around.controlLog, storage.journal(), storage.pieces(), storage.mark(), engine);
+        host.execute(() -> {
+            node.complete(new Node(config.protocol().forIncarnation(self), ports));
+            node.join().start();
+        });
+    }
+
+    /** Returns once it has started, or has ended in trying to. */
+    static Incarnation start(Surroundings around) throws IOException {
+        ProtocolThread host = new ProtocolThread();
+        Storage storage;
+        try {
+            storage = Storage.open(around.config.folder().resolve("store"), host::execute, host::fail);
+        } catch (IOException | RuntimeException e) {
+            host.close();
+            throw e;
+        }
+        Incarnation incarnation = new Incarnation(around, host, storage);
+        CompletableFuture.anyOf(incarnation.node, host.ending()).join();
+        LOG.info("started {}", incarnation.self);
+        return incarnation;
+    }
+
+    Doorway.Rooms rooms() {
+        return new Doorway.Rooms(clients, links);
+    }
+
+    ProtocolThread host() {
+        return host;
+    }
+
+    boolean ready() {
+        return !host.ending().isDone() && node.isDone() && node.join().ready();
+    }
+
+    int connections() {
+        return clients.connections();
+    }
+
+    /** Any thread. A request that breaks the protocol's code leaves its state in doubt, so the incarnation ends. */
+    void handle(Request request, Caller caller) {
+        if (host.ending().isDone()) return;
+        try {
+            node.join().handle(request, caller);
+        } catch (RuntimeException | Error e) {
+            host.fail(e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        host.restart("closed");
+        CompletableFuture<Void> idle = workers.stop();
+        clients.close();
+        links.close();
+        host.close();
+        // Rows cannot be freed under a worker that still writes to them.
+        CompletableFuture<Boolean> freed = idle.thenRun(engine::close).thenApply(_ -> true);
+        storage.close();
+        if (!freed.completeOnTimeout(false, WORKERS_END_MILLIS, TimeUnit.MILLISECONDS)
+                .join()) LOG.warn("a worker of {} is still busy; its rows are freed when it ends", self);
+    }
+}

@@ -1,0 +1,116 @@
+package io.tidetable.node;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tidetable.control.ControlConfig;
+import io.tidetable.control.RatisControlLog;
+import io.tidetable.core.Node;
+import io.tidetable.gateway.Gateway;
+import io.tidetable.gateway.GatewayConfig;
+import io.tidetable.gateway.access.Accounts;
+import io.tidetable.node.client.ClientPolicy;
+import io.tidetable.node.client.RequestMeters;
+import io.tidetable.node.link.PeerTrust;
+import io.tidetable.node.net.Address;
+import io.tidetable.node.security.PrivateFiles;
+import io.tidetable.node.security.SecretsFolder;
+import io.tidetable.node.security.Tls;
+import io.tidetable.wire.JobSpec;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's process: the ports and the control log, which last as long as it does, and its incarnations. */
+public final class Server {
+    private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+
+    private final ServerConfig config;
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private volatile Optional<Supervisor> supervisor = Optional.empty();
+
+    public Server(ServerConfig config) {
+        this.config = config;
+    }
+
+    /** @throws IllegalArgumentException with the cause, if no cluster could run the job */
+    public static void check(JobSpec job) {
+        try (OffHeapEngine engine = new OffHeapEngine()) {
+            engine.describe(job, null);
+        }
+    }
+
+    /** Serves until {@link #stop}, or throws the reason why it cannot. */
+    @SuppressWarnings("try") // the lock and the gateway only need to be open
+    public void run() throws IOException {
+        SecretsFolder secrets = config.secrets().checked();
+        Optional<Tls> tls = config.isSecured() ? Optional.of(Tls.load(secrets)) : Optional.empty();
+        PeerTrust trust = new PeerTrust(secrets.clusterSecret(), tls);
+        Accounts accounts = Accounts.load(secrets.accounts(), tls.isEmpty());
+        ClientPolicy policy = new ClientPolicy(accounts, tls, config.clients(), new RequestMeters(registry));
+        try (FileChannel lock = lockFolder();
+                Doorway doorway = Doorway.open(
+                        config.bound(config.advertised()),
+                        trust,
+                        config.threads().network());
+                RatisControlLog controlLog = RatisControlLog.start(controlConfig(), Node::newMachine);
+                Gateway gateway = Gateway.start(gatewayConfig(policy))) {
+            LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
+            var around = new Incarnation.Surroundings(config, trust, policy, controlLog);
+            supervisor = Optional.of(new Supervisor(around, doorway, stopped, registry));
+            supervisor.get().run();
+        }
+        stopped.join();
+    }
+
+    /** Hands this node's partitions over, for at most that long, and then makes {@link #run} return. */
+    public void stop(Duration handover) throws InterruptedException {
+        Optional<Incarnation> serving = current().filter(Incarnation::ready);
+        if (serving.isPresent() && handover.isPositive())
+            new Handover(config.id(), serving.get()::handle, handover).run();
+        stopped.complete(null);
+    }
+
+    private Optional<Incarnation> current() {
+        return supervisor.flatMap(Supervisor::current);
+    }
+
+    private FileChannel lockFolder() throws IOException {
+        PrivateFiles.createFolder(config.folder());
+        FileChannel file =
+                FileChannel.open(config.folder().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (file.tryLock() != null) return file;
+        file.close();
+        throw new IOException("another node is running on " + config.folder());
+    }
+
+    /** Whoever can write to the control log can deploy code, so it demands certificates on loopback too. */
+    private ControlConfig controlConfig() {
+        SecretsFolder secrets = config.secrets();
+        return new ControlConfig(
+                config.id(),
+                config.folder().resolve("control"),
+                config.bindHost(),
+                config.advertised().toString(),
+                config.protocol().seeds(),
+                Optional.of(new ControlConfig.Tls(secrets.authority(), secrets.certificate(), secrets.key())),
+                stopped::completeExceptionally);
+    }
+
+    private GatewayConfig gatewayConfig(ClientPolicy policy) {
+        Address self = config.advertised();
+        return new GatewayConfig(
+                config.bound(self.http()),
+                config.bound(self.resp()),
+                self.toString(),
+                () -> current().filter(Incarnation::ready).isPresent(),
+                registry,
+                policy.tls().map(tls -> new GatewayConfig.Tls(tls.server(), tls.client())),
+                policy.accounts());
+    }
+}

@@ -1,0 +1,57 @@
+package io.tidetable.node;
+
+import io.tidetable.core.NodeConfig;
+import io.tidetable.core.Tuning;
+import io.tidetable.core.port.Peer;
+import io.tidetable.node.client.ClientLimits;
+import io.tidetable.node.net.Address;
+import io.tidetable.node.security.SecretsFolder;
+import io.tidetable.node.threads.WorkerPriority;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Everything that one node's process is told.
+ *
+ * @param advertised the base address by which others reach it; its port is the one that is bound
+ * @param tls whether to demand TLS and credentials on loopback too, as is always done beyond it
+ */
+public record ServerConfig(
+        String id,
+        Path folder,
+        String bindHost,
+        Address advertised,
+        SecretsFolder secrets,
+        boolean tls,
+        Threads threads,
+        ClientLimits clients,
+        Protocol protocol) {
+
+    /** @param network the threads that serve clients, and as many again for bulk traffic between nodes */
+    public record Threads(int workers, WorkerPriority workerPriority, int network) {}
+
+    /** What {@link NodeConfig} needs, apart from the incarnation. */
+    public record Protocol(
+            List<String> seeds,
+            double weight,
+            String domain,
+            long memoryLimitBytes,
+            NodeConfig.Founding founding,
+            Tuning tuning) {
+        NodeConfig forIncarnation(Peer self) {
+            return new NodeConfig(self, seeds, weight, domain, memoryLimitBytes, founding, tuning);
+        }
+    }
+
+    /** @throws IOException if the host is unknown */
+    boolean isSecured() throws IOException {
+        return tls || !InetAddress.getByName(bindHost).isLoopbackAddress();
+    }
+
+    InetSocketAddress bound(Address address) {
+        return new InetSocketAddress(bindHost, address.port());
+    }
+}

@@ -1,0 +1,85 @@
+package io.tidetable.node;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tidetable.node.threads.ProtocolThread;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one incarnation after another, until the node must stop. */
+final class Supervisor {
+    private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+    private static final long FIRST_PAUSE_MILLIS = 100;
+    private static final long LONGEST_PAUSE_MILLIS = 3_000;
+    /** An incarnation that lives this long shows that the trouble has passed. */
+    private static final long SETTLED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final Incarnation.Surroundings around;
+    private final Doorway doorway;
+    private final CompletableFuture<Void> stopped;
+    private final Counter restarts;
+    private volatile Optional<Incarnation> current = Optional.empty();
+
+    /** @param stopped completes when the node is to stop, with the cause if it cannot go on */
+    Supervisor(
+            Incarnation.Surroundings around, Doorway doorway, CompletableFuture<Void> stopped, MeterRegistry meters) {
+        this.around = around;
+        this.doorway = doorway;
+        this.stopped = stopped;
+        restarts = Counter.builder("tidetable.node.restarts")
+                .description("Incarnations of this process that have ended")
+                .register(meters);
+        Gauge.builder(
+                        "tidetable.node.connections",
+                        () -> current.map(Incarnation::connections).orElse(0))
+                .description("Open connections on the client port")
+                .register(meters);
+        var _ = stopped.whenComplete(
+                (_, _) -> current.ifPresent(running -> running.host().restart("stopping")));
+    }
+
+    Optional<Incarnation> current() {
+        return current;
+    }
+
+    /** @throws IOException if the folder cannot be opened at first; later failures of the disk are waited out */
+    void run() throws IOException {
+        long pauseMillis = 0;
+        for (boolean first = true; !stopped.isDone(); first = false) {
+            long startNanos = System.nanoTime();
+            try (Incarnation incarnation = Incarnation.start(around)) {
+                first = false;
+                live(incarnation);
+            } catch (IOException e) {
+                if (first) throw e;
+                LOG.error("cannot use the data folder: {}", e.toString());
+            }
+            if (stopped.isDone()) return;
+            restarts.increment();
+            // The cluster has no controller while the control log's leader has no incarnation.
+            around.controlLog().resign();
+            if (System.nanoTime() - startNanos > SETTLED_NANOS) pauseMillis = 0;
+            stopped.exceptionally(_ -> null)
+                    .completeOnTimeout(null, pauseMillis, TimeUnit.MILLISECONDS)
+                    .join();
+            pauseMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
+        }
+    }
+
+    private void live(Incarnation incarnation) {
+        current = Optional.of(incarnation);
+        doorway.leadTo(current.map(Incarnation::rooms));
+        if (stopped.isDone()) incarnation.host().restart("stopping");
+        ProtocolThread.Ending ending = incarnation.host().ending().join();
+        doorway.leadTo(Optional.empty());
+        current = Optional.empty();
+        if (ending.forGood()) stopped.completeExceptionally(new IllegalStateException(ending.reason()));
+        else if (!stopped.isDone())
+            LOG.warn("restarting: {}", ending.reason(), ending.cause().orElse(null));
+    }
+}

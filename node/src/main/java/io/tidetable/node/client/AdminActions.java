@@ -1,0 +1,23 @@
+package io.tidetable.node.client;
+
+import io.tidetable.wire.Request;
+
+/** Admin requests in words for the log. A job's parameter values stay out, since they may be secrets. */
+final class AdminActions {
+    private AdminActions() {}
+
+    static String describe(Request.Admin request) {
+        return switch (request) {
+            case Request.Deploy deploy -> "deploy a jar of " + deploy.job().jar().length + " bytes";
+            case Request.Drain drain -> (drain.draining() ? "drain " : "undrain ") + printable(drain.node());
+            case Request.Retire retire -> "retire " + printable(retire.node());
+            case Request.AcceptReplay _ -> "accept replayed state";
+            case Request.GetJob _ -> "fetch the job";
+        };
+    }
+
+    /** A caller's text must not forge a line of the log. */
+    private static String printable(String text) {
+        return text.substring(0, Math.min(text.length(), 64)).replaceAll("[^\\w.-]", "?");
+    }
+}

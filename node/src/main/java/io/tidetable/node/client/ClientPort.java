@@ -1,0 +1,106 @@
+package io.tidetable.node.client;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import io.tidetable.core.port.Caller;
+import io.tidetable.node.net.SparseLog;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Request;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+
+/** One incarnation's client connections. Requests are handled on the loops that read them. */
+public final class ClientPort implements AutoCloseable {
+    private static final SparseLog LOG = new SparseLog(ClientPort.class);
+
+    private final ClientPolicy policy;
+    private final EventLoop protocol;
+    private final BiConsumer<Request, Caller> node;
+    private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+    private final Map<EventLoop, Mailbox> mailboxes = new ConcurrentHashMap<>();
+    private final Budget requestBudget;
+    private final Budget replyBudget;
+
+    /** @param protocol the loop from which most late replies come */
+    public ClientPort(ClientPolicy policy, EventLoop protocol, BiConsumer<Request, Caller> node) {
+        this.policy = policy;
+        this.protocol = protocol;
+        this.node = node;
+        requestBudget = new Budget(policy.limits().bufferBytes());
+        replyBudget = new Budget(policy.limits().bufferBytes());
+    }
+
+    /**
+     * Adds the handlers for a client whose first bytes are yet to be passed on.
+     *
+     * @param admitted told once the client has said who it is
+     */
+    public void accept(Channel channel, boolean encrypted, Runnable admitted) {
+        channels.add(channel);
+        boolean room = channels.size() <= limits().connections();
+        channel.config().setWriteBufferWaterMark(ReplyWriter.PAUSE);
+        if (encrypted)
+            channel.pipeline().addLast(policy.tls().orElseThrow().server().newHandler(channel.alloc()));
+        ClientSession session = new ClientSession(channel, this, hello -> {
+            Greeting greeting = greet(hello, encrypted, room);
+            if (greeting instanceof Greeting.TurnedAway away)
+                LOG.warn("turned away a client from {}: {}", channel.remoteAddress(), away.message());
+            else admitted.run();
+            return greeting;
+        });
+        channel.pipeline().addLast(new RequestDecoder(session, requestBudget), session);
+    }
+
+    public int connections() {
+        return channels.size();
+    }
+
+    /** When this returns, no request is being handled any more. */
+    @Override
+    public void close() {
+        channels.close().awaitUninterruptibly();
+    }
+
+    void handle(Request request, Caller caller) {
+        node.accept(request, caller);
+    }
+
+    Mailbox mailbox(EventLoop loop) {
+        return mailboxes.computeIfAbsent(loop, _ -> new Mailbox(loop, protocol));
+    }
+
+    Budget replyBudget() {
+        return replyBudget;
+    }
+
+    ClientLimits limits() {
+        return policy.limits();
+    }
+
+    RequestMeters meters() {
+        return policy.meters();
+    }
+
+    private Greeting greet(Request.Hello hello, boolean encrypted, boolean room) {
+        if (hello.wireVersion() != Limits.WIRE_VERSION)
+            return new Greeting.TurnedAway(
+                    Refusal.INVALID,
+                    "this node speaks wire version " + Limits.WIRE_VERSION + ", not " + hello.wireVersion());
+        if (policy.tls().isPresent() && !encrypted)
+            return new Greeting.TurnedAway(Refusal.UNAUTHENTICATED, "this node takes only TLS connections");
+        if (!room)
+            return new Greeting.TurnedAway(
+                    Refusal.BUSY, "this node has its limit of " + limits().connections() + " connections");
+        return policy.accounts()
+                .authenticate(hello.account(), hello.secret())
+                .<Greeting>map(Greeting.Welcomed::new)
+                .orElseGet(() -> new Greeting.TurnedAway(
+                        Refusal.UNAUTHENTICATED,
+                        hello.account().isEmpty() ? "this node needs credentials" : "unknown account or wrong secret"));
+    }
+}

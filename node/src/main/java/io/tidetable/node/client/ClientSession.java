@@ -1,0 +1,171 @@
+package io.tidetable.node.client;
+
+import io.micrometer.core.instrument.Timer;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tidetable.core.port.Caller;
+import io.tidetable.gateway.access.Account;
+import io.tidetable.gateway.access.Right;
+import io.tidetable.node.net.SparseLog;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One client's connection: who it is, what it may ask, and what it is still owed. */
+final class ClientSession extends ChannelInboundHandlerAdapter implements Caller, RequestDecoder.Listener {
+    private record Open(Timer timer, long arrivedNanos) {}
+
+    private static final Logger AUDIT = LoggerFactory.getLogger("audit");
+    private static final SparseLog LOG = new SparseLog(ClientSession.class);
+
+    private final Channel channel;
+    private final ClientPort port;
+    private final Mailbox mailbox;
+    private final ReplyWriter replies;
+    private final Function<Request.Hello, Greeting> greeter;
+    private final Map<Long, Open> open = new HashMap<>();
+    private volatile @Nullable Account account;
+    private boolean turnedAway;
+    private int inFlight;
+    /** The request that is being handled on this thread, until it is answered. */
+    private @Nullable Request current;
+
+    private long arrivedNanos;
+
+    ClientSession(Channel channel, ClientPort port, Function<Request.Hello, Greeting> greeter) {
+        this.channel = channel;
+        this.port = port;
+        this.greeter = greeter;
+        mailbox = port.mailbox(channel.eventLoop());
+        replies = new ReplyWriter(channel, port.replyBudget());
+    }
+
+    @Override
+    public void reply(Reply reply) {
+        Request request = channel.eventLoop().inEventLoop() ? current : null;
+        if (request == null || request.id() != reply.id()) {
+            mailbox.post(this, reply);
+            return;
+        }
+        current = null;
+        answer(reply, port.meters().timer(request), arrivedNanos);
+    }
+
+    @Override
+    public String account() {
+        return Objects.requireNonNull(account).name();
+    }
+
+    @Override
+    public boolean isKnown() {
+        return account != null;
+    }
+
+    @Override
+    public void request(Request request) {
+        if (turnedAway) return;
+        Account caller = account;
+        if (caller == null) greet(request);
+        else if (request instanceof Request.Hello) refuse(request.id(), Refusal.INVALID, "hello was said already");
+        else if (isAllowed(caller, request)) handle(request);
+    }
+
+    @Override
+    public void refuse(long id, Refusal reason, String message) {
+        write(new Reply.Refused(id, reason, message));
+        if (isKnown()) return;
+        turnedAway = true;
+        replies.flushAndClose();
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        flush();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        flush(); // frees what was gathered
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException))
+            LOG.warn("closed the connection from {}: {}", channel.remoteAddress(), cause.toString());
+        var _ = context.close();
+    }
+
+    /** On the connection's loop, for a reply that came from another thread. */
+    void answerLate(Reply reply) {
+        Open request = open.remove(reply.id());
+        if (request != null) answer(reply, request.timer, request.arrivedNanos);
+        else write(reply); // the client gave two requests one id
+        inFlight--;
+    }
+
+    void flush() {
+        replies.flush();
+    }
+
+    private void greet(Request request) {
+        Greeting greeting = request instanceof Request.Hello hello
+                ? greeter.apply(hello)
+                : new Greeting.TurnedAway(Refusal.UNAUTHENTICATED, "the first request must be a hello");
+        switch (greeting) {
+            case Greeting.TurnedAway(Refusal reason, String message) -> refuse(request.id(), reason, message);
+            case Greeting.Welcomed(Account known) -> {
+                account = known;
+                write(new Reply.Done(request.id()));
+            }
+        }
+    }
+
+    private boolean isAllowed(Account caller, Request request) {
+        Right right = Right.neededFor(request).orElse(null);
+        boolean allowed = right == null || caller.may(right);
+        if (request instanceof Request.Admin admin) {
+            String action = AdminActions.describe(admin);
+            if (allowed) AUDIT.info("account '{}' from {}: {}", caller.name(), channel.remoteAddress(), action);
+            else LOG.warn("refused account '{}' from {}: {}", caller.name(), channel.remoteAddress(), action);
+        }
+        if (right == null || allowed) return true;
+        if (caller.equals(Account.ANONYMOUS))
+            refuse(request.id(), Refusal.UNAUTHENTICATED, "admin calls need credentials, on loopback too");
+        else refuse(request.id(), Refusal.FORBIDDEN, caller.lacks(right));
+        return false;
+    }
+
+    private void handle(Request request) {
+        if (inFlight >= port.limits().inFlight()) {
+            refuse(request.id(), Refusal.BUSY, "this connection has " + inFlight + " requests in flight already");
+            return;
+        }
+        current = request;
+        arrivedNanos = System.nanoTime();
+        port.handle(request, this);
+        if (current == null) return;
+        current = null;
+        inFlight++;
+        open.put(request.id(), new Open(port.meters().timer(request), arrivedNanos));
+    }
+
+    private void answer(Reply reply, Timer timer, long sinceNanos) {
+        timer.record(System.nanoTime() - sinceNanos, TimeUnit.NANOSECONDS);
+        write(reply);
+    }
+
+    private void write(Reply reply) {
+        port.meters().count(reply);
+        replies.add(reply);
+    }
+}

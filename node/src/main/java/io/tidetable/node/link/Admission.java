@@ -1,0 +1,97 @@
+package io.tidetable.node.link;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.DecoderException;
+import io.tidetable.node.link.Handshake.Answer;
+import io.tidetable.node.link.Handshake.Hello;
+import io.tidetable.node.link.Handshake.Knock;
+import io.tidetable.node.link.Handshake.Welcome;
+import io.tidetable.node.net.Address;
+import io.tidetable.node.net.SparseLog;
+import io.tidetable.wire.Limits;
+import java.util.Optional;
+
+/** The listener's side of the {@link Handshake}. It moves the connection to the event loop of its peer and lane. */
+public final class Admission {
+    /** The first four bytes of a node's connection. */
+    public static final int MAGIC = Handshake.MAGIC;
+
+    private static final SparseLog LOG = new SparseLog(Admission.class);
+
+    private final Channel channel;
+    private final PeerTrust trust;
+    private final Exchange exchange;
+
+    private Admission(Channel channel, PeerTrust trust) {
+        this.channel = channel;
+        this.trust = trust;
+        exchange = new Exchange(channel, cause -> {
+            if (cause instanceof DecoderException) warn(String.valueOf(cause.getMessage()));
+        });
+    }
+
+    /**
+     * The handler for what follows the magic.
+     *
+     * @param links those of the running incarnation, if there is one
+     * @param admitted told once the dialler has proved itself
+     */
+    public static ChannelHandler handler(
+            Channel channel, PeerTrust trust, Optional<TcpLinks> links, Runnable admitted) {
+        Admission admission = new Admission(channel, trust);
+        admission.exchange.expect(Handshake.KNOCK, knock -> admission.answer(knock, links, admitted));
+        return admission.exchange;
+    }
+
+    private void answer(Knock knock, Optional<TcpLinks> running, Runnable admitted) {
+        long incarnation = running.map(links -> links.self().incarnation()).orElse(Handshake.ANYONE);
+        Answer answer = new Answer(Limits.WIRE_VERSION, trust.tls().isPresent(), incarnation, Handshake.nonce());
+        Optional<String> mismatch = Handshake.mismatch(knock, answer);
+        mismatch.ifPresent(this::warn);
+        if (mismatch.isPresent() || !Handshake.reached(knock, answer)) {
+            var _ = exchange.send(Handshake.ANSWER, answer).addListener(ChannelFutureListener.CLOSE);
+            return;
+        }
+        TcpLinks links = running.orElseThrow();
+        moveTo(links.loop(knock.from(), knock.lane()), () -> {
+            LinkSockets.configure(channel);
+            exchange.expect(Handshake.HELLO, hello -> welcome(links, knock, answer, hello, admitted));
+            var _ = exchange.send(Handshake.ANSWER, answer);
+            trust.tls()
+                    .ifPresent(
+                            tls -> channel.pipeline().addFirst(tls.peerServer().newHandler(channel.alloc())));
+        });
+    }
+
+    private void welcome(TcpLinks links, Knock knock, Answer answer, Hello hello, Runnable admitted) {
+        Address self = Address.parse(links.self().address());
+        if (hello.from().incarnation() != knock.from()
+                || !trust.secret().accepts(Handshake.statement(true, knock, answer, self), hello.proof())) {
+            warn("it did not prove the cluster's secret");
+            var _ = exchange.send(Handshake.WELCOME, new Welcome(0, new byte[0]))
+                    .addListener(ChannelFutureListener.CLOSE);
+            return;
+        }
+        admitted.run();
+        Inbound inbound = links.inbound(hello.from(), knock.lane(), knock.to() == Handshake.ANYONE);
+        byte[] proof = trust.secret().prove(Handshake.statement(false, knock, answer, self));
+        exchange.handOver(inbound.attach(channel));
+        var _ = exchange.send(Handshake.WELCOME, new Welcome(inbound.received(), proof));
+    }
+
+    /** Netty closes a connection that it cannot register, as when the incarnation has just ended. */
+    private void moveTo(EventLoop loop, Runnable then) {
+        var _ = channel.deregister().addListener(_ -> {
+            var _ = loop.register(channel).addListener(registered -> {
+                if (registered.isSuccess()) then.run();
+            });
+        });
+    }
+
+    private void warn(String why) {
+        LOG.warn("refused a node's connection from {}: {}", channel.remoteAddress(), why);
+    }
+}

@@ -1,0 +1,77 @@
+package io.tidetable.node.link;
+
+import io.tidetable.core.port.Lane;
+import io.tidetable.core.port.Peer;
+import io.tidetable.node.net.Address;
+import io.tidetable.wire.Codec;
+import java.security.SecureRandom;
+import java.util.Optional;
+
+/**
+ * How a connection between nodes begins.
+ *
+ * <pre>
+ * dialler                     listener
+ * MAGIC, Knock        -->
+ *                     <--     Answer
+ *          TLS, if it is on
+ * Hello               -->
+ *                     <--     Welcome
+ * the lane's bytes    -->
+ *                     <--     how many have arrived, as eight bytes, now and then
+ * </pre>
+ *
+ * The first two messages are in the clear, so that the listener can pick the connection's thread before TLS starts, and
+ * a mismatch gets a clear error. Later versions may only append to them.
+ */
+final class Handshake {
+    static final int MAGIC = 0x54545031;
+    /** In place of the listener's incarnation, for a hail. */
+    static final long ANYONE = 0;
+
+    static final long TIMEOUT_MILLIS = 5_000;
+
+    static final Codec<Knock> KNOCK = Codec.of(Knock.class);
+    static final Codec<Answer> ANSWER = Codec.of(Answer.class);
+    static final Codec<Hello> HELLO = Codec.of(Hello.class);
+    static final Codec<Welcome> WELCOME = Codec.of(Welcome.class);
+    private static final Codec<Statement> STATEMENT = Codec.of(Statement.class);
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    record Knock(int wireVersion, boolean tls, Lane lane, long from, long to, byte[] nonce) {}
+
+    /** @param incarnation the listener's, or {@link #ANYONE} while it is between two */
+    record Answer(int wireVersion, boolean tls, long incarnation, byte[] nonce) {}
+
+    record Hello(Peer from, byte[] proof) {}
+
+    /** @param received where in the lane's bytes to go on */
+    record Welcome(long received, byte[] proof) {}
+
+    /** The port keeps whoever took over a dead node's address from passing a hail's proof on to a live node. */
+    private record Statement(boolean byDialler, Knock knock, Answer answer, int port) {}
+
+    private Handshake() {}
+
+    /** What one side proves with the cluster's secret. */
+    static byte[] statement(boolean byDialler, Knock knock, Answer answer, Address listener) {
+        return STATEMENT.encode(new Statement(byDialler, knock, answer, listener.port()));
+    }
+
+    /** Why the two cannot talk, whichever incarnations they are. */
+    static Optional<String> mismatch(Knock knock, Answer answer) {
+        if (knock.wireVersion != answer.wireVersion)
+            return Optional.of("wire version " + knock.wireVersion + " cannot talk to version " + answer.wireVersion);
+        return knock.tls == answer.tls ? Optional.empty() : Optional.of("only one of the two nodes uses TLS");
+    }
+
+    static boolean reached(Knock knock, Answer answer) {
+        return answer.incarnation != ANYONE && (knock.to == ANYONE || knock.to == answer.incarnation);
+    }
+
+    static byte[] nonce() {
+        byte[] nonce = new byte[16];
+        RANDOM.nextBytes(nonce);
+        return nonce;
+    }
+}

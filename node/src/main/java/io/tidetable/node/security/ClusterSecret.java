@@ -1,0 +1,32 @@
+package io.tidetable.node.security;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** What makes a process one of this cluster's nodes. It never crosses the network: peers exchange proofs of it. */
+public final class ClusterSecret {
+    static final int BYTES = 32;
+    private static final String ALGORITHM = "HmacSHA256";
+
+    private final SecretKeySpec key;
+
+    public ClusterSecret(byte[] secret) {
+        key = new SecretKeySpec(secret, ALGORITHM);
+    }
+
+    public byte[] prove(byte[] statement) {
+        try {
+            Mac mac = Mac.getInstance(ALGORITHM);
+            mac.init(key);
+            return mac.doFinal(statement);
+        } catch (GeneralSecurityException e) {
+            throw new AssertionError("every Java runtime has " + ALGORITHM, e);
+        }
+    }
+
+    public boolean accepts(byte[] statement, byte[] proof) {
+        return MessageDigest.isEqual(prove(statement), proof);
+    }
+}

@@ -1,0 +1,103 @@
+package io.tidetable.node.security;
+
+import io.tidetable.gateway.access.AccountsFile;
+import io.tidetable.gateway.access.Right;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.EnumSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A cluster's secrets, the same on every node. A node reads all but the authority's key and the admin's credentials,
+ * which can stay with the operator.
+ */
+public record SecretsFolder(Path folder) {
+    private static final String ADMIN = "admin";
+    private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "::1");
+
+    /**
+     * Makes the secrets of a new cluster, with one account that has every right.
+     *
+     * @param hosts the names and IP addresses by which nodes are reached, beside loopback
+     */
+    public void create(List<String> hosts) throws IOException, GeneralSecurityException {
+        if (exists())
+            throw new IOException(folder + " holds a cluster's secrets already, and new ones would lock its nodes out");
+        PrivateFiles.createFolder(folder);
+        Authority.Pem authority = Authority.found();
+        PrivateFiles.write(authority(), authority.certificate());
+        PrivateFiles.write(authorityKey(), authority.key());
+        certify(hosts);
+        Files.deleteIfExists(accounts());
+        String secret = AccountsFile.add(accounts(), ADMIN, EnumSet.allOf(Right.class));
+        PrivateFiles.write(adminCredentials(), ADMIN + ":" + secret + "\n");
+        byte[] random = new byte[ClusterSecret.BYTES];
+        new SecureRandom().nextBytes(random);
+        // Last, since it marks the folder as complete.
+        PrivateFiles.write(clusterSecretFile(), HexFormat.of().formatHex(random) + "\n");
+    }
+
+    /** Replaces the nodes' certificate with one for these hosts. Nodes that still have the old one stay trusted. */
+    public void certify(List<String> hosts) throws IOException, GeneralSecurityException {
+        Authority.Pem node = Authority.issue(
+                authority(),
+                authorityKey(),
+                Stream.concat(hosts.stream(), LOOPBACK.stream()).distinct().toList());
+        PrivateFiles.write(certificate(), node.certificate());
+        PrivateFiles.write(key(), node.key());
+    }
+
+    public boolean exists() {
+        return Files.exists(clusterSecretFile());
+    }
+
+    /** @throws IOException if the folder lacks a secret that nodes need, or other users can read one */
+    public SecretsFolder checked() throws IOException {
+        if (!exists())
+            throw new IOException(folder + " holds no cluster's secrets: make them with 'tidetable secrets create'");
+        for (Path file : List.of(clusterSecretFile(), key(), accounts())) PrivateFiles.checked(file);
+        return this;
+    }
+
+    public ClusterSecret clusterSecret() throws IOException {
+        String text = Files.readString(clusterSecretFile()).strip();
+        if (!text.matches("[0-9a-f]{" + 2 * ClusterSecret.BYTES + "}"))
+            throw new IOException(clusterSecretFile() + " is damaged");
+        return new ClusterSecret(HexFormat.of().parseHex(text));
+    }
+
+    /** The certificate that clients trust. It is no secret. */
+    public Path authority() {
+        return folder.resolve("authority.pem");
+    }
+
+    public Path certificate() {
+        return folder.resolve("node.pem");
+    }
+
+    public Path key() {
+        return folder.resolve("node.key");
+    }
+
+    public Path accounts() {
+        return folder.resolve("accounts");
+    }
+
+    /** One line, {@code ACCOUNT:SECRET}. */
+    public Path adminCredentials() {
+        return folder.resolve("admin.credentials");
+    }
+
+    private Path authorityKey() {
+        return folder.resolve("authority.key");
+    }
+
+    private Path clusterSecretFile() {
+        return folder.resolve("cluster.secret");
+    }
+}

@@ -1,0 +1,89 @@
+package io.tidetable.node.threads;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.tidetable.core.port.Host;
+import io.tidetable.node.net.Transport;
+import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/** An incarnation's protocol thread. It is an event loop, so the prompt lane's messages need no hand-over. */
+public final class ProtocolThread implements Host, AutoCloseable {
+    /** @param forGood whether the process must stop, and not start another incarnation */
+    public record Ending(String reason, boolean forGood, Optional<Throwable> cause) {}
+
+    private final EventLoopGroup group = Transport.loops("protocol", 1);
+    private final EventLoop loop = group.next();
+    private final CompletableFuture<Ending> ending = new CompletableFuture<>();
+    private final SecureRandom random = new SecureRandom();
+
+    public EventLoop loop() {
+        return loop;
+    }
+
+    /** Completes with the first reason given for ending the incarnation. */
+    public CompletableFuture<Ending> ending() {
+        return ending;
+    }
+
+    /** Ends the incarnation because of an exception on any of its threads. */
+    public void fail(Throwable cause) {
+        ending.complete(new Ending(cause.toString(), false, Optional.of(cause)));
+    }
+
+    @Override
+    public long nanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public long randomLong() {
+        return random.nextLong();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        Transport.submit(loop, () -> run(task));
+    }
+
+    @Override
+    public void after(long delayNanos, Runnable task) {
+        Executor delayed = due -> {
+            var _ = loop.schedule(due, delayNanos, TimeUnit.NANOSECONDS);
+        };
+        Transport.submit(delayed, () -> run(task));
+    }
+
+    @Override
+    public void restart(String reason) {
+        ending.complete(new Ending(reason, false, Optional.empty()));
+    }
+
+    @Override
+    public void halt(String reason) {
+        ending.complete(new Ending(reason, true, Optional.empty()));
+    }
+
+    @Override
+    public void close() {
+        restart("closed");
+        Transport.stop(group);
+    }
+
+    private void run(Runnable task) {
+        if (ending.isDone()) return;
+        try {
+            task.run();
+        } catch (Throwable e) {
+            fail(e);
+        }
+    }
+}

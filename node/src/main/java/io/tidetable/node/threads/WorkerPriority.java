@@ -1,0 +1,45 @@
+package io.tidetable.node.threads;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** How far batch work yields to reads and updates. Java's own priorities do nothing on Linux, so this calls libc. */
+public enum WorkerPriority {
+    /** Workers compete as equals. */
+    NORMAL,
+    /** Workers get a tenth of a contested core. */
+    LOW,
+    /** Workers get only what no other thread wants, and are put off their core at once. */
+    IDLE;
+
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerPriority.class);
+    private static final int THIS_THREAD = 0;
+    private static final int PRIO_PROCESS = 0;
+    private static final int SCHED_IDLE = 5;
+    private static final int NICE = 10;
+
+    void applyToThisThread() throws Throwable {
+        if (this == NORMAL || !System.getProperty("os.name").equals("Linux")) return;
+        int result;
+        try (Arena arena = Arena.ofConfined()) {
+            result = this == LOW
+                    ? (int) libc("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
+                            .invokeExact(PRIO_PROCESS, THIS_THREAD, NICE)
+                    : (int) libc("sched_setscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS))
+                            .invokeExact(THIS_THREAD, SCHED_IDLE, arena.allocate(JAVA_INT));
+        }
+        if (result != 0) LOG.warn("the system refused to lower a worker's priority; reads may wait behind batches");
+    }
+
+    private static MethodHandle libc(String name, FunctionDescriptor signature) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+    }
+}

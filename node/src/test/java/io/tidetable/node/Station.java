@@ -1,0 +1,98 @@
+package io.tidetable.node;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidetable.core.message.Envelope;
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.Peer;
+import io.tidetable.gateway.access.Accounts;
+import io.tidetable.node.client.ClientLimits;
+import io.tidetable.node.client.ClientPolicy;
+import io.tidetable.node.client.ClientPort;
+import io.tidetable.node.client.RequestMeters;
+import io.tidetable.node.link.PeerTrust;
+import io.tidetable.node.link.TcpLinks;
+import io.tidetable.node.security.ClusterSecret;
+import io.tidetable.node.security.Tls;
+import io.tidetable.node.threads.ProtocolThread;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
+
+/** A node's real port, links and threads, with the test in the protocol's place. */
+public final class Station implements AutoCloseable {
+    public record Received(Peer from, Envelope envelope) {}
+
+    /** What a test may vary. */
+    public static final class Setup {
+        public Optional<Tls> tls = Optional.empty();
+        public ClusterSecret secret = new ClusterSecret(new byte[32]);
+        public Accounts accounts = Accounts.openOnLoopback();
+        public ClientLimits limits = ClientLimits.DEFAULTS;
+        public BiConsumer<Request, Caller> node = (request, caller) -> caller.reply(new Reply.Done(request.id()));
+    }
+
+    public final BlockingQueue<Received> received = new LinkedBlockingQueue<>();
+    public final MeterRegistry meters = new SimpleMeterRegistry();
+    public ProtocolThread host;
+    public Peer self;
+    public TcpLinks links;
+    public ClientPort clients;
+
+    private final Setup setup;
+    private final Doorway doorway;
+
+    public Station(Setup setup) throws IOException {
+        this.setup = setup;
+        doorway = Doorway.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), trust(), 1);
+        begin(port());
+    }
+
+    public int port() {
+        return doorway.port();
+    }
+
+    /** Starts a new incarnation, which others reach at that port. */
+    public void restart(int advertisedPort) {
+        end();
+        begin(advertisedPort);
+    }
+
+    @Override
+    public void close() {
+        end();
+        doorway.close();
+    }
+
+    private PeerTrust trust() {
+        return new PeerTrust(setup.secret, setup.tls);
+    }
+
+    private void begin(int advertisedPort) {
+        host = new ProtocolThread();
+        self = new Peer("station", host.randomLong() | 1, "127.0.0.1:" + advertisedPort);
+        links = new TcpLinks(
+                self,
+                trust(),
+                new TcpLinks.Threads(host, host.loop(), 2),
+                (from, envelope) -> received.add(new Received(from, envelope)));
+        clients = new ClientPort(
+                new ClientPolicy(setup.accounts, setup.tls, setup.limits, new RequestMeters(meters)),
+                host.loop(),
+                setup.node);
+        doorway.leadTo(Optional.of(new Doorway.Rooms(clients, links)));
+    }
+
+    private void end() {
+        doorway.leadTo(Optional.empty());
+        clients.close();
+        links.close();
+        host.close();
+    }
+}

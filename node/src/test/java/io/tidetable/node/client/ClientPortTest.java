@@ -1,0 +1,205 @@
+package io.tidetable.node.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidetable.gateway.access.Accounts;
+import io.tidetable.gateway.access.AccountsFile;
+import io.tidetable.gateway.access.Right;
+import io.tidetable.node.Station;
+import io.tidetable.node.security.SecretsFolder;
+import io.tidetable.node.security.Tls;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class ClientPortTest {
+    private final Station.Setup setup = new Station.Setup();
+    private final List<RawClient> clients = new ArrayList<>();
+    private Station station;
+
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void closeAll() throws IOException {
+        for (RawClient client : clients) client.close();
+        station.close();
+    }
+
+    @Test
+    void everyRequestGetsItsReplyFromWhicheverThread() throws IOException {
+        setup.node = (request, caller) -> {
+            Runnable reply = () -> caller.reply(new Reply.AtEpoch(request.id(), -request.id()));
+            if (request.id() % 3 == 0) reply.run();
+            else if (request.id() % 3 == 1) station.host.execute(reply);
+            else Thread.startVirtualThread(reply);
+        };
+        RawClient client = anonymous();
+        int count = 20_000;
+        for (int id = 1; id <= count; id++) client.send(new Request.Sync(id, 0));
+        Set<Reply> replies = new HashSet<>();
+        for (int i = 0; i < count; i++) replies.add(client.receive());
+        assertThat(replies).hasSize(count).allMatch(reply -> ((Reply.AtEpoch) reply).epoch() == -reply.id());
+        assertThat(station.meters
+                        .get("tidetable.node.request.duration")
+                        .tag("kind", "other")
+                        .timer()
+                        .count())
+                .isEqualTo(count);
+    }
+
+    @Test
+    void anAccountMayDoOnlyWhatItHasTheRightTo() throws IOException {
+        Path file = folder.resolve("accounts");
+        String reader = AccountsFile.add(file, "reader", Set.of(Right.READ));
+        String admin = AccountsFile.add(file, "root", Set.of(Right.ADMIN));
+        setup.accounts = Accounts.load(file, true);
+
+        assertRefused(anonymous().call(new Request.Retire(1, "n1")), Refusal.UNAUTHENTICATED, "credentials");
+        assertRefused(connect().hello("root", reader), Refusal.UNAUTHENTICATED, "wrong secret");
+        assertThat(clients.getLast().isHungUpOn()).isTrue();
+        assertRefused(connect().call(new Request.GetMap(1)), Refusal.UNAUTHENTICATED, "hello");
+
+        RawClient reading = connect();
+        reading.hello("reader", reader);
+        assertThat(reading.call(read(1))).isEqualTo(new Reply.Done(1));
+        assertRefused(reading.call(update(2, 1)), Refusal.FORBIDDEN, "update right");
+        assertRefused(reading.call(new Request.GetJob(3)), Refusal.FORBIDDEN, "admin right");
+
+        RawClient administering = connect();
+        administering.hello("root", admin);
+        assertThat(administering.call(new Request.Retire(1, "n1"))).isEqualTo(new Reply.Done(1));
+    }
+
+    @Test
+    void aNodeWithTlsTellsAPlainClientSo() throws Exception {
+        SecretsFolder secrets = new SecretsFolder(folder.resolve("secrets"));
+        secrets.create(List.of());
+        setup.tls = Optional.of(Tls.load(secrets));
+        assertRefused(connect().hello("", ""), Refusal.UNAUTHENTICATED, "TLS");
+    }
+
+    @Test
+    void anotherWireVersionIsNamed() throws IOException {
+        assertRefused(connect().call(new Request.Hello(1, 99, "", "")), Refusal.INVALID, "not 99");
+    }
+
+    @Test
+    void aBadFrameIsRefusedAndHarmsNoOtherRequest() throws IOException {
+        RawClient client = anonymous();
+        assertRefused(client.call(update(1, Limits.FRAME_BYTES)), Refusal.INVALID, "at most");
+        SplittableRandom random = new SplittableRandom(1);
+        for (int i = 0; i < 2_000; i++) {
+            byte[] frame = Arrays.copyOf(Request.CODEC.encode(read(i)), random.nextInt(10, 60));
+            frame[random.nextBoolean() ? random.nextInt(2) : frame.length - 1] ^= (byte) random.nextInt();
+            client.sendFrame(frame);
+            assertThat(client.receive()).isInstanceOfAny(Reply.Refused.class, Reply.Done.class);
+        }
+        assertThat(client.call(read(2))).isEqualTo(new Reply.Done(2));
+    }
+
+    @Test
+    void pastALimitComesARefusal() throws IOException {
+        Queue<Runnable> held = new ConcurrentLinkedQueue<>();
+        setup.node = (request, caller) -> held.add(() -> caller.reply(new Reply.Done(request.id())));
+        setup.limits = new ClientLimits(1, 2, 1 << 20);
+        RawClient client = anonymous();
+        assertRefused(connect().hello("", ""), Refusal.BUSY, "limit of 1 connections");
+        assertRefused(client.call(update(1, 4 << 20)), Refusal.BUSY, "large requests");
+
+        client.send(read(2));
+        client.send(read(3));
+        assertRefused(client.call(read(4)), Refusal.BUSY, "in flight");
+        held.remove().run();
+        assertThat(client.receive()).isEqualTo(new Reply.Done(2));
+        client.send(read(5));
+        assertThat(client.call(read(6)).id()).isEqualTo(6);
+        assertThat(held).hasSize(2);
+    }
+
+    @Test
+    void aClientThatReadsNoRepliesIsPausedWhileOthersAreServed() throws IOException {
+        AtomicInteger handled = new AtomicInteger();
+        byte[] row = new byte[256 << 10];
+        setup.node = (request, caller) -> {
+            handled.incrementAndGet();
+            caller.reply(new Reply.Row(request.id(), 1, false, 1, true, row));
+        };
+        RawClient lazy = anonymous();
+        int count = 1_000;
+        for (int id = 1; id <= count; id++) lazy.send(read(id));
+        lazy.out.flush();
+        await().until(() -> handled.get() > 0);
+
+        RawClient other = anonymous();
+        for (int id = 1; id <= 20; id++) assertThat(other.call(read(id)).id()).isEqualTo(id);
+        assertThat(handled.get()).isLessThan(count / 4);
+        for (int id = 1; id <= count; id++) assertThat(lazy.receive().id()).isEqualTo(id);
+    }
+
+    @Test
+    void aClientThatLetsLateRepliesPileUpIsHungUpOn() throws IOException {
+        byte[] page = new byte[1 << 20];
+        setup.node =
+                (request, caller) -> station.host.execute(() -> caller.reply(new Reply.Page(request.id(), page, true)));
+        RawClient lazy = anonymous();
+        for (int id = 1; id <= 100; id++) lazy.send(read(id));
+        lazy.out.flush();
+        await().until(() -> station.clients.connections() == 0);
+        assertThat(anonymous().call(read(1))).isInstanceOf(Reply.Page.class);
+    }
+
+    @Test
+    void theEndOfAnIncarnationClosesItsConnections() throws IOException {
+        RawClient client = anonymous();
+        station.restart(station.port());
+        assertThat(client.isHungUpOn()).isTrue();
+        assertThat(anonymous().call(read(1))).isEqualTo(new Reply.Done(1));
+    }
+
+    private RawClient connect() throws IOException {
+        if (station == null) station = new Station(setup);
+        clients.add(new RawClient(station.port()));
+        return clients.getLast();
+    }
+
+    private RawClient anonymous() throws IOException {
+        RawClient client = connect();
+        assertThat(client.hello("", "")).isEqualTo(new Reply.Done(0));
+        return client;
+    }
+
+    private static Request read(long id) {
+        return new Request.Read(id, 0, 1, new byte[] {1}, 0, false, 0);
+    }
+
+    private static Request update(long id, int bytes) {
+        return new Request.Update(id, 0, 0, 0, 0, new byte[bytes]);
+    }
+
+    private static void assertRefused(Reply reply, Refusal reason, String words) {
+        assertThat(reply).isInstanceOfSatisfying(Reply.Refused.class, refused -> {
+            assertThat(refused.reason()).isEqualTo(reason);
+            assertThat(refused.message()).contains(words);
+        });
+    }
+}

@@ -1,0 +1,96 @@
+package io.tidetable.node.threads;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.port.Workers.Urgency;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@Timeout(30)
+class WorkerPoolTest {
+    private final ProtocolThread host = new ProtocolThread();
+    private final WorkerPool pool = new WorkerPool(host, 1, WorkerPriority.LOW);
+    private final CompletableFuture<Void> release = new CompletableFuture<>();
+
+    @AfterEach
+    void stop() {
+        release.complete(null);
+        pool.stop().join();
+        host.close();
+    }
+
+    @Test
+    void theMostUrgentWorkRunsFirstAndItsResultReachesTheProtocolThread() throws InterruptedException {
+        BlockingQueue<Urgency> done = new LinkedBlockingQueue<>();
+        occupy();
+        for (Urgency urgency : List.of(Urgency.values()).reversed())
+            pool.run(urgency, () -> urgency, result -> {
+                if (host.loop().inEventLoop()) done.add(result);
+            });
+        release.complete(null);
+        for (Urgency urgency : Urgency.values()) assertThat(done.take()).isEqualTo(urgency);
+    }
+
+    @Test
+    void anErrorOnAWorkerEndsTheIncarnationAndNothingRunsAfterIt() {
+        Error error = new OutOfMemoryError("off-heap");
+        pool.run(
+                Urgency.BARRIER,
+                () -> {
+                    throw error;
+                },
+                _ -> {});
+        assertThat(host.ending().join().cause()).contains(error);
+
+        AtomicBoolean ran = new AtomicBoolean();
+        host.execute(() -> ran.set(true));
+        host.loop().submit(() -> {}).syncUninterruptibly();
+        assertThat(ran).isFalse();
+    }
+
+    @Test
+    void stoppingDoesNotWaitForAHungWorker() {
+        occupy();
+        CompletableFuture<Void> idle = pool.stop();
+        assertThat(idle).isNotDone();
+        release.complete(null);
+        idle.join();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void onlyTheWorkerLosesPriority() {
+        String before = niceness();
+        CompletableFuture<String> worker = new CompletableFuture<>();
+        pool.run(Urgency.INPUT, WorkerPoolTest::niceness, worker::complete);
+        assertThat(Integer.parseInt(worker.join())).isGreaterThanOrEqualTo(10);
+        assertThat(niceness()).isEqualTo(before);
+    }
+
+    private void occupy() {
+        CompletableFuture<Void> running = new CompletableFuture<>();
+        pool.run(Urgency.BACKGROUND, () -> running.complete(null) && release.join() == null, _ -> {});
+        running.join();
+    }
+
+    private static String niceness() {
+        try {
+            String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+            return stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16];
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
