@@ -1,0 +1,94 @@
+# Prometheus alert rules. They expect one scrape job for each cluster, named tidetable or tidetable-NAME, over all its nodes.
+# Every node reports the cluster's figures, so those rules aggregate by job.
+groups:
+  - name: tidetable
+    rules:
+      - alert: TidetableNotServing
+        expr: max by (job) (tidetable_ready) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node of {{ $labels.job }} serves.
+          description: "`tidetable status` names what the cluster is waiting for."
+
+      - alert: TidetableNoController
+        expr: max by (job) (tidetable_controller_reachable) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node of {{ $labels.job }} reaches a controller, so writes are refused.
+          description: Three of the five voters must be up and able to reach each other.
+
+      - alert: TidetableLagging
+        expr: min by (job) (tidetable_lag_seconds / tidetable_epoch_interval_seconds) > 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.job }} is {{ $value | printf "%.0f" }} intervals behind its input, so reads are stale.'
+          description: "`tidetable status` names the nodes that hold the barrier, and the hot keys."
+
+      - alert: TidetableShortOfCopies
+        expr: max by (job) (tidetable_partitions_short_of_copies) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions of {{ $labels.job }} are not whole on three machines."
+          description: Repair needs enough live nodes with free disk.
+
+      - alert: TidetableUnhealthy
+        expr: max by (job) (tidetable_healthy) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} has had a problem for ten minutes."
+          description: "`tidetable status` lists it."
+
+      - alert: TidetableNodeDown
+        expr: up{job=~"tidetable(-.+)?"} == 0 or tidetable_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not serve."
+          description: Restart the node, or retire its machine if that is gone for good.
+
+      - alert: TidetableLittleSlack
+        expr: >-
+          max by (job) (sum without (phase) (tidetable_batch_phase_seconds) / tidetable_epoch_interval_seconds) > 0.7
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Batches of {{ $labels.job }} take {{ $value | humanizePercentage }} of the interval.
+          description: The cluster will be slow to catch up after a failure. Add nodes.
+
+      - alert: TidetableSlowRecovery
+        expr: max by (job) (tidetable_recovery_estimate_seconds) > 10
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Losing a node of {{ $labels.job }} would halt epochs for about {{ $value | humanizeDuration }}.
+          description: Checkpoints are not keeping up. Look at the disk of the node with the most replay debt.
+
+      - alert: TidetableDeadLetters
+        expr: max by (job) (increase(tidetable_dead_letters_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} could not process some records."
+          description: The dead-letter table holds them, each with its cause.
+
+      - alert: TidetableSlowReads
+        expr: >-
+          histogram_quantile(0.99, sum by (job, le) (rate(tidetable_gateway_request_duration_seconds_bucket{operation="read"}[5m]))) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Reads of {{ $labels.job }} over HTTP and the Redis protocol take {{ $value | humanizeDuration }} at p99.
+          description: Reads of a caller's own updates, and a Redis connection's first read, wait for an epoch and count here.
+
+      - alert: TidetableFailingRequests
+        expr: >-
+          sum by (job, error) (rate(tidetable_gateway_errors_total{error=~"unavailable|busy|stale|outcome_unknown|internal"}[5m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} requests a second to {{ $labels.job }} fail as {{ $labels.error }}.'
+          description: "`tidetable status` lists the cluster's problems."

@@ -1,0 +1,36 @@
+package io.tidetable.gateway;
+
+import io.tidetable.wire.Status;
+import java.util.List;
+
+/** Status reports for a fake node. */
+public final class Statuses {
+    private Statuses() {}
+
+    public static Status healthy(String address) {
+        return of(address, List.of(), "v1");
+    }
+
+    public static Status of(String address, List<String> problems, String hotKey) {
+        Status.NodeLoad load = new Status.NodeLoad(10, 2048, 4096, 0, 1500, 3, 999, 60_000);
+        return new Status(
+                "2a",
+                problems.isEmpty(),
+                true,
+                "n0",
+                7,
+                250,
+                500,
+                1,
+                problems,
+                List.of(),
+                new Status.Partitions(2, 0, 1, 0, 1500),
+                List.of(
+                        new Status.NodeStatus("n0", address, "up", true, "a", 1, 2, 0, load),
+                        new Status.NodeStatus("n1", "127.0.0.1:1", "down", true, "b", 1, 0, 2, load)),
+                List.of(0, -1),
+                List.of(new Status.EpochTiming(7, System.currentTimeMillis(), 100, 5, 10, 200, 30)),
+                List.of(new Status.HotKey("viewers", hotKey, 30, 0.3)),
+                new Status.Counters(7, 1, 100, 5, 0, 0, 0, 0, 0, 0));
+    }
+}

@@ -1,0 +1,110 @@
+package io.tidetable.gateway;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tidetable.gateway.access.Accounts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A real gateway and Java client in front of a {@link FakeNode}. */
+public final class TestGateway implements AutoCloseable {
+    public final FakeNode node = new FakeNode();
+    public final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    public volatile boolean ready = true;
+
+    private final Gateway gateway;
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    public record Reply(int status, String body, HttpResponse<String> response) {
+        public JsonNode json() {
+            return JsonMapper.shared().readTree(body);
+        }
+
+        public String header(String name) {
+            return response.headers().firstValue(name).orElse(null);
+        }
+    }
+
+    public TestGateway() throws IOException {
+        this(Accounts.openOnLoopback());
+    }
+
+    public TestGateway(Accounts accounts) throws IOException {
+        InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        gateway = Gateway.start(
+                new GatewayConfig(any, any, node.address(), () -> ready, registry, Optional.empty(), accounts));
+    }
+
+    public int httpPort() {
+        return gateway.httpAddress().getPort();
+    }
+
+    public int respPort() {
+        return gateway.respAddress().getPort();
+    }
+
+    public Reply get(String path, String... headers) {
+        return send("GET", path, "", headers);
+    }
+
+    public Reply post(String path, String body, String... headers) {
+        return send("POST", path, body, headers);
+    }
+
+    public Reply send(String method, String path, String body, String... headers) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + httpPort() + path))
+                .method(method, HttpRequest.BodyPublishers.ofString(body));
+        if (headers.length > 0) request.headers(headers);
+        HttpResponse<String> response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                .join();
+        return new Reply(response.statusCode(), response.body(), response);
+    }
+
+    /** Sends the bytes, ends its side of the connection, and gives all that comes back. */
+    public static String talk(int port, String sent) throws IOException {
+        try (Socket socket = open(port)) {
+            socket.getOutputStream().write(sent.getBytes(StandardCharsets.UTF_8));
+            socket.shutdownOutput();
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
+    public static Socket open(int port) throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.setSoTimeout(60_000);
+        return socket;
+    }
+
+    /** A command as stock clients send it. */
+    public static String resp(String... words) {
+        return Arrays.stream(words)
+                .map(word -> "$" + word.getBytes(StandardCharsets.UTF_8).length + "\r\n" + word + "\r\n")
+                .collect(Collectors.joining("", "*" + words.length + "\r\n", ""));
+    }
+
+    public double gauge(String name) {
+        return registry.get("tidetable.gateway." + name).gauges().stream()
+                .mapToDouble(gauge -> gauge.value())
+                .sum();
+    }
+
+    @Override
+    public void close() throws IOException {
+        http.shutdownNow();
+        gateway.close();
+        node.close();
+    }
+}

@@ -1,0 +1,144 @@
+package io.tidetable.gateway.serve;
+
+import static io.tidetable.gateway.TestGateway.resp;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidetable.gateway.TestGateway;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class LimitsTest {
+    private static final String ROW = "/v1/tables/viewers/rows/a";
+    private static final String EVENTS = "/v1/sources/events/events?stream=s&offset=0";
+    private static final Duration LONG = Duration.ofSeconds(25);
+
+    @AutoClose
+    private final TestGateway gateway = new TestGateway();
+
+    private final List<Socket> sockets = new ArrayList<>();
+
+    LimitsTest() throws IOException {}
+
+    @AfterEach
+    void everyBudgetIsGivenBack() throws IOException {
+        for (Socket socket : sockets) socket.close();
+        await().atMost(LONG)
+                .untilAsserted(() -> assertThat(Stream.of("upload.bytes", "unread.bytes", "requests.in.flight"))
+                        .allMatch(budget -> gateway.gauge(budget) == 0));
+    }
+
+    @Test
+    void anOversizedBodyIsRefusedBeforeItIsSent() throws IOException {
+        Socket socket = send(gateway.httpPort(), "POST " + EVENTS + " HTTP/1.1\r\nContent-Length: 9999999999\r\n\r\n");
+
+        assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 413");
+    }
+
+    @Test
+    void aClientThatSendsAnOversizedBodyAnywaySeesTheRefusalAndGoesOn() throws IOException {
+        String chunk = "100000\r\n" + " ".repeat(1 << 20) + "\r\n";
+
+        String replies = TestGateway.talk(
+                gateway.httpPort(),
+                "POST " + ROW + " HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunk.repeat(5)
+                        + "0\r\n\r\nGET /healthz HTTP/1.1\r\n\r\n");
+
+        assertThat(replies).startsWith("HTTP/1.1 413").endsWith("{\"alive\":true}\n");
+    }
+
+    @Test
+    void headersNestingAndKeysHaveLimits() throws IOException {
+        String keys = String.join(",", Collections.nCopies(1001, "{\"table\":\"viewers\",\"key\":\"a\"}"));
+
+        assertThat(gateway.get("/healthz", "X", "x".repeat(20_000)).status()).isEqualTo(413);
+        assertThat(gateway.post(ROW, "{\"set\": {\"model\": " + "[".repeat(100_000))
+                        .body())
+                .contains("nesting");
+        assertThat(gateway.post("/v1/read", "{\"keys\": [" + keys + "]}").body())
+                .contains("at most 1000 keys");
+        assertThat(TestGateway.talk(gateway.respPort(), "*99999\r\n")).contains("at most 4096 arguments");
+        assertThat(TestGateway.talk(gateway.respPort(), "*1\r\n$99999999\r\n")).contains("at most 2097152 bytes");
+    }
+
+    @Test
+    void unfinishedUploadsFillTheirBudgetWithoutStoppingSmallRequests() throws IOException {
+        int size = GatewayLimits.EVENTS_BYTES;
+        String unfinished =
+                "POST " + EVENTS + " HTTP/1.1\r\nContent-Length: " + size + "\r\n\r\n" + " ".repeat(size - 1);
+        int uploads = (int) (GatewayLimits.UPLOAD_BYTES / size);
+        for (int i = 0; i < uploads; i++) send(gateway.httpPort(), unfinished);
+        await().atMost(LONG).until(() -> gateway.gauge("upload.bytes") == GatewayLimits.UPLOAD_BYTES - uploads);
+
+        assertThat(gateway.post(EVENTS, " ".repeat(100_000)).json().get("error").asString())
+                .isEqualTo("busy");
+        assertThat(TestGateway.talk(gateway.respPort(), resp("ECHO", "x".repeat(100_000))))
+                .startsWith("-OVERLOADED");
+        assertThat(gateway.post(ROW, "{\"delete\": true}").status()).isEqualTo(200);
+    }
+
+    @Test
+    void pastTheLimitOnRequestsInFlightComesARefusal() throws IOException {
+        CompletableFuture<Reply> released = new CompletableFuture<>();
+        gateway.node.interceptor = request -> request instanceof Request.Read ? released.join() : null;
+        String wide = resp(Stream.concat(Stream.of("TT.GET"), Collections.nCopies(1000, "viewers:a").stream())
+                .toArray(String[]::new));
+        int admitted = GatewayLimits.IN_FLIGHT / 1000;
+        for (int i = 0; i < admitted; i++) send(gateway.respPort(), wide);
+        await().atMost(LONG).until(() -> gateway.gauge("requests.in.flight") == admitted * 1000);
+
+        assertThat(TestGateway.talk(gateway.respPort(), wide)).startsWith("-OVERLOADED");
+        released.complete(null);
+    }
+
+    @Test
+    void pastTheLimitOnConnectionsComesARefusal() throws IOException {
+        for (int i = 0; i < GatewayLimits.CONNECTIONS; i++) sockets.add(TestGateway.open(gateway.httpPort()));
+        await().atMost(LONG).until(() -> gateway.gauge("connections") == GatewayLimits.CONNECTIONS);
+
+        assertThat(send(gateway.httpPort(), "").getInputStream().readAllBytes())
+                .asString()
+                .startsWith("HTTP/1.1 503")
+                .contains("4096 connections");
+        assertThat(TestGateway.talk(gateway.respPort(), "PING\r\n")).isEqualTo("+PONG\r\n");
+    }
+
+    @Test
+    void aClientThatNeverReadsStopsBeingServedAndHarmsNoOther() throws IOException {
+        gateway.post(ROW, "{\"set\": {\"note\": \"" + "x".repeat(50_000) + "\"}}");
+
+        send(gateway.respPort(), "HGETALL viewers:a\r\n".repeat(3000));
+        await().atMost(LONG).until(() -> gateway.gauge("unread.bytes") > 0 && gateway.gauge("requests.in.flight") == 0);
+
+        assertThat(gateway.node.received(Request.Read.class)).hasSizeLessThan(1000);
+        assertThat(TestGateway.talk(gateway.respPort(), "EXISTS viewers:a\r\n")).isEqualTo(":1\r\n");
+    }
+
+    @Test
+    void clientsThatNeverReadAreDisconnectedOnceTheirRepliesFillTheBudget() throws IOException {
+        gateway.post(ROW, "{\"set\": {\"note\": \"" + "x".repeat(400_000) + "\"}}");
+
+        for (int i = 0; i < 4; i++) send(gateway.respPort(), "HGETALL viewers:a\r\n".repeat(200));
+
+        await().atMost(LONG).until(() -> gateway.gauge("unread.bytes") > 0 && gateway.gauge("connections") < 1 + 4);
+    }
+
+    private Socket send(int port, String text) throws IOException {
+        Socket socket = TestGateway.open(port);
+        sockets.add(socket);
+        socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
+        return socket;
+    }
+}
