@@ -13,6 +13,9 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     /** Each table has a source of this prefix and its name. A record is a key and the table's fields; it replaces the row. */
     public static final String IMPORT_PREFIX = "import:";
 
+    /** A stage that no source of the job feeds alone has a source of this prefix, which takes its dead letters again. */
+    public static final String RETRY_PREFIX = "retry:";
+
     /**
      * @param size the most bytes of a string or bytes field, or the length of a float vector
      * @param least the lowest value that an event may give an integer
