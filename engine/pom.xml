@@ -17,5 +17,15 @@
       <groupId>io.tidetable</groupId>
       <artifactId>tidetable-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tidetable</groupId>
+      <artifactId>tidetable-tidewater</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>net.jqwik</groupId>
+      <artifactId>jqwik</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,76 @@
+package io.tidetable.engine;
+
+import io.tidetable.api.Job;
+import io.tidetable.core.port.Engine;
+import io.tidetable.core.port.Program;
+import io.tidetable.core.port.Rows;
+import io.tidetable.engine.job.Catalogs;
+import io.tidetable.engine.job.Definition;
+import io.tidetable.engine.job.JarLoader;
+import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.job.Planner;
+import io.tidetable.engine.run.CompiledProgram;
+import io.tidetable.engine.run.Watchdog;
+import io.tidetable.engine.table.Store;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs jobs against versioned rows that live off the heap. It owns no thread. */
+public final class OffHeapEngine implements Engine, AutoCloseable {
+    private static final int CHECK_EVERY = 4096;
+
+    private final Store store = new Store();
+    private final Function<JobSpec, Job> jobs;
+    private final Watchdog watchdog;
+
+    public OffHeapEngine() {
+        this(JarLoader::instantiate, CHECK_EVERY);
+    }
+
+    /**
+     * For tests of jobs.
+     *
+     * @param jobs gives the job for a spec, in place of its jar
+     * @param checkEvery one in how many records is folded twice, to see that the fold is deterministic
+     */
+    public OffHeapEngine(Function<JobSpec, Job> jobs, int checkEvery) {
+        this.jobs = jobs;
+        this.watchdog = new Watchdog(checkEvery);
+    }
+
+    @Override
+    public Catalog describe(JobSpec job, @Nullable Catalog previous) {
+        return Catalogs.extend(Definition.of(job, jobs), previous);
+    }
+
+    @Override
+    public Program load(JobSpec job, Catalog catalog, int partitions) {
+        Plan plan = Planner.plan(Definition.of(job, jobs), catalog);
+        store.learn(catalog);
+        return new CompiledProgram(plan, partitions, store, watchdog);
+    }
+
+    @Override
+    public Rows create(int partition) {
+        return store.create(partition);
+    }
+
+    @Override
+    public long memoryBytes() {
+        return store.memoryBytes();
+    }
+
+    @Override
+    public List<String> problems() {
+        return watchdog.problems();
+    }
+
+    /** Frees each partition once its readers and its writer have left, and waits for none of them. */
+    @Override
+    public void close() {
+        store.close();
+    }
+}

@@ -1,0 +1,113 @@
+package io.tidetable.engine.job;
+
+import io.tidetable.api.BinaryField;
+import io.tidetable.api.Flow;
+import io.tidetable.api.KeyedFlow;
+import io.tidetable.api.Schema;
+import io.tidetable.api.Table;
+import io.tidetable.api.Tuple;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A point in the job's graph, and the steps that its records take from there. */
+final class DeclaredFlow implements Flow {
+    /** A step, once the catalog has placed every field. */
+    @FunctionalInterface
+    interface Pending {
+        Step resolve(Planner planner);
+    }
+
+    final DeclaredSchema schema;
+    final String origin;
+    final List<Pending> steps = new ArrayList<>();
+
+    /** The round of the stages that this flow feeds. */
+    private final int round;
+
+    DeclaredFlow(DeclaredSchema schema, String origin, int round) {
+        this.schema = schema;
+        this.origin = origin;
+        this.round = round;
+    }
+
+    @Override
+    public Flow filter(Predicate<Tuple> keep) {
+        DeclaredFlow next = next(schema, "a filter");
+        steps.add(planner -> new Step.Filter(keep, planner.steps(next)));
+        return next;
+    }
+
+    @Override
+    public Flow map(Schema to, Mapper mapper) {
+        DeclaredFlow next = next(to, "a map");
+        steps.add(planner -> new Step.Mapping(mapper, planner.shape(next.schema), planner.steps(next)));
+        return next;
+    }
+
+    @Override
+    public Flow flatMap(Schema to, FlatMapper mapper) {
+        DeclaredFlow next = next(to, "a flatMap");
+        steps.add(planner -> new Step.FlatMapping(mapper, planner.shape(next.schema), planner.steps(next)));
+        return next;
+    }
+
+    @Override
+    public KeyedFlow keyBy(BinaryField key) {
+        Definition.require(
+                schema.declares(key),
+                "keyBy '" + key.name() + "' after " + origin + ": that field was not declared by " + schema);
+        return new Keyed(key, null);
+    }
+
+    private DeclaredFlow next(Schema to, String operation) {
+        Definition job = schema.job;
+        return job.mustLeadOn(
+                new DeclaredFlow(job.own(to, DeclaredSchema.class), operation + " after " + origin, round));
+    }
+
+    private final class Keyed implements KeyedFlow {
+        private final BinaryField key;
+        private final @Nullable Merge merge;
+
+        Keyed(BinaryField key, @Nullable Merge merge) {
+            this.key = key;
+            this.merge = merge;
+        }
+
+        @Override
+        public KeyedFlow combine(Merge merge) {
+            Definition.require(this.merge == null, "keyBy '" + key.name() + "' after " + origin + " is combined twice");
+            return new Keyed(key, merge);
+        }
+
+        @Override
+        public Flow fold(String stage, Table table, Fold fold) {
+            return fold(stage, table, schema, fold);
+        }
+
+        @Override
+        public Flow fold(String name, Table table, Schema emits, Fold fold) {
+            Definition job = schema.job;
+            Definition.checkName("stage", name, job.stages.stream().map(DeclaredStage::name));
+            DeclaredFlow output =
+                    new DeclaredFlow(job.own(emits, DeclaredSchema.class), "stage '" + name + "'", round + 1);
+            int number = job.stages.size();
+            job.stages.add(new DeclaredStage(
+                    name, round, DeclaredFlow.this, key, merge, job.own(table, DeclaredTable.class), fold, output));
+            steps.add(planner -> new Step.Send(planner.stageId(number)));
+            return output;
+        }
+
+        @Override
+        public Flow lookUp(String stage, Table table, LookUp lookUp) {
+            return lookUp(stage, table, schema, lookUp);
+        }
+
+        @Override
+        public Flow lookUp(String stage, Table table, Schema emits, LookUp lookUp) {
+            return schema.job.mustLeadOn((DeclaredFlow) fold(stage, table, emits, lookUp::apply));
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package io.tidetable.engine.job;
+
+import io.tidetable.api.Job;
+import io.tidetable.wire.JobSpec;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.URLConnection;
+import java.net.URLStreamHandler;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.Enumeration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Loads a job's jar from memory. The jar's classes come before the node's, so a job may bring its own libraries. */
+public final class JarLoader extends ClassLoader {
+    private static final int MOST_UNPACKED_BYTES = 256 << 20;
+    private static final int CACHED_JARS = 8;
+
+    /** By content, so that code compiled for a job outlives a restart or a rollback. */
+    private static final LinkedHashMap<ByteBuffer, JarLoader> CACHE = new LinkedHashMap<>(16, 0.75f, true);
+
+    private final Map<String, byte[]> files = new HashMap<>();
+
+    private JarLoader(byte[] jar) {
+        super("job", Job.class.getClassLoader());
+        int room = MOST_UNPACKED_BYTES;
+        try (ZipInputStream in = new ZipInputStream(new ByteArrayInputStream(jar))) {
+            for (ZipEntry entry; (entry = in.getNextEntry()) != null; ) {
+                byte[] content = in.readNBytes(room);
+                room -= content.length;
+                if (room == 0)
+                    throw new IllegalArgumentException("the jar unpacks to over " + MOST_UNPACKED_BYTES + " bytes");
+                files.put(entry.getName(), content);
+            }
+        } catch (IOException e) {
+            throw new IllegalArgumentException("the jar is damaged: " + e.getMessage(), e);
+        }
+        if (files.isEmpty()) throw new IllegalArgumentException("the job's file is not a jar");
+    }
+
+    /** A new instance of the one job that the jar names as a service. */
+    public static Job instantiate(JobSpec spec) {
+        List<ServiceLoader.Provider<Job>> jobs =
+                ServiceLoader.load(Job.class, of(spec.jar())).stream().toList();
+        if (jobs.size() != 1)
+            throw new IllegalArgumentException(
+                    "the jar must name one class in META-INF/services/" + Job.class.getName() + ", not " + jobs.size());
+        return jobs.getFirst().get();
+    }
+
+    private static synchronized JarLoader of(byte[] jar) {
+        JarLoader loader = CACHE.computeIfAbsent(ByteBuffer.wrap(jar), _ -> new JarLoader(jar));
+        if (CACHE.size() > CACHED_JARS) CACHE.pollFirstEntry();
+        return loader;
+    }
+
+    @Override
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+        byte[] code = files.get(name.replace('.', '/') + ".class");
+        if (code == null || name.startsWith(Job.class.getPackageName() + ".")) return super.loadClass(name, resolve);
+        synchronized (getClassLoadingLock(name)) {
+            Class<?> loaded = findLoadedClass(name);
+            return loaded != null ? loaded : defineClass(name, code, 0, code.length);
+        }
+    }
+
+    @Override
+    public Enumeration<URL> getResources(String name) {
+        return Collections.enumeration(Stream.ofNullable(getResource(name)).toList());
+    }
+
+    @Override
+    public @Nullable URL getResource(String name) {
+        byte[] content = files.get(name);
+        if (content == null) return null;
+        try {
+            return URL.of(new URI("job", null, "/" + name, null), new Content(content));
+        } catch (URISyntaxException | IOException e) {
+            throw new UncheckedIOException(new IOException(e));
+        }
+    }
+
+    private static final class Content extends URLStreamHandler {
+        private final byte[] bytes;
+
+        Content(byte[] bytes) {
+            this.bytes = bytes;
+        }
+
+        @Override
+        protected URLConnection openConnection(URL address) {
+            return new URLConnection(address) {
+                @Override
+                public void connect() {}
+
+                @Override
+                public InputStream getInputStream() {
+                    return new ByteArrayInputStream(bytes);
+                }
+            };
+        }
+    }
+}

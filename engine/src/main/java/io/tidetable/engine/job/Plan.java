@@ -1,0 +1,39 @@
+package io.tidetable.engine.job;
+
+import io.tidetable.api.KeyedFlow;
+import io.tidetable.engine.tuple.Shape;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job, fitted to a catalog.
+ *
+ * @param stages by id: dead letters, each table's import, then the job's own. Ids are stored in lineage.
+ * @param inlets by source number
+ */
+public record Plan(int version, int rounds, List<Target> tables, List<Stage> stages, List<Inlet> inlets) {
+    public static final int DEAD_LETTER_STAGE = 0;
+
+    public record Target(Shape shape, long expiryMillis) {}
+
+    /** A source. One that the job no longer reads has no steps. */
+    public record Inlet(String name, Shape shape, List<Step> steps) {}
+
+    /**
+     * @param key the position of the key in the input; dead letters have none yet
+     * @param fold null for the built-in stages
+     * @param retrySource the source whose records go to this stage and no other
+     */
+    public record Stage(
+            int id,
+            String name,
+            int round,
+            int table,
+            Shape input,
+            int key,
+            KeyedFlow.@Nullable Merge merge,
+            KeyedFlow.@Nullable Fold fold,
+            Shape emits,
+            List<Step> then,
+            String retrySource) {}
+}

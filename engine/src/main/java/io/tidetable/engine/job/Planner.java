@@ -1,0 +1,101 @@
+package io.tidetable.engine.job;
+
+import io.tidetable.engine.tuple.Shape;
+import io.tidetable.wire.Catalog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Turns a job's definition, and the catalog that it was given, into a {@link Plan}. */
+public final class Planner {
+    private final Definition job;
+    private final Catalog catalog;
+    private final Map<DeclaredSchema, Shape> shapes = new HashMap<>();
+
+    private Planner(Definition job, Catalog catalog) {
+        this.job = job;
+        this.catalog = catalog;
+    }
+
+    public static Plan plan(Definition job, Catalog catalog) {
+        Catalog expected = Catalogs.extend(job, catalog);
+        Definition.require(
+                expected.tables().equals(catalog.tables()) && expected.sources().equals(catalog.sources()),
+                "the job does not declare what it did when it was deployed");
+        return new Planner(job, catalog).plan();
+    }
+
+    /** The fields of a schema's records, in their packed order. */
+    static List<Catalog.Field> placed(DeclaredSchema schema, Catalog catalog) {
+        return switch (schema) {
+            case DeclaredTable table ->
+                catalog.tables().get(catalog.tableIndex(table.name)).fields();
+            case DeclaredSource source ->
+                catalog.sources().get(catalog.sourceIndex(source.name)).fields();
+            default -> schema.fields;
+        };
+    }
+
+    Shape shape(DeclaredSchema schema) {
+        return shapes.computeIfAbsent(schema, _ -> schema.shape(placed(schema, catalog)));
+    }
+
+    List<Step> steps(DeclaredFlow flow) {
+        return flow.steps.stream().map(step -> step.resolve(this)).toList();
+    }
+
+    int stageId(int declared) {
+        return 1 + catalog.tables().size() + declared;
+    }
+
+    private Plan plan() {
+        List<Plan.Target> tables = new ArrayList<>();
+        List<Plan.Inlet> inlets = new ArrayList<>();
+        for (Catalog.Table table : catalog.tables())
+            tables.add(new Plan.Target(new Shape(table.name(), table.fields()), table.expiryMillis()));
+        for (DeclaredTable table : job.all(DeclaredTable.class))
+            tables.set(catalog.tableIndex(table.name), new Plan.Target(shape(table), table.expiryMillis));
+        for (Catalog.Source source : catalog.sources())
+            inlets.add(new Plan.Inlet(source.name(), new Shape(source.name(), source.fields()), List.of()));
+
+        List<Plan.Stage> stages = new ArrayList<>();
+        stages.add(builtIn(Plan.DEAD_LETTER_STAGE, 0, tables.getFirst().shape(), -1));
+        for (int table = 0; table < tables.size(); table++) {
+            int source = catalog.sourceIndex(
+                    Catalog.IMPORT_PREFIX + tables.get(table).shape().name());
+            stages.add(builtIn(stages.size(), table, inlets.get(source).shape(), 0));
+        }
+        for (DeclaredStage stage : job.stages) stages.add(stage(stages.size(), stage));
+
+        for (Plan.Stage stage : stages.subList(1, stages.size()))
+            inlets.set(
+                    catalog.sourceIndex(stage.retrySource()),
+                    new Plan.Inlet(stage.retrySource(), stage.input(), List.of(new Step.Send(stage.id()))));
+        for (DeclaredSource source : job.all(DeclaredSource.class))
+            inlets.set(
+                    catalog.sourceIndex(source.name), new Plan.Inlet(source.name, shape(source), steps(source.flow)));
+        int rounds = 1 + stages.stream().mapToInt(Plan.Stage::round).max().orElse(0);
+        return new Plan(catalog.version(), rounds, tables, stages, inlets);
+    }
+
+    private static Plan.Stage builtIn(int id, int table, Shape input, int key) {
+        return new Plan.Stage(id, input.name(), 0, table, input, key, null, null, input, List.of(), input.name());
+    }
+
+    private Plan.Stage stage(int id, DeclaredStage stage) {
+        Shape input = shape(stage.input());
+        return new Plan.Stage(
+                id,
+                stage.name(),
+                stage.round(),
+                catalog.tableIndex(stage.table().name),
+                input,
+                input.positionOfId()[stage.key().id()],
+                stage.merge(),
+                stage.fold(),
+                shape(stage.output().schema),
+                steps(stage.output()),
+                Catalogs.retrySource(stage, catalog));
+    }
+}

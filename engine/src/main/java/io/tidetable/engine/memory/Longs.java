@@ -1,0 +1,65 @@
+package io.tidetable.engine.memory;
+
+import java.util.Arrays;
+
+/** A growable list of longs. */
+public final class Longs {
+    private static final long[] NONE = {};
+
+    private long[] array = NONE;
+    private int size;
+
+    public int size() {
+        return size;
+    }
+
+    public boolean isEmpty() {
+        return size == 0;
+    }
+
+    public long get(int index) {
+        return array[index];
+    }
+
+    public void set(int index, long value) {
+        array[index] = value;
+    }
+
+    public void add(long value) {
+        if (size == array.length) grow(1);
+        array[size++] = value;
+    }
+
+    /** Adds that many values, of any content, and returns where they start. */
+    public int extend(int count) {
+        if (array.length - size < count) grow(count);
+        size += count;
+        return size - count;
+    }
+
+    /** Valid until the next addition. */
+    public long[] array() {
+        return array;
+    }
+
+    public long removeLast() {
+        return array[--size];
+    }
+
+    public void truncate(int size) {
+        this.size = size;
+    }
+
+    /** Lets go of the room that a burst left behind. */
+    public void trim() {
+        if (array.length > 4 * size + 64) array = Arrays.copyOf(array, size);
+    }
+
+    public void sort() {
+        Arrays.sort(array, 0, size);
+    }
+
+    private void grow(int count) {
+        array = Arrays.copyOf(array, Math.max(size + count, 2 * size + 8));
+    }
+}

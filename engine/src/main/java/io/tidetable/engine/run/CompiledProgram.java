@@ -1,0 +1,79 @@
+package io.tidetable.engine.run;
+
+import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.Program;
+import io.tidetable.core.port.Routing;
+import io.tidetable.core.port.Workers;
+import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.table.Store;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
+
+/** A planned job on one engine. */
+public final class CompiledProgram implements Program {
+    final Plan plan;
+    final int partitions;
+    final Store store;
+    final Watchdog watchdog;
+
+    private final Deque<Lane> idleLanes = new ConcurrentLinkedDeque<>();
+
+    public CompiledProgram(Plan plan, int partitions, Store store, Watchdog watchdog) {
+        this.plan = plan;
+        this.partitions = partitions;
+        this.store = store;
+        this.watchdog = watchdog;
+    }
+
+    @Override
+    public int rounds() {
+        return plan.rounds();
+    }
+
+    @Override
+    public List<byte[]> route(Input input, Routing routing) {
+        return inLane(lane -> lane.reader.route(input, routing));
+    }
+
+    @Override
+    public EpochRun begin(long epoch, long timeMillis, List<Task> tasks, Routing routing, Workers workers) {
+        watchdog.nowRunning(plan.version());
+        List<TaskState> states = tasks.stream()
+                .map(task -> new TaskState(
+                        task, epoch, timeMillis, false, plan.tables().size()))
+                .sorted(Comparator.comparingInt(task -> task.partition.partition()))
+                .toList();
+        return new RunningEpoch(this, epoch, states, routing, workers);
+    }
+
+    @Override
+    public List<Long> replay(long epoch, long timeMillis, Task task, List<byte[]> inputs) {
+        TaskState state =
+                new TaskState(task, epoch, timeMillis, true, plan.tables().size());
+        return inLane(lane -> {
+            state.partition.overwrite(epoch, () -> {
+                for (int round = 0; round < rounds(); round++)
+                    lane.folder.run(state, round, round < inputs.size() ? inputs.get(round) : new byte[0]);
+            });
+            return state.digests();
+        });
+    }
+
+    /** A lane whose work throws is in no known state, and is not used again. */
+    <T> T inLane(Function<Lane, T> work) {
+        Lane lane = Objects.requireNonNullElseGet(idleLanes.pollFirst(), () -> new Lane(this));
+        watchdog.watch(lane.activity);
+        T result;
+        try {
+            result = work.apply(lane);
+        } finally {
+            watchdog.forget(lane.activity);
+        }
+        idleLanes.addFirst(lane);
+        return result;
+    }
+}

@@ -1,0 +1,64 @@
+package io.tidetable.engine.run;
+
+import io.tidetable.engine.job.Catalogs;
+import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.memory.Bytes;
+import io.tidetable.engine.tuple.Records;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.MalformedException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Makes the dead letter for a record that failed (R5). Each call reuses the one that it returns. */
+final class DeadLetters {
+    private static final int MOST_CAUSE_CHARS = Catalogs.CAUSE_BYTES / 3;
+
+    private final Slots letter;
+    private final Bytes packed = new Bytes();
+
+    DeadLetters(Plan plan) {
+        letter = new Slots(plan.stages().get(Plan.DEAD_LETTER_STAGE).input());
+    }
+
+    /**
+     * Says what was thrown, and where in the job's own code.
+     *
+     * @throws VirtualMachineError if that is what it was, since the machine is then at fault and not the record
+     */
+    static String describe(Throwable cause) {
+        if (cause instanceof VirtualMachineError fault && !(cause instanceof StackOverflowError)) throw fault;
+        if (cause instanceof MalformedException) return String.valueOf(cause.getMessage());
+        try {
+            return cause
+                    + Arrays.stream(cause.getStackTrace())
+                            .filter(frame -> frame.getModuleName() == null
+                                    && !frame.getClassName().startsWith("io.tidetable.engine."))
+                            .findFirst()
+                            .map(frame -> " at " + frame.getFileName() + ":" + frame.getLineNumber())
+                            .orElse("");
+        } catch (RuntimeException | StackOverflowError brokenToo) {
+            return cause.getClass().getName();
+        }
+    }
+
+    Slots of(Plan.Stage stage, Slots record, Throwable cause) {
+        packed.truncate(0);
+        Records.encode(record, packed);
+        return of(describe(cause), stage.name(), stage.retrySource(), packed.array(), 0, packed.size());
+    }
+
+    Slots of(String cause, String stage, String source, byte[] record, int at, int length) {
+        letter.clear();
+        setText(Catalogs.CAUSE, cause.substring(0, Math.min(cause.length(), MOST_CAUSE_CHARS)));
+        setText(Catalogs.STAGE, stage);
+        setText(Catalogs.SOURCE, source);
+        letter.setRun(Catalogs.RECORD, record, at, Math.min(length, Limits.EVENT_BYTES));
+        return letter;
+    }
+
+    private void setText(int position, String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        letter.setRun(position, bytes, 0, bytes.length);
+    }
+}

@@ -1,0 +1,59 @@
+package io.tidetable.engine.run;
+
+import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.table.ProbeBatch;
+import io.tidetable.engine.table.RowEditor;
+import io.tidetable.engine.table.Store;
+import io.tidetable.engine.tuple.Shape;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** One thread's row editors, one for each table, bound to the partition that it is working on as they are needed. */
+final class Editors {
+
+    private final Store store;
+    private final ProbeBatch probes = new ProbeBatch();
+    private final List<RowEditor> editors = new ArrayList<>();
+    private final BitSet bound = new BitSet();
+
+    Editors(Plan plan, Store store) {
+
+        this.store = store;
+        for (Plan.Target table : plan.tables()) add(table);
+    }
+
+    RowEditor of(TaskState task, int table) {
+        if (!bound.get(table)) bind(task, table);
+        return editors.get(table);
+    }
+
+    void prefetch(TaskState task, int[] tables, long[] hashes, int count) {
+        long done = 0;
+        for (int i = 0; i < count; i++) {
+            // Tables that share a bit only lose their prefetch.
+            if ((done & 1L << tables[i]) != 0) continue;
+            done |= 1L << tables[i];
+            probes.touch(of(task, tables[i]), tables[i], tables, hashes, count);
+        }
+    }
+
+    /** Leaves the partition, keeping its digests. */
+    void release(TaskState task) {
+        for (int table = 0; table < task.digests.length; table++)
+            if (bound.get(table)) task.digests[table] = editors.get(table).digest();
+        bound.clear();
+    }
+
+    private void bind(TaskState task, int table) {
+        // An update may name a table that a later job added. Its expiry is not this job's to know.
+        while (editors.size() <= table) add(new Plan.Target(new Shape("table " + editors.size(), List.of()), 0));
+        long digest = table < task.digests.length ? task.digests[table] : 0;
+        editors.get(table).bind(task.partition, task.epoch, task.timeMillis, task.replaying, digest);
+        bound.set(table);
+    }
+
+    private void add(Plan.Target table) {
+        editors.add(new RowEditor(store, editors.size(), table.shape(), table.expiryMillis()));
+    }
+}

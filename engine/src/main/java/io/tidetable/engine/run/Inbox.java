@@ -1,0 +1,98 @@
+package io.tidetable.engine.run;
+
+import io.tidetable.engine.memory.Bytes;
+import io.tidetable.engine.memory.Longs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** The blocks of one round, as {@link Outbox} made them. They are sorted already, so each slice picks out its own runs. */
+final class Inbox {
+    /** Where one bucket's records lie, in the order of the blocks. */
+    static final class Runs {
+        private final Longs entries = new Longs();
+        private int bytes;
+
+        int count() {
+            return entries.size() / 2;
+        }
+
+        int bytes() {
+            return bytes;
+        }
+
+        int block(int run) {
+            return (int) entries.get(2 * run);
+        }
+
+        int from(int run) {
+            return (int) (entries.get(2 * run + 1) >>> 32);
+        }
+
+        int end(int run) {
+            return (int) entries.get(2 * run + 1);
+        }
+
+        void clear() {
+            entries.truncate(0);
+            bytes = 0;
+        }
+
+        private void add(int block, int from, int end) {
+            entries.add(block);
+            entries.add((long) from << 32 | end);
+            bytes = Math.addExact(bytes, end - from);
+        }
+    }
+
+    private record Segment(int block, byte[] bytes, int start, int runs) {
+        int bucket(int run) {
+            return Bytes.getInt(bytes, start + Outbox.HEADER_BYTES + run * Outbox.RUN_BYTES);
+        }
+
+        /** Where that run starts, which after the last is the segment's end. */
+        int from(int run) {
+            int directory = Outbox.HEADER_BYTES + (run == 0 ? runs : run) * Outbox.RUN_BYTES;
+            return start + (run == 0 ? directory : Bytes.getInt(bytes, start + directory - Integer.BYTES));
+        }
+
+        int firstRunFrom(int bucket) {
+            int low = 0;
+            for (int high = runs; low < high; ) {
+                int middle = (low + high) >>> 1;
+                if (bucket(middle) < bucket) low = middle + 1;
+                else high = middle;
+            }
+            return low;
+        }
+    }
+
+    private final List<byte[]> blocks;
+    private final List<Segment> segments = new ArrayList<>();
+
+    Inbox(List<byte[]> blocks, int version) {
+        this.blocks = List.copyOf(blocks);
+        for (int block = 0; block < blocks.size(); block++) {
+            byte[] bytes = block(block);
+            for (int at = 0; at < bytes.length; ) {
+                if (Bytes.getInt(bytes, at) != version)
+                    throw new IllegalStateException(
+                            "job version " + version + " got a block of version " + Bytes.getInt(bytes, at));
+                Segment segment = new Segment(block, bytes, at, Bytes.getInt(bytes, at + Integer.BYTES));
+                segments.add(segment);
+                at = segment.from(segment.runs);
+            }
+        }
+    }
+
+    byte[] block(int block) {
+        return blocks.get(block);
+    }
+
+    /** Adds the runs of the buckets from {@code first} up to {@code limit}, each to what {@code runsOf} gives for its bucket. */
+    void pick(int first, int limit, IntFunction<Runs> runsOf) {
+        for (Segment segment : segments)
+            for (int run = segment.firstRunFrom(first); run < segment.runs && segment.bucket(run) < limit; run++)
+                runsOf.apply(segment.bucket(run)).add(segment.block, segment.from(run), segment.from(run + 1));
+    }
+}

@@ -1,0 +1,83 @@
+package io.tidetable.engine.run;
+
+import io.tidetable.api.Emitter;
+import io.tidetable.api.Flow;
+import io.tidetable.api.MutableTuple;
+import io.tidetable.api.Tuple;
+import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.job.Step;
+import io.tidetable.engine.tuple.Shape;
+import io.tidetable.engine.tuple.Slots;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** One thread's running form of the {@link Step}s after a source or a stage, and the {@link Emitter} that feeds them. */
+class Pipe implements Emitter {
+    private final Slots blank;
+    private final Junction next;
+
+    Pipe(Shape shape, List<Step> steps, Plan plan, Shuffle shuffle) {
+        blank = new Slots(shape);
+        next = new Junction(steps, plan, shuffle);
+    }
+
+    @Override
+    public MutableTuple blank() {
+        return blank.clear();
+    }
+
+    @Override
+    public void emit(Tuple record) {
+        next.accept(checked(record));
+    }
+
+    final Slots checked(Tuple record) {
+        if (record instanceof Slots slots && slots.shape() == blank.shape()) return slots;
+        throw new IllegalArgumentException("only a record of '" + blank.shape().name() + "' can be emitted here");
+    }
+
+    /** Hands a record to each branch. */
+    private static final class Junction {
+        private final Branch[] branches;
+
+        Junction(List<Step> steps, Plan plan, Shuffle shuffle) {
+            branches = steps.stream().map(step -> branch(step, plan, shuffle)).toArray(Branch[]::new);
+        }
+
+        void accept(Slots record) {
+            for (Branch branch : branches) branch.accept(record);
+        }
+
+        private static Branch branch(Step step, Plan plan, Shuffle shuffle) {
+            return switch (step) {
+                case Step.Send(int id) -> {
+                    Plan.Stage stage = plan.stages().get(id);
+                    yield record -> shuffle.send(stage, record);
+                }
+                case Step.Filter(Predicate<Tuple> keep, List<Step> then) -> {
+                    Junction next = new Junction(then, plan, shuffle);
+                    yield record -> {
+                        if (keep.test(record)) next.accept(record);
+                    };
+                }
+                case Step.Mapping(Flow.Mapper mapper, Shape to, List<Step> then) -> {
+                    Junction next = new Junction(then, plan, shuffle);
+                    Slots mapped = new Slots(to);
+                    yield record -> {
+                        mapper.map(record, mapped.clear());
+                        next.accept(mapped);
+                    };
+                }
+                case Step.FlatMapping(Flow.FlatMapper mapper, Shape to, List<Step> then) -> {
+                    Pipe out = new Pipe(to, then, plan, shuffle);
+                    yield record -> mapper.map(record, out);
+                }
+            };
+        }
+    }
+
+    @FunctionalInterface
+    private interface Branch {
+        void accept(Slots record);
+    }
+}

@@ -1,0 +1,88 @@
+package io.tidetable.engine.run;
+
+import io.tidetable.core.port.Program;
+import io.tidetable.core.port.Routing;
+import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.table.ProbeBatch;
+import io.tidetable.engine.tuple.Records;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.PackedReader;
+import java.util.List;
+
+/** One thread's read tasks: checks each event, and runs it through the steps before the first shuffle. */
+final class ReadTask {
+    private static final String STAGE = "(read)";
+
+    private final Plan plan;
+    private final int partitions;
+    private final Shuffle shuffle;
+    private final DeadLetters letters;
+    private final Activity activity;
+    private final Slots[] events;
+    private final Pipe[] pipes;
+
+    ReadTask(Plan plan, int partitions, Shuffle shuffle, DeadLetters letters, Activity activity) {
+        this.plan = plan;
+        this.partitions = partitions;
+        this.shuffle = shuffle;
+        this.letters = letters;
+        this.activity = activity;
+        events = plan.inlets().stream().map(inlet -> new Slots(inlet.shape())).toArray(Slots[]::new);
+        pipes = plan.inlets().stream()
+                .map(inlet -> new Pipe(inlet.shape(), inlet.steps(), plan, shuffle))
+                .toArray(Pipe[]::new);
+    }
+
+    List<byte[]> route(Program.Input input, Routing routing) {
+        shuffle.sendFrom(Outbox.READ_TASK, 0);
+        activity.reading(input.stream());
+        long offset = input.offset();
+        for (byte[] batch : input.batches()) {
+            PackedReader in = new PackedReader(batch, 0, batch.length);
+            while (in.hasMore()) offset = routeSome(input, offset, batch, in);
+        }
+        return shuffle.seal(routing);
+    }
+
+    /** Returns the offset after the events that it took. */
+    private long routeSome(Program.Input input, long first, byte[] batch, PackedReader in) {
+        activity.progress();
+        int source = input.source();
+        boolean live = source >= 0
+                && source < pipes.length
+                && !plan.inlets().get(source).steps().isEmpty();
+        long offset = first;
+        for (; offset < first + ProbeBatch.SIZE && in.hasMore(); offset++) {
+            int from = in.position();
+            int end = batch.length;
+            activity.atOffset(offset);
+            shuffle.mark();
+            try {
+                int length = in.length();
+                from = in.skip(length);
+                end = from + length;
+                if (!live) throw new MalformedException("the job does not read this source");
+                events[source].decode(batch, from, end);
+                Records.check(events[source]);
+                pipes[source].emit(events[source]);
+            } catch (Throwable e) {
+                shuffle.rollBack();
+                in.skip(end - in.position());
+                reject(input, offset, batch, from, end, e);
+            }
+        }
+        shuffle.combine();
+        return offset;
+    }
+
+    private void reject(Program.Input input, long offset, byte[] batch, int from, int end, Throwable thrown) {
+        int source = input.source();
+        String name =
+                source >= 0 && source < pipes.length ? plan.inlets().get(source).name() : "";
+        String cause = "offset " + offset + " of stream '" + input.stream() + "': " + DeadLetters.describe(thrown);
+        int partition = Math.floorMod(input.stream().hashCode() + offset, partitions);
+        shuffle.outbox.addOrdered(
+                partition, Plan.DEAD_LETTER_STAGE, letters.of(cause, STAGE, name, batch, from, end - from));
+    }
+}

@@ -1,0 +1,148 @@
+package io.tidetable.engine.run;
+
+import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.Routing;
+import io.tidetable.core.port.Workers;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * One epoch on one node. In each round every worker takes slices until none is left, combining over all that it takes.
+ * Apart from {@link #work} and {@link #aborted}, all of this belongs to the protocol thread.
+ */
+final class RunningEpoch implements EpochRun {
+    /** What one worker made in a round. */
+    private record Share(List<byte[]> segments, HotKeys hotKeys) {}
+
+    private final CompiledProgram program;
+    private final long epoch;
+    private final List<TaskState> tasks;
+    private final List<Slices.Slice> slices;
+    private final Routing routing;
+    private final Workers workers;
+    private final HotKeys hotKeys;
+    private final List<Runnable> waitingForAbort = new ArrayList<>();
+    private int rounds;
+    private int running;
+    private volatile boolean aborted;
+
+    RunningEpoch(CompiledProgram program, long epoch, List<TaskState> tasks, Routing routing, Workers workers) {
+        this.program = program;
+        this.epoch = epoch;
+        this.tasks = tasks;
+        this.routing = routing;
+        this.workers = workers;
+        slices = Slices.of(tasks, workers.count());
+        hotKeys = new HotKeys(program.plan.tables().size());
+    }
+
+    @Override
+    public void round(List<byte[]> blocks, Consumer<List<byte[]>> then) {
+        if (aborted) return;
+        if (running > 0 || rounds == program.rounds()) throw new IllegalStateException("no round is due");
+        int round = rounds++;
+        Inbox inbox = new Inbox(blocks, program.plan.version());
+        AtomicInteger nextSlice = new AtomicInteger();
+        int count = Math.min(workers.count(), slices.size());
+        List<Share> shares = new ArrayList<>();
+        running = count;
+        for (int i = 0; i < count; i++) {
+            workers.run(
+                    Workers.Urgency.BARRIER,
+                    () -> program.inLane(lane -> work(lane, round, inbox, nextSlice)),
+                    share -> {
+                        shares.add(share);
+                        if (--running > 0) return;
+                        if (aborted) dropVersions();
+                        else then.accept(join(shares));
+                    });
+        }
+    }
+
+    @Override
+    public Result result() {
+        if (aborted || running > 0 || rounds < program.rounds())
+            throw new IllegalStateException("the epoch has not finished");
+        List<Outcome> outcomes = new ArrayList<>();
+        long deadLetters = 0;
+        for (TaskState task : tasks) {
+            task.partition.noteRecords(task.records);
+            deadLetters += task.deadLetters;
+            if (task.records > 0 || !task.updates.isEmpty())
+                outcomes.add(new Outcome(
+                        task.partition.partition(), task.inputs, task.digests(), task.records, task.busyNanos));
+        }
+        return new Result(
+                outcomes, deadLetters, hotKeys.report(program.plan, (double) tasks.size() / program.partitions));
+    }
+
+    @Override
+    public void abort(Runnable done) {
+        aborted = true;
+        waitingForAbort.add(done);
+        if (running == 0) dropVersions();
+    }
+
+    private Share work(Lane lane, int round, Inbox inbox, AtomicInteger nextSlice) {
+        lane.folder.checkNext();
+        for (int next; !aborted && (next = nextSlice.getAndIncrement()) < slices.size(); ) {
+            Slices.Slice slice = slices.get(next);
+            for (Inbox.Runs runs : lane.runs) runs.clear();
+            inbox.pick(slice.firstBucket(), slice.bucketLimit(), bucket -> lane.runs[slice.placeOf(bucket)]);
+            for (int i = 0; i < slice.tasks().size(); i++)
+                run(lane, slice.tasks().get(i), round, inbox, i);
+        }
+        HotKeys found = new HotKeys(program.plan.tables().size());
+        lane.hotKeys.moveTo(found);
+        return new Share(round + 1 < program.rounds() ? lane.shuffle.seal(routing) : List.of(), found);
+    }
+
+    private void run(Lane lane, TaskState task, int round, Inbox inbox, int place) {
+        long start = System.nanoTime();
+        lane.activity.progress();
+        byte[] input = lane.gatherer.gather(inbox, round, lane.runs[2 * place], lane.runs[2 * place + 1]);
+        task.partition.write(() -> {
+            if (round == 0) task.partition.prepareFor(epoch, task.timeMillis);
+            task.inputs.add(lane.folder.run(task, round, input));
+        });
+        task.busyNanos += System.nanoTime() - start;
+    }
+
+    /** One block for each node, out of every worker's segments. */
+    private List<byte[]> join(List<Share> shares) {
+        for (Share share : shares) share.hotKeys.moveTo(hotKeys);
+        List<byte[]> blocks = new ArrayList<>();
+        for (int node = 0; node < shares.getFirst().segments.size(); node++) {
+            int bytes = 0;
+            for (Share share : shares) bytes += share.segments.get(node).length;
+            ByteBuffer block = ByteBuffer.allocate(bytes);
+            for (Share share : shares) block.put(share.segments.get(node));
+            blocks.add(block.array());
+        }
+        return blocks;
+    }
+
+    private void dropVersions() {
+        AtomicInteger next = new AtomicInteger();
+        int count = workers.count();
+        running = count;
+        for (int i = 0; i < count; i++) {
+            workers.run(
+                    Workers.Urgency.BARRIER,
+                    () -> {
+                        for (int task; (task = next.getAndIncrement()) < tasks.size(); )
+                            tasks.get(task).partition.abort(epoch);
+                        return true;
+                    },
+                    _ -> {
+                        if (--running > 0) return;
+                        List<Runnable> waiting = List.copyOf(waitingForAbort);
+                        waitingForAbort.clear();
+                        waiting.forEach(Runnable::run);
+                    });
+        }
+    }
+}

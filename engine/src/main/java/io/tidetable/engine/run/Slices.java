@@ -1,0 +1,46 @@
+package io.tidetable.engine.run;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** A node's tasks, cut into slices of neighbouring partitions. The busiest lately go first, so that none is left for last. */
+final class Slices {
+    static final int MOST_TASKS = 16;
+
+    private static final int PER_WORKER = 8;
+
+    /** Some tasks, and the buckets that are theirs or nobody's. */
+    record Slice(List<TaskState> tasks, int firstBucket, int bucketLimit, long expectedRecords) {
+        /** The place of a bucket among the slice's: two for each task. */
+        int placeOf(int bucket) {
+            for (int i = 0; i < tasks.size(); i++)
+                if (tasks.get(i).partition.partition() == bucket >> 1) return 2 * i + (bucket & 1);
+            throw new IllegalStateException(
+                    "a block holds records of partition " + (bucket >> 1) + ", which has no task here");
+        }
+    }
+
+    private Slices() {}
+
+    /** @param tasks in the order of their partitions */
+    static List<Slice> of(List<TaskState> tasks, int workers) {
+        int size = Math.clamp(tasks.size() / (workers * PER_WORKER), 1, MOST_TASKS);
+        List<Slice> slices = new ArrayList<>();
+        for (int from = 0; from == 0 || from < tasks.size(); from += size) {
+            int to = Math.min(tasks.size(), from + size);
+            List<TaskState> part = List.copyOf(tasks.subList(from, to));
+            long records = 0;
+            for (TaskState task : part) records += task.partition.recentRecords();
+            slices.add(new Slice(part, from == 0 ? 0 : firstBucket(tasks, from), firstBucket(tasks, to), records));
+        }
+        slices.sort(Comparator.comparingLong(Slice::expectedRecords).reversed());
+        return slices;
+    }
+
+    private static int firstBucket(List<TaskState> tasks, int index) {
+        return index == tasks.size()
+                ? Integer.MAX_VALUE
+                : Outbox.orderedBucket(tasks.get(index).partition.partition());
+    }
+}

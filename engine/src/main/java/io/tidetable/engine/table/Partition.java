@@ -1,0 +1,191 @@
+package io.tidetable.engine.table;
+
+import io.tidetable.core.port.Rows;
+import io.tidetable.engine.memory.Bytes;
+import io.tidetable.engine.memory.Gate;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Partitioning;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** All tables of one partition, the epochs that they keep readable, and the gate that guards their memory. */
+public final class Partition implements Rows {
+    private static final VersionedTable[] NO_TABLES = {};
+
+    private record Wish(Retention retention, long checkpointed) {}
+
+    final Store store;
+
+    private final int number;
+    private final Gate gate = new Gate(this::freeAll);
+    private volatile VersionedTable[] tables = NO_TABLES;
+    private volatile Wish wish = new Wish(Retention.EVERYTHING, 0);
+    private volatile Retention retention = Retention.EVERYTHING;
+    private volatile long rowCount;
+    private volatile long recentRecords;
+
+    Partition(int number, Store store) {
+        this.number = number;
+        this.store = store;
+    }
+
+    @Override
+    public int partition() {
+        return number;
+    }
+
+    @Override
+    public byte @Nullable [] read(int table, byte[] key, long epoch, long timeMillis) {
+        long ticket = enterToRead(epoch);
+        try {
+            VersionedTable rows = existing(table);
+            if (rows == null) return null;
+            int head = rows.index.find((int) Partitioning.hash(key, 0, key.length), key, 0, key.length);
+            int version = rows.asOf(head, epoch);
+            if (version == 0) return null;
+            long row = rows.heap.address(version);
+            if (!Version.isLive(row, Version.form(row), timeMillis)) return null;
+            Bytes packed = new Bytes(rows.heap.capacity(version));
+            store.layout(table).pack(row, packed);
+            return packed.toArray();
+        } finally {
+            gate.leave(ticket);
+        }
+    }
+
+    @Override
+    public Cursor scan(int table, long epoch, long timeMillis) {
+        return new ScanCursor(this, table, epoch, timeMillis);
+    }
+
+    @Override
+    public Cursor checkpoint(long since, long epoch) {
+        return new CheckpointCursor(this, since, epoch);
+    }
+
+    @Override
+    public void restore(Catalog catalog, long epoch, byte[] chunk) {
+        store.learn(catalog);
+        overwrite(epoch, () -> new ChunkLoader(this, epoch).load(chunk));
+    }
+
+    @Override
+    public void retain(long oldest, long[] pinned, long checkpointed) {
+        wish = new Wish(new Retention(oldest, pinned.length == 0 ? pinned : pinned.clone()), checkpointed);
+    }
+
+    @Override
+    public long rowCount() {
+        return rowCount;
+    }
+
+    @Override
+    public void close() {
+        gate.close();
+    }
+
+    /** How many records its last epoch had: a guess at how long the next will take. */
+    public long recentRecords() {
+        return recentRecords;
+    }
+
+    public void noteRecords(long records) {
+        recentRecords = records;
+    }
+
+    /** Runs the one writer's work, and returns true, unless the partition is closed. */
+    public boolean write(Runnable work) {
+        long ticket = gate.enterToWrite();
+        if (ticket == Gate.REFUSED) return false;
+        try {
+            work.run();
+            long rows = 0;
+            for (VersionedTable table : tables) if (table != null) rows += table.rows();
+            rowCount = rows;
+            return true;
+        } finally {
+            gate.leave(ticket);
+        }
+    }
+
+    /** Runs a replay or a restore, which writes in place and so ends the life of every earlier epoch. */
+    public void overwrite(long epoch, Runnable work) {
+        boolean open = write(() -> {
+            retention = retention.narrow(new Retention(epoch, new long[0]));
+            reclaim(retention);
+            work.run();
+        });
+        if (!open) throw new GoneException();
+    }
+
+    /** The writer's first step in an epoch: frees what is no longer retained, and sweeps a little. */
+    public void prepareFor(long epoch, long timeMillis) {
+        Wish wanted = wish;
+        reclaim(wanted.retention);
+        for (VersionedTable table : tables) {
+            if (table == null) continue;
+            table.heap.shrink();
+            table.sweeper.step(epoch, timeMillis, Math.min(retention.floor(), epoch - 1), wanted.checkpointed);
+        }
+    }
+
+    public void abort(long epoch) {
+        write(() -> {
+            for (VersionedTable table : tables) if (table != null) table.abort(epoch);
+        });
+    }
+
+    /** Returns a ticket for {@link #leave}. */
+    long enterToRead(long epoch) {
+        long ticket = gate.enterToRead();
+        if (ticket == Gate.REFUSED) throw new GoneException();
+        if (retention.holds(epoch)) return ticket;
+        gate.leave(ticket);
+        throw new GoneException();
+    }
+
+    void leave(long ticket) {
+        gate.leave(ticket);
+    }
+
+    int tableCount() {
+        return tables.length;
+    }
+
+    @Nullable
+    VersionedTable existing(int table) {
+        VersionedTable[] known = tables;
+        return table < known.length ? known[table] : null;
+    }
+
+    /** For the writer. */
+    VersionedTable table(int table) {
+        VersionedTable found = existing(table);
+        if (found != null) return found;
+        VersionedTable[] more = Arrays.copyOf(tables, Math.max(tables.length, table + 1));
+        more[table] = new VersionedTable(store.pool);
+        tables = more;
+        return more[table];
+    }
+
+    private void reclaim(Retention wanted) {
+        if (!freeSealed()) return;
+        // Readers who enter after the flip see the narrower retention, and so never ask for what is collected here.
+        retention = retention.narrow(wanted);
+        for (VersionedTable table : tables) if (table != null) table.collect(retention);
+        gate.flip();
+        freeSealed();
+    }
+
+    private boolean freeSealed() {
+        if (!gate.earlierReadersLeft()) return false;
+        for (VersionedTable table : tables) if (table != null) table.freeSealed();
+        return true;
+    }
+
+    private void freeAll() {
+        for (VersionedTable table : tables) if (table != null) table.close();
+        tables = NO_TABLES;
+        store.forget(this);
+    }
+}

@@ -1,0 +1,58 @@
+package io.tidetable.engine.table;
+
+import io.tidetable.engine.memory.Longs;
+import io.tidetable.engine.memory.Memory;
+
+/**
+ * Brings a batch of rows into the cache before they are folded. Java has no prefetch, so it loads from them in tight
+ * loops, whose misses overlap: first the index slots, then the rows, then the free slots that their copies will take.
+ */
+public final class ProbeBatch {
+    public static final int SIZE = 64;
+
+    private static final int LINE = 64;
+    private static final int MOST_BYTES = 320;
+
+    private final long[] addresses = new long[2 * SIZE];
+
+    @SuppressWarnings("UnusedVariable") // Keeps the loads from being optimised away.
+    private long sink;
+
+    /** Warms the rows with those hashes, out of the first {@code count}, whose entry in {@code tables} is {@code table}. */
+    public void touch(RowEditor editor, int table, int[] tables, long[] hashes, int count) {
+        VersionedTable rows = editor.draft.table();
+        int slots = 0;
+        for (int i = 0; i < count; i++)
+            if (tables[i] == table) addresses[slots++] = rows.index.homeSlot((int) hashes[i]);
+        load(slots, 0);
+        int found = 0;
+        int least = MOST_BYTES;
+        for (int i = 0; i < count; i++) {
+            int head = tables[i] == table ? rows.index.guess((int) hashes[i]) : 0;
+            if (head == 0) continue;
+            addresses[found++] = rows.heap.address(head);
+            least = Math.min(least, rows.heap.capacity(head));
+        }
+        for (int n = 0, fresh; n < slots && !editor.draft.overwrites() && (fresh = rows.heap.upcoming(n)) != 0; n++) {
+            addresses[found++] = rows.heap.address(fresh);
+            least = Math.min(least, rows.heap.capacity(fresh));
+        }
+        load(found, least - 1);
+    }
+
+    void touchHeaders(VersionedTable table, Longs entries, int from, int to) {
+        for (int i = from; i < to; i++) addresses[i - from] = table.heap.address((int) entries.get(i));
+        load(to - from, 0);
+    }
+
+    /** Loads each line from every address up to {@code last} bytes after it. */
+    private void load(int count, int last) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            long address = addresses[i];
+            for (int at = 0; at < last; at += LINE) sum += Memory.getByte(address + at);
+            sum += Memory.getByte(address + last);
+        }
+        sink += sum;
+    }
+}

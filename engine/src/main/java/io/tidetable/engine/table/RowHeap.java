@@ -1,0 +1,169 @@
+package io.tidetable.engine.table;
+
+import io.tidetable.engine.memory.BlockPool;
+import io.tidetable.engine.memory.Longs;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The memory of one table in one partition: pages, each cut into slots of one size. Pages grow with the table, so a
+ * small one wastes little. A slot's reference is its page's number and its place there; 0 is none.
+ *
+ * <p>When many slots of a size lie free, the emptiest pages are marked as draining. Their slots are not used again, the
+ * {@link Sweeper} moves their rows, and they go back to the pool. Only {@link #address} and {@link #capacity} are for readers.
+ */
+final class RowHeap {
+    private static final int SLOT_BITS = 11;
+    private static final int FULL_PAGE_BYTES = 64 << 10;
+
+    private static final class SizeClass {
+        final int slotBytes;
+        final Longs free = new Longs();
+        int slots;
+        int takenThisEpoch;
+        int demand;
+
+        SizeClass(int slotBytes) {
+            this.slotBytes = slotBytes;
+        }
+    }
+
+    private static final class Page {
+        final int number;
+        final int bytes;
+        final SizeClass size;
+        int used;
+        boolean draining;
+
+        Page(int number, int bytes, SizeClass size) {
+            this.number = number;
+            this.bytes = bytes;
+            this.size = size;
+        }
+
+        int slots() {
+            return bytes / size.slotBytes;
+        }
+    }
+
+    private final BlockPool pool;
+    private final Map<Integer, SizeClass> classes = new TreeMap<>();
+    private final Longs spareNumbers = new Longs();
+    private SizeClass recent = new SizeClass(0);
+    private Page[] pages = new Page[4];
+    private int nextNumber = 1;
+    private int drainingPages;
+
+    /** For each page: its address over 256 in the high 40 bits, and its slot size in the low 24. */
+    private volatile long[] places = new long[4];
+
+    RowHeap(BlockPool pool) {
+        this.pool = pool;
+    }
+
+    long address(int reference) {
+        long place = places[reference >>> SLOT_BITS];
+        return (place >>> 24 << 8) + (reference & (1 << SLOT_BITS) - 1) * (place & 0xffffff);
+    }
+
+    int capacity(int reference) {
+        return (int) places[reference >>> SLOT_BITS] & 0xffffff;
+    }
+
+    int allocate(int bytes) {
+        // Steps of 16 bytes up to 512, and of a sixteenth from there.
+        int step = Math.max(16, Integer.highestOneBit(bytes) >> 4);
+        int slotBytes = bytes + step - 1 & -step;
+        if (recent.slotBytes != slotBytes) recent = classes.computeIfAbsent(slotBytes, SizeClass::new);
+        SizeClass size = recent;
+        if (size.free.isEmpty()) addPage(size);
+        int reference = (int) size.free.removeLast();
+        size.takenThisEpoch++;
+        pages[reference >>> SLOT_BITS].used++;
+        return reference;
+    }
+
+    void free(int reference) {
+        Page page = pages[reference >>> SLOT_BITS];
+        page.used--;
+        if (!page.draining) page.size.free.add(reference);
+        else if (page.used == 0) release(page);
+    }
+
+    /** The slot that the n-th allocation from now will probably get, or 0. */
+    int upcoming(int n) {
+        Longs free = recent.free;
+        return n < free.size() ? (int) free.get(free.size() - 1 - n) : 0;
+    }
+
+    boolean isDraining() {
+        return drainingPages > 0;
+    }
+
+    boolean isDraining(int reference) {
+        return pages[reference >>> SLOT_BITS].draining;
+    }
+
+    /** Once an epoch: gives up free slots that recent epochs would not have needed. */
+    void shrink() {
+        for (SizeClass size : classes.values()) {
+            size.demand = Math.max(size.takenThisEpoch, size.demand * 3 / 4);
+            size.takenThisEpoch = 0;
+            int surplus = size.free.size() - size.demand;
+            boolean wasteful = surplus > size.slots / 6 && (surplus >= 16 || surplus == size.slots);
+            if (wasteful) drain(size, surplus);
+        }
+    }
+
+    void close() {
+        for (Page page : pages) if (page != null) pool.free(address(page.number << SLOT_BITS), page.bytes);
+    }
+
+    private void drain(SizeClass size, int surplus) {
+        List<Page> emptiestFirst = Arrays.stream(pages)
+                .filter(page -> page != null && page.size == size && !page.draining)
+                .sorted(Comparator.comparingDouble(page -> (double) page.used / page.slots()))
+                .toList();
+        for (Page page : emptiestFirst) {
+            if (page.slots() > surplus) continue;
+            surplus -= page.slots();
+            size.slots -= page.slots();
+            page.draining = true;
+            drainingPages++;
+        }
+        int kept = 0;
+        for (int i = 0; i < size.free.size(); i++)
+            if (!isDraining((int) size.free.get(i))) size.free.set(kept++, size.free.get(i));
+        size.free.truncate(kept);
+        size.free.trim();
+        for (Page page : emptiestFirst) if (page.draining && page.used == 0) release(page);
+    }
+
+    private void addPage(SizeClass size) {
+        int least = Math.max(BlockPool.LEAST_BYTES, Integer.highestOneBit(size.slotBytes) * 8);
+        long wanted = Long.highestOneBit((long) size.slots * size.slotBytes / 8);
+        int bytes = Math.clamp(wanted, least, Math.max(least, FULL_PAGE_BYTES));
+        long address = pool.allocate(bytes);
+        int number = spareNumbers.isEmpty() ? nextNumber++ : (int) spareNumbers.removeLast();
+        if (number == 1 << (Integer.SIZE - SLOT_BITS)) throw new OutOfMemoryError("a table has outgrown its partition");
+        if (number == pages.length) {
+            pages = Arrays.copyOf(pages, 2 * number);
+            places = Arrays.copyOf(places, 2 * number);
+        }
+        Page page = new Page(number, bytes, size);
+        pages[number] = page;
+        places[number] = address >>> 8 << 24 | size.slotBytes;
+        size.slots += page.slots();
+        for (int slot = page.slots() - 1; slot >= 0; slot--) size.free.add(number << SLOT_BITS | slot);
+    }
+
+    private void release(Page page) {
+        pool.free(address(page.number << SLOT_BITS), page.bytes);
+        pages[page.number] = null;
+        spareNumbers.add(page.number);
+        drainingPages--;
+    }
+}

@@ -1,0 +1,53 @@
+package io.tidetable.engine.table;
+
+import io.tidetable.core.port.Rows;
+import io.tidetable.engine.memory.Bytes;
+
+/** A table's live rows at one epoch: for each, its key and its packed fields, both behind their lengths. */
+final class ScanCursor implements Rows.Cursor {
+    private final Partition partition;
+    private final int table;
+    private final long epoch;
+    private final long timeMillis;
+    private final TableWalk walk;
+    private final Bytes packed = new Bytes();
+
+    ScanCursor(Partition partition, int table, long epoch, long timeMillis) {
+        this.partition = partition;
+        this.table = table;
+        this.epoch = epoch;
+        this.timeMillis = timeMillis;
+        this.walk = new TableWalk(epoch);
+    }
+
+    /** Adds one row in the form of {@link Reply.Page}. */
+    static void addRow(long row, RowLayout layout, Bytes scratch, Bytes out) {
+        int keyLength = Version.keyLength(Version.form(row));
+        out.addVarint(keyLength);
+        out.addMemory(row + Version.HEADER_BYTES, keyLength);
+        scratch.truncate(0);
+        layout.pack(row, scratch);
+        out.addSized(scratch.array(), 0, scratch.size());
+    }
+
+    @Override
+    public byte[] next(int bytes) {
+        Bytes out = new Bytes();
+        long ticket = partition.enterToRead(epoch);
+        try {
+            if (!done())
+                walk.step(partition.existing(table), out, bytes, row -> {
+                    if (Version.isLive(row, Version.form(row), timeMillis))
+                        addRow(row, partition.store.layout(table), packed, out);
+                });
+        } finally {
+            partition.leave(ticket);
+        }
+        return out.toArray();
+    }
+
+    @Override
+    public boolean done() {
+        return walk.done();
+    }
+}

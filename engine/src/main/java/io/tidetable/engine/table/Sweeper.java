@@ -1,0 +1,97 @@
+package io.tidetable.engine.table;
+
+import io.tidetable.engine.memory.Longs;
+import io.tidetable.engine.memory.Memory;
+
+/**
+ * Walks a table a little each epoch, while there is a reason to: it turns expired rows into tombstones, removes
+ * tombstones that nobody needs, and moves rows off draining pages. None of that changes what a read or a fold sees.
+ */
+final class Sweeper {
+    private static final int EPOCHS_PER_PASS = 128;
+    private static final int EPOCHS_PER_DRAINING_PASS = 16;
+    private static final int LEAST_ROWS_PER_EPOCH = 32;
+
+    private final VersionedTable table;
+    private long position;
+    private boolean inspecting;
+
+    // Lower bounds over the rows written or inspected since the last inspecting pass began.
+    private long earliestDeadline = Long.MAX_VALUE;
+    private long earliestTombstone = Long.MAX_VALUE;
+
+    /** Changes up to this epoch may be missing from a delta, since their tombstones are gone. */
+    private volatile long forgottenThrough;
+
+    Sweeper(VersionedTable table) {
+        this.table = table;
+    }
+
+    long forgottenThrough() {
+        return forgottenThrough;
+    }
+
+    void noteDeadline(long timeMillis) {
+        earliestDeadline = Math.min(earliestDeadline, timeMillis);
+    }
+
+    void noteTombstone(long changed) {
+        earliestTombstone = Math.min(earliestTombstone, changed);
+    }
+
+    /** After an abort, which may have brought back rows that a pass saw replaced. */
+    void lookAgain() {
+        noteDeadline(Long.MIN_VALUE);
+    }
+
+    void step(long epoch, long timeMillis, long floor, long checkpointed) {
+        boolean draining = table.heap.isDraining();
+        if (position == 0) {
+            inspecting = earliestDeadline <= timeMillis || earliestTombstone <= Math.min(floor, checkpointed);
+            if (!inspecting && !draining) return;
+            if (inspecting) earliestDeadline = earliestTombstone = Long.MAX_VALUE;
+        }
+        long share = KeyIndex.HASH_LIMIT / (draining ? EPOCHS_PER_DRAINING_PASS : EPOCHS_PER_PASS);
+        long least = KeyIndex.HASH_LIMIT * LEAST_ROWS_PER_EPOCH / (table.index.size() + 1);
+        long end = Math.min(KeyIndex.HASH_LIMIT, position + Math.max(share, least));
+        Longs entries = new Longs();
+        while (position < end) {
+            entries.truncate(0);
+            position = table.index.collect(position, end, entries);
+            for (int i = 0; i < entries.size(); i++) {
+                int hash = KeyIndex.hash(entries.get(i));
+                int head = (int) entries.get(i);
+                boolean stays = !inspecting || inspect(hash, head, epoch, timeMillis, floor, checkpointed);
+                if (stays && table.heap.isDraining(head)) move(hash, head);
+            }
+            if (inspecting) table.index.tidy((int) (position - 1));
+        }
+        position %= KeyIndex.HASH_LIMIT;
+    }
+
+    /** Returns whether the version is still the key's newest. */
+    private boolean inspect(int hash, int head, long epoch, long timeMillis, long floor, long checkpointed) {
+        long row = table.heap.address(head);
+        int form = Version.form(row);
+        long mark = Version.mark(row, form);
+        if (!Version.isTombstone(form)) {
+            if (mark > timeMillis) noteDeadline(mark);
+            else table.publishTombstone(hash, head, epoch, Version.epoch(row), false);
+            return mark > timeMillis;
+        }
+        if (Version.epoch(row) > floor || mark > checkpointed) {
+            noteTombstone(mark);
+            return true;
+        }
+        forgottenThrough = Math.max(forgottenThrough, mark);
+        table.swap(hash, head, 0);
+        return false;
+    }
+
+    private void move(int hash, int head) {
+        int bytes = table.heap.capacity(head);
+        int copy = table.heap.allocate(bytes);
+        Memory.copy(table.heap.address(head), table.heap.address(copy), bytes);
+        table.swap(hash, head, copy);
+    }
+}

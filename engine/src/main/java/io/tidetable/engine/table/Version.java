@@ -1,0 +1,88 @@
+package io.tidetable.engine.table;
+
+import io.tidetable.engine.memory.Memory;
+
+/**
+ * One version of a row, off the heap.
+ *
+ * <pre>
+ *  0  epoch that wrote it
+ *  8  reference to the version before, or 0
+ * 12  form: | fields: 16 | unused: 3 | tombstone: 1 | marked: 1 | key length: 11 |
+ * 16  key
+ *     mark, if marked: when the row expires; for a tombstone, the last epoch that changed the row
+ *     fields, as {@link RowLayout} places them
+ * </pre>
+ *
+ * A version changes only during its own epoch, when readers pass it by. They then read just its first 16 bytes and key.
+ */
+final class Version {
+    static final int HEADER_BYTES = 16;
+    static final int MARKED = 1 << 11;
+    static final int TOMBSTONE = 1 << 12;
+    static final int FIELDS_SHIFT = 16;
+
+    private static final int PREVIOUS = 8;
+    private static final int FORM = 12;
+
+    private Version() {}
+
+    static long epoch(long row) {
+        return Memory.getLong(row);
+    }
+
+    static void setEpoch(long row, long epoch) {
+        Memory.putLong(row, epoch);
+    }
+
+    static int previous(long row) {
+        return Memory.getInt(row + PREVIOUS);
+    }
+
+    static void setPrevious(long row, int reference) {
+        Memory.putInt(row + PREVIOUS, reference);
+    }
+
+    static int form(long row) {
+        return Memory.getInt(row + FORM);
+    }
+
+    static void setForm(long row, int form) {
+        Memory.putInt(row + FORM, form);
+    }
+
+    static int keyLength(int form) {
+        return form & MARKED - 1;
+    }
+
+    static int fieldCount(int form) {
+        return form >>> FIELDS_SHIFT;
+    }
+
+    static boolean isTombstone(int form) {
+        return (form & TOMBSTONE) != 0;
+    }
+
+    static int markOffset(int form) {
+        return HEADER_BYTES + keyLength(form);
+    }
+
+    static int fieldsOffset(int form) {
+        return markOffset(form) + ((form & MARKED) == 0 ? 0 : Long.BYTES);
+    }
+
+    /** The mark, or {@link Long#MAX_VALUE} for a row that never expires. */
+    static long mark(long row, int form) {
+        return (form & MARKED) == 0 ? Long.MAX_VALUE : Memory.getLong(row + markOffset(form));
+    }
+
+    static boolean isLive(long row, int form, long timeMillis) {
+        return (form & (MARKED | TOMBSTONE)) == 0 || (!isTombstone(form) && mark(row, form) > timeMillis);
+    }
+
+    static byte[] key(long row) {
+        byte[] key = new byte[keyLength(form(row))];
+        Memory.read(row + HEADER_BYTES, key, 0, key.length);
+        return key;
+    }
+}

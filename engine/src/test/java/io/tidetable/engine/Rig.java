@@ -1,0 +1,195 @@
+package io.tidetable.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.api.Job;
+import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.Program;
+import io.tidetable.core.port.Routing;
+import io.tidetable.core.port.Rows;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.RowUpdate;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Drives one engine as the protocol would, playing several nodes, and keeps the lineage. Batch time is 1,000 ms an epoch. */
+final class Rig implements AutoCloseable {
+    static final JobSpec NO_PARAMETERS = new JobSpec(new byte[0], List.of());
+
+    record Lineage(Program program, long epoch, List<byte[]> updates, EpochRun.Outcome outcome) {}
+
+    final OffHeapEngine engine = new OffHeapEngine(_ -> this.job, 4096);
+    final Rows[] rows;
+    final List<Lineage> lineage = new ArrayList<>();
+    final List<EpochRun.Result> results = new ArrayList<>();
+    QueuedWorkers workers = new QueuedWorkers(3, Runnable::run);
+    Routing routing;
+    Catalog catalog;
+    Program program;
+    long opened;
+    long committed;
+
+    private final List<List<byte[]>> routed = new ArrayList<>();
+    private final List<RowUpdate> updates = new ArrayList<>();
+    private Job job;
+
+    Rig(Job job, int partitions, int nodes) {
+        rows = IntStream.range(0, partitions).mapToObj(engine::create).toArray(Rows[]::new);
+        routing = new Routing(IntStream.range(0, partitions).map(p -> p % nodes).toArray(), nodes);
+        deploy(job);
+    }
+
+    static long time(long epoch) {
+        return epoch * 1000;
+    }
+
+    void deploy(Job next) {
+        job = next;
+        catalog = engine.describe(NO_PARAMETERS, catalog);
+        program = engine.load(NO_PARAMETERS, catalog, rows.length);
+    }
+
+    Rig send(String source, byte[]... events) {
+        return sendBatch(source, Packing.batch(List.of(events)));
+    }
+
+    Rig sendBatch(String source, byte[] batch) {
+        routed.add(program.route(new Program.Input(catalog.sourceIndex(source), "stream", 0, List.of(batch)), routing));
+        return this;
+    }
+
+    Rig update(String table, String key, RowUpdate.Edit... edits) {
+        updates.add(new RowUpdate(catalog.tableIndex(table), Packing.utf8(key), edits.length == 0, List.of(edits)));
+        return this;
+    }
+
+    /** Opens an epoch, and runs that many of its rounds. */
+    List<EpochRun> run(int rounds) {
+        opened++;
+        List<EpochRun> runs = new ArrayList<>();
+        for (int node = 0; node < routing.nodes(); node++) {
+            List<Program.Task> tasks = new ArrayList<>();
+            for (Rows partition : rows)
+                if (routing.nodeOfPartition()[partition.partition()] == node)
+                    tasks.add(new Program.Task(partition, updatesOf(partition.partition())));
+            runs.add(program.begin(opened, time(opened), tasks, routing, workers));
+        }
+        List<List<byte[]>> sent = List.copyOf(routed);
+        routed.clear();
+        for (int round = 0; round < rounds; round++) {
+            List<List<byte[]>> next = new ArrayList<>();
+            for (int node = 0; node < runs.size(); node++) {
+                int receiver = node;
+                runs.get(node)
+                        .round(sent.stream().map(blocks -> blocks.get(receiver)).toList(), next::add);
+                workers.finish();
+            }
+            sent = next;
+        }
+        return runs;
+    }
+
+    long commit() {
+        results.clear();
+        for (EpochRun run : run(program.rounds())) results.add(run.result());
+        for (EpochRun.Result result : results)
+            for (EpochRun.Outcome outcome : result.outcomes())
+                lineage.add(new Lineage(program, opened, updatesOf(outcome.partition()), outcome));
+        updates.clear();
+        committed = opened;
+        return committed;
+    }
+
+    /** Drops the epoch's input too. */
+    void abortAfter(int rounds) {
+        for (EpochRun run : run(rounds)) run.abort(() -> {});
+        workers.finish();
+        updates.clear();
+    }
+
+    void retain(long oldest, long checkpointed, long... pins) {
+        for (Rows partition : rows) partition.retain(oldest, pins, checkpointed);
+    }
+
+    /** Replays a partition's lineage after that epoch onto other rows, and checks each digest. */
+    void replay(Rows onto, long after) {
+        for (Lineage entry : lineage) {
+            if (entry.epoch <= after || entry.outcome.partition() != onto.partition()) continue;
+            assertThat(entry.program.replay(
+                            entry.epoch,
+                            time(entry.epoch),
+                            new Program.Task(onto, entry.updates),
+                            entry.outcome.inputs()))
+                    .as("digests of epoch %d", entry.epoch)
+                    .isEqualTo(entry.outcome.digests());
+        }
+    }
+
+    /** Loses every partition, and rebuilds it from its lineage alone. */
+    void recoverAll() {
+        for (int p = 0; p < rows.length; p++) {
+            rows[p].close();
+            rows[p] = engine.create(p);
+            replay(rows[p], 0);
+        }
+    }
+
+    List<Object> read(String table, String key) {
+        return read(table, key, committed);
+    }
+
+    List<Object> read(String table, String key, long epoch) {
+        int number = catalog.tableIndex(table);
+        byte[] bytes = Packing.utf8(key);
+        byte[] row = rows[Partitioning.of(number, bytes, rows.length)].read(number, bytes, epoch, time(epoch));
+        return row == null ? null : Packing.unpack(catalog.tables().get(number).fields(), row);
+    }
+
+    Map<String, List<Object>> scan(String table, long epoch) {
+        Map<String, List<Object>> found = new HashMap<>();
+        for (Rows partition : rows)
+            for (byte[] page : drain(partition.scan(catalog.tableIndex(table), epoch, time(epoch)), 2000))
+                addPage(table, page, found);
+        return found;
+    }
+
+    void addPage(String table, byte[] page, Map<String, List<Object>> found) {
+        for (PackedReader in = new PackedReader(page, 0, page.length); in.hasMore(); ) {
+            String key = new String(Packing.sized(page, in), StandardCharsets.UTF_8);
+            List<Object> row = Packing.unpack(
+                    catalog.tables().get(catalog.tableIndex(table)).fields(), Packing.sized(page, in));
+            if (found.put(key, row) != null) throw new AssertionError(key + " was scanned twice");
+        }
+    }
+
+    static List<byte[]> drain(Rows.Cursor cursor, int bytes) {
+        List<byte[]> chunks = new ArrayList<>();
+        while (!cursor.done()) chunks.add(cursor.next(bytes));
+        return chunks;
+    }
+
+    long rowCount() {
+        return Arrays.stream(rows).mapToLong(Rows::rowCount).sum();
+    }
+
+    @Override
+    public void close() {
+        engine.close();
+        assertThat(engine.memoryBytes()).as("memory left after close").isZero();
+    }
+
+    private List<byte[]> updatesOf(int partition) {
+        return updates.stream()
+                .filter(update -> Partitioning.of(update.table(), update.key(), rows.length) == partition)
+                .map(RowUpdate.CODEC::encode)
+                .toList();
+    }
+}
