@@ -2,6 +2,7 @@ package io.tidetable.core;
 
 import io.tidetable.core.epoch.Intake;
 import io.tidetable.core.epoch.Runner;
+import io.tidetable.core.epoch.SourcePlanner;
 import io.tidetable.core.history.Checkpointer;
 import io.tidetable.core.history.Keeper;
 import io.tidetable.core.history.Replicas;
@@ -45,6 +46,7 @@ final class Roles {
     private final GroupCommit groupCommit;
     private final Updates updates;
     private final Intake intake;
+    private final SourcePlanner sources;
     private final Runner runner;
     private final Reads reads;
     private final Scans scans;
@@ -65,6 +67,7 @@ final class Roles {
         groupCommit = new GroupCommit(context);
         updates = new Updates(context, lease, replicas, logs, groupCommit);
         intake = new Intake(context, lease, programs, () -> logs.pendingBytes() > 0);
+        sources = new SourcePlanner(context);
         runner = new Runner(context, programs, replicas, updates, keeper, this::reconcile);
         reads = new Reads(context, lease, replicas);
         scans = new Scans(context, reads);
@@ -87,6 +90,7 @@ final class Roles {
         logs.reconcile();
         groupCommit.reconcile();
         updates.reconcile();
+        sources.reconcile();
         intake.reconcile();
         copies.reconcile();
         keeper.reconcile();
@@ -118,7 +122,8 @@ final class Roles {
         List<String> problems = Stream.of(
                         replicas.problems(),
                         logs.problems(),
-                        context.ports().engine().problems())
+                        context.ports().engine().problems(),
+                        context.ports().sources().problems())
                 .flatMap(List::stream)
                 .toList();
         context.tellController(new ToController.Heartbeat(

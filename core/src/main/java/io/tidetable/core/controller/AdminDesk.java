@@ -124,7 +124,9 @@ final class AdminDesk {
             Consumer<Catalog> accepted) {
         Supplier<Described> work = () -> {
             try {
-                return new Described(office.ports().engine().describe(job, previous), "");
+                Catalog catalog = office.ports().engine().describe(job, previous);
+                office.ports().sources().check(job.parameters(), catalog);
+                return new Described(catalog, "");
             } catch (IllegalArgumentException e) {
                 return new Described(null, String.valueOf(e.getMessage()));
             }

@@ -189,6 +189,7 @@ final class Barrier {
         phase = Phase.WAITING;
         Map<Peer, Long> covered = new HashMap<>();
         manifest.leftBehindNanos().forEach((peer, age) -> covered.put(peer, tickNanos - age));
+        reports.forEach((peer, report) -> roster.fetched(peer, tickNanos - report.unfetchedNanos()));
         roster.covered(covered);
     }
 

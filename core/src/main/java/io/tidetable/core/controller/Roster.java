@@ -27,6 +27,9 @@ final class Roster {
 
         /** All input that reached it before this is committed. */
         long coveredNanos;
+
+        /** All that its sources held before this has reached the cluster. */
+        long fetchedNanos;
     }
 
     private final Office office;
@@ -36,6 +39,7 @@ final class Roster {
     private final Peer predecessor;
     private long lookedNanos;
     private long horizonNanos;
+    private long freshNanos;
     private long horizonEpoch;
     private boolean first = true;
 
@@ -45,6 +49,7 @@ final class Roster {
         predecessor = state.controller();
         lookedNanos = office.now();
         horizonNanos = Lease.never(lookedNanos);
+        freshNanos = horizonNanos;
     }
 
     /** Call after each decision. */
@@ -55,6 +60,7 @@ final class Roster {
             Contact contact = new Contact();
             // A newcomer has taken no input yet. Of the others nothing is known.
             contact.coveredNanos = first ? horizonNanos : office.now();
+            contact.fetchedNanos = contact.coveredNanos;
             // An election took place because the predecessor fell silent.
             if (first && member.peer().equals(predecessor))
                 contact.silentNanos = office.tuning().suspectAfter().toNanos() / 2;
@@ -112,6 +118,11 @@ final class Roster {
         return heartbeatsSince(Long.MIN_VALUE);
     }
 
+    void fetched(Peer member, long upToNanos) {
+        Contact contact = contacts.get(member);
+        if (contact != null) contact.fetchedNanos = upToNanos;
+    }
+
     /** R11: the committed epoch holds each of these members' input up to that moment. The horizon is the earliest of all. */
     void covered(Map<Peer, Long> upToNanos) {
         long earliest = office.now();
@@ -122,13 +133,17 @@ final class Roster {
             earliest = Math.min(earliest, contact.coveredNanos);
         }
         horizonNanos = Math.max(horizonNanos, earliest);
+        long fetched = contacts.values().stream()
+                .mapToLong(contact -> contact.fetchedNanos)
+                .reduce(horizonNanos, Math::min);
+        freshNanos = Math.max(freshNanos, fetched);
         horizonEpoch = state.committed();
         long majority = majorityHeardNanos();
         contacts.forEach((peer, contact) -> grant(peer, contact, majority));
     }
 
-    long horizonNanos() {
-        return horizonNanos;
+    long freshNanos() {
+        return freshNanos;
     }
 
     /** A heartbeat was sent before it was heard, so moving a time by that difference can only make it earlier than it was. */
@@ -136,7 +151,10 @@ final class Roster {
         if (contact.heartbeat == null) return;
         long toMemberClock = contact.heartbeat.sentNanos() - contact.heardNanos;
         long until = Math.min(contact.heardNanos, majorityNanos) + Lease.LENGTH.toNanos();
-        office.send(peer, new ToMember.Lease(until + toMemberClock, horizonEpoch, horizonNanos + toMemberClock));
+        office.send(
+                peer,
+                new ToMember.Lease(
+                        until + toMemberClock, horizonEpoch, horizonNanos + toMemberClock, freshNanos + toMemberClock));
     }
 
     /** P7: a controller that is itself cut off must not keep its side's leases alive. */

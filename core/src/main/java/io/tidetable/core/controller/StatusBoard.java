@@ -44,7 +44,7 @@ public final class StatusBoard {
                         .map(ToController.Heartbeat::load)
                         .orElse(NO_LOAD));
         Status.Partitions partitions = partitions(state, nodes);
-        long lagNanos = office.now() - roster.horizonNanos();
+        long lagNanos = office.now() - roster.freshNanos();
         boolean fresh = lagNanos <= 2 * state.intervalNanos();
         List<String> problems = new ArrayList<>();
         if (!awaited.isEmpty())

@@ -189,7 +189,12 @@ public final class Intake {
             bytes += attempt.bytes;
         }
         context.tellController(new ToController.Report(
-                answered.tick(), ranges, now - oldest, hasUpdates.getAsBoolean(), context.memoryFull()));
+                answered.tick(),
+                ranges,
+                now - oldest,
+                context.ports().sources().backlogNanos(),
+                hasUpdates.getAsBoolean(),
+                context.memoryFull()));
     }
 
     public long backlogBytes() {

@@ -11,11 +11,13 @@ public final class Lease {
     private final Context context;
     private volatile long untilNanos;
     private long horizonNanos;
+    private long freshNanos;
 
     public Lease(Context context) {
         this.context = context;
         untilNanos = context.now();
         horizonNanos = never(context.now());
+        freshNanos = horizonNanos;
     }
 
     /** A horizon that is older than any input. */
@@ -25,7 +27,9 @@ public final class Lease {
 
     public void renew(ToMember.Lease lease) {
         untilNanos = Math.max(untilNanos, lease.untilNanos());
-        if (lease.epoch() <= context.state().committed()) horizonNanos = Math.max(horizonNanos, lease.horizonNanos());
+        if (lease.epoch() > context.state().committed()) return;
+        horizonNanos = Math.max(horizonNanos, lease.horizonNanos());
+        freshNanos = Math.max(freshNanos, lease.freshNanos());
     }
 
     /** P7: writes need it. Any thread. */
@@ -36,5 +40,10 @@ public final class Lease {
     /** All input that reached the cluster before this moment is in the committed epoch. */
     public long horizonNanos() {
         return horizonNanos;
+    }
+
+    /** R11: the horizon, held back by input that waits outside. Only staleness uses it, so that nothing waits for Kafka. */
+    public long freshNanos() {
+        return freshNanos;
     }
 }

@@ -41,10 +41,12 @@ public sealed interface ToController extends Message {
      *
      * @param ranges input whose blocks are on their way to the owners
      * @param backlogNanos the age of the oldest input that is in no range; 0 if there is none
+     * @param unfetchedNanos the age of the oldest input that may still wait outside, in Kafka
      * @param hasUpdates whether logged updates wait for an epoch
      * @param full whether its memory is at the limit
      */
-    record Report(long tick, List<Range> ranges, long backlogNanos, boolean hasUpdates, boolean full)
+    record Report(
+            long tick, List<Range> ranges, long backlogNanos, long unfetchedNanos, boolean hasUpdates, boolean full)
             implements ToController {}
 
     /** One attempt of a read task. */

@@ -9,4 +9,18 @@ public record Ports(
         Journal journal,
         PieceStore pieces,
         ClusterMark mark,
-        Engine engine) {}
+        Engine engine,
+        Sources sources) {
+    /** For a node that fetches no input itself. */
+    public Ports(
+            Host host,
+            Workers workers,
+            Links links,
+            ControlLog controlLog,
+            Journal journal,
+            PieceStore pieces,
+            ClusterMark mark,
+            Engine engine) {
+        this(host, workers, links, controlLog, journal, pieces, mark, engine, Sources.NONE);
+    }
+}

@@ -89,6 +89,6 @@ public final class Forwarder {
         return new Reply.StatusReport(
                 id,
                 StatusBoard.lastKnown(
-                        state, context.ports().controlLog().voters(), problems, context.now() - lease.horizonNanos()));
+                        state, context.ports().controlLog().voters(), problems, context.now() - lease.freshNanos()));
     }
 }

@@ -81,7 +81,7 @@ public final class Reads {
                 served,
                 layout.routing().nodeOfPartition(),
                 layout.owners().indexOf(context.self()),
-                lease.horizonNanos() + 2 * state.intervalNanos());
+                lease.freshNanos() + 2 * state.intervalNanos());
     }
 
     public long oldestReadable() {

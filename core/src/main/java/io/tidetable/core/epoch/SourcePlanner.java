@@ -1,0 +1,42 @@
+package io.tidetable.core.epoch;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.port.Sources;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Member;
+import io.tidetable.core.state.StreamId;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** Tells this node's {@link Sources} what to fetch, and with whom. */
+public final class SourcePlanner implements Sources.Positions {
+    private final Context context;
+    private List<Member> members = List.of();
+    private int jobVersion = -1;
+
+    public SourcePlanner(Context context) {
+        this.context = context;
+    }
+
+    public void reconcile() {
+        ClusterState state = context.state();
+        if (jobVersion == state.job().number() && members.equals(List.copyOf(state.members()))) return;
+        jobVersion = state.job().number();
+        members = List.copyOf(state.members());
+        List<String> nodes = members.stream()
+                .filter(member -> !member.draining())
+                .map(Member::name)
+                .sorted()
+                .toList();
+        var plan =
+                new Sources.Plan(state.job().spec().parameters(), state.job().catalog(), nodes, state.intervalMillis());
+        context.ports().sources().follow(plan, this);
+    }
+
+    @Override
+    public void ask(int source, String stream, LongConsumer nextOffset) {
+        context.host()
+                .execute(() -> nextOffset.accept(
+                        context.state().stream(new StreamId(source, stream)).next()));
+    }
+}
