@@ -16,6 +16,7 @@
     <module>control</module>
     <module>client</module>
     <module>gateway</module>
+    <module>kafka</module>
     <module>node</module>
     <module>simulator</module>
     <module>examples/tidewater</module>
@@ -26,6 +27,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <kafka.version>4.4.0</kafka.version>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:DoNotCallSuggester:OFF</errorprone>
   </properties>
 
@@ -69,6 +71,11 @@
       <dependency>
         <groupId>io.tidetable</groupId>
         <artifactId>tidetable-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidetable</groupId>
+        <artifactId>tidetable-kafka</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,201 @@
+package io.tidetable.kafka;
+
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.ConflictException;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Tidetable;
+import io.tidetable.core.port.Sources;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One source on this node. Its thread watches the topic's partitions and their ends, and keeps the share read. */
+final class Feed implements AutoCloseable {
+    /** What a feed is made for. Any change makes a new one. */
+    record Task(
+            SourceSettings settings, List<String> nodes, String self, long patienceNanos, Sources.Positions positions) {
+        /** The stream's committed offset, or one a moment old. */
+        CompletableFuture<Long> position(String stream) {
+            var position = new CompletableFuture<Long>();
+            positions.ask(settings.sourceNumber(), stream, position::complete);
+            return position;
+        }
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+    private static final Duration PROBE = Duration.ofMillis(250);
+    private static final int PROBES_PER_DESCRIBE = 4;
+    private static final int MAX_PROBLEMS = 8;
+
+    private final Task task;
+    private final SourceSettings settings;
+    private final ClientOptions clientOptions;
+    private final Thread thread;
+    private final long createdNanos = System.nanoTime();
+    private @Nullable Topic topic;
+    private volatile @Nullable Share share;
+    /** Null until the topic is known. */
+    private volatile @Nullable Map<TopicPartition, Progress> partitions;
+
+    private volatile @Nullable String trouble;
+    private volatile boolean closed;
+
+    Feed(Task task, ClientOptions clientOptions) {
+        this.task = task;
+        this.settings = task.settings();
+        this.clientOptions = clientOptions;
+        this.thread = Thread.ofPlatform()
+                .name("kafka-" + settings.source().name())
+                .daemon()
+                .unstarted(this::run);
+        thread.start();
+    }
+
+    Task task() {
+        return task;
+    }
+
+    long backlogNanos() {
+        long now = System.nanoTime();
+        Map<TopicPartition, Progress> known = partitions;
+        if (known == null) return now - createdNanos + task.patienceNanos();
+        return known.values().stream()
+                .mapToLong(progress -> progress.backlogNanos(now))
+                .max()
+                .orElse(0);
+    }
+
+    long lagOffsets() {
+        Map<TopicPartition, Progress> known = partitions;
+        return known == null
+                ? 0
+                : known.values().stream().mapToLong(Progress::lagOffsets).sum();
+    }
+
+    List<String> problems() {
+        Share reading = share;
+        List<String> problems = new ArrayList<>(Stream.ofNullable(trouble).toList());
+        if (reading != null) reading.problems().limit(MAX_PROBLEMS).forEach(problems::add);
+        long backlogNanos = backlogNanos();
+        if (backlogNanos > task.patienceNanos() && lagOffsets() > 0) {
+            problems.add(String.format(
+                    Locale.ROOT, "%,d offsets and %.1f s or more behind", lagOffsets(), backlogNanos / 1e9));
+        }
+        return problems;
+    }
+
+    private void run() {
+        try {
+            while (!closed) {
+                try (Tidetable cluster = Tidetable.connect(clientOptions);
+                        var brokers = new Brokers(settings)) {
+                    watch(cluster, brokers);
+                } catch (RuntimeException e) {
+                    report("cannot start", e);
+                    Thread.sleep(PROBE.multipliedBy(PROBES_PER_DESCRIBE));
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Readers go on through a failed probe: Kafka's consumer finds its way back by itself. */
+    private void watch(Tidetable cluster, Brokers brokers) throws InterruptedException {
+        try {
+            for (long probe = 0; !closed; probe++) {
+                try {
+                    if (share == null || probe % PROBES_PER_DESCRIBE == 0) follow(brokers.describe(), cluster, brokers);
+                    probeEnds(brokers);
+                    trouble = null;
+                } catch (ExecutionException | RuntimeException e) {
+                    report("cannot follow topic " + settings.topic(), e);
+                }
+                Thread.sleep(PROBE);
+            }
+        } finally {
+            stopReading();
+            var _ = Thread.interrupted();
+        }
+    }
+
+    private void follow(Topic now, Tidetable cluster, Brokers brokers) throws ExecutionException, InterruptedException {
+        if (!now.equals(topic)) {
+            stopReading();
+            Map<TopicPartition, Progress> own = new LinkedHashMap<>();
+            for (TopicPartition partition : now.share(task.nodes(), task.self())) {
+                own.put(partition, new Progress(System.nanoTime(), task.patienceNanos()));
+            }
+            partitions = own;
+            topic = now;
+        }
+        Map<TopicPartition, Progress> own = partitions;
+        if (share != null || own == null) return;
+        if (cluster.map().catalog().sources().size() <= settings.sourceNumber())
+            cluster.refresh().get();
+        if (!own.isEmpty() && task.position(now.startStream()).get() == 0) {
+            if (!own.containsKey(new TopicPartition(now.name(), 0))) return;
+            if (cluster.position(settings.source().name(), now.startStream()).get() == 0)
+                commitStart(now, cluster, brokers);
+        }
+        share = new Share(task, now, own, cluster);
+    }
+
+    /** Done once for a topic, so that a restart never skips to a later "latest", and a later partition is read whole. */
+    private void commitStart(Topic now, Tidetable cluster, Brokers brokers)
+            throws ExecutionException, InterruptedException {
+        var nothing = new EventBatch(settings.schema());
+        List<CompletableFuture<?>> sends = new ArrayList<>();
+        brokers.startOffsets(now)
+                .forEach((partition, offset) ->
+                        sends.add(cluster.send(now.stream(partition.partition()), 0, offset, nothing)));
+        for (CompletableFuture<?> send : sends) {
+            try {
+                send.get();
+            } catch (ExecutionException e) {
+                // A conflict means that an earlier try got this far, and its choice stands.
+                if (!(e.getCause() instanceof ConflictException)) throw e;
+            }
+        }
+        cluster.send(now.startStream(), 0, 1, nothing).get();
+    }
+
+    private void probeEnds(Brokers brokers) throws ExecutionException, InterruptedException {
+        Map<TopicPartition, Progress> own = partitions;
+        if (own == null || own.isEmpty()) return;
+        long askedNanos = System.nanoTime();
+        brokers.offsets(own.keySet(), OffsetSpec.latest())
+                .forEach((partition, end) ->
+                        Objects.requireNonNull(own.get(partition)).onEnd(end, askedNanos));
+    }
+
+    private void stopReading() {
+        Share reading = share;
+        if (reading != null) reading.close();
+        share = null;
+    }
+
+    private void report(String what, Exception failure) {
+        String text = what + ": " + settings.explain(failure);
+        if (!closed && trouble == null) LOG.warn("{} {}", settings, text);
+        trouble = text;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        thread.interrupt();
+    }
+}

@@ -1,0 +1,107 @@
+package io.tidetable.kafka;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.core.port.Sources;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/**
+ * Reads this node's share of the Kafka topics that the job's parameters name, and sends each partition into the cluster
+ * as a stream. So offsets commit with the epoch, and Kafka is told nothing.
+ */
+public final class KafkaSources implements Sources, AutoCloseable {
+    /** P6. */
+    private static final int FRESH_INTERVALS = 2;
+
+    private final String self;
+    private final ClientOptions clientOptions;
+    private final MeterRegistry meters;
+    private final Map<String, Feed> feeds = new ConcurrentHashMap<>();
+    private boolean closed;
+
+    /** Starts no thread and opens no connection until a plan names a topic. */
+    public KafkaSources(String self, ClientOptions clientOptions, MeterRegistry meters) {
+        this.self = self;
+        this.clientOptions = clientOptions;
+        this.meters = meters;
+    }
+
+    @Override
+    public void check(List<JobSpec.Parameter> parameters, Catalog catalog) {
+        SourceSettings.parseAll(parameters, catalog);
+    }
+
+    @Override
+    public synchronized void follow(Plan plan, Positions positions) {
+        if (closed) return;
+        long patienceNanos = TimeUnit.MILLISECONDS.toNanos((long) FRESH_INTERVALS * plan.intervalMillis());
+        Map<String, Feed.Task> tasks = new HashMap<>();
+        if (plan.nodes().contains(self)) {
+            for (SourceSettings settings : SourceSettings.parseAll(plan.parameters(), plan.catalog())) {
+                tasks.put(
+                        settings.source().name(),
+                        new Feed.Task(settings, plan.nodes(), self, patienceNanos, positions));
+            }
+        }
+        feeds.forEach((source, feed) -> {
+            if (feed.task().equals(tasks.get(source))) return;
+            feeds.remove(source);
+            feed.close();
+        });
+        tasks.forEach((source, task) -> {
+            feeds.computeIfAbsent(source, absent -> new Feed(task, clientOptions));
+            gauge(
+                    "tidetable.kafka.lag.offsets",
+                    "Offsets that Kafka holds and no epoch has committed",
+                    source,
+                    Feed::lagOffsets);
+            gauge(
+                    "tidetable.kafka.backlog.seconds",
+                    "Age of the oldest record that may not have been read",
+                    source,
+                    feed -> feed.backlogNanos() / 1e9);
+        });
+    }
+
+    /** Registering a gauge again changes nothing, so it looks its feed up each time. */
+    private void gauge(String name, String description, String source, ToDoubleFunction<Feed> value) {
+        Gauge.builder(
+                        name,
+                        () -> Stream.ofNullable(feeds.get(source))
+                                .mapToDouble(value)
+                                .sum())
+                .description(description)
+                .tag("source", source)
+                .register(meters);
+    }
+
+    @Override
+    public long backlogNanos() {
+        return feeds.values().stream().mapToLong(Feed::backlogNanos).max().orElse(0);
+    }
+
+    @Override
+    public List<String> problems() {
+        List<String> problems = new ArrayList<>();
+        feeds.forEach((source, feed) ->
+                feed.problems().forEach(problem -> problems.add(feed.task().settings() + ": " + problem)));
+        return problems;
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        feeds.values().forEach(Feed::close);
+        feeds.clear();
+    }
+}

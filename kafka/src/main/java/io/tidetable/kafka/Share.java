@@ -1,0 +1,61 @@
+package io.tidetable.kafka;
+
+import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.Tidetable;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+
+/** The partitions of a topic that this node reads, and the threads that read them. */
+final class Share implements AutoCloseable {
+    /** Uncommitted input of one source on one node. */
+    private static final int PENDING_BYTES = 32 << 20;
+
+    private final List<PartitionStream> streams = new ArrayList<>();
+    private final Map<Reader, Thread> readers = new LinkedHashMap<>();
+
+    Share(Feed.Task task, Topic topic, Map<TopicPartition, Progress> partitions, Tidetable cluster) {
+        SourceSettings settings = task.settings();
+        var options = ProducerOptions.of(settings.source().name())
+                .withPendingBytes(PENDING_BYTES / Math.max(1, partitions.size()));
+        partitions.forEach((partition, progress) -> streams.add(new PartitionStream(
+                partition,
+                progress,
+                cluster,
+                task::position,
+                options.withStream(topic.stream(partition.partition()), 0))));
+        int threads = Math.min(settings.readers(), streams.size());
+        for (int i = 0; i < threads; i++) {
+            List<PartitionStream> own = new ArrayList<>();
+            for (int at = i; at < streams.size(); at += threads) own.add(streams.get(at));
+            var reader = new Reader(settings, own);
+            readers.put(
+                    reader,
+                    Thread.ofPlatform()
+                            .name("kafka-" + settings.source().name() + "-" + i)
+                            .daemon()
+                            .start(reader));
+        }
+    }
+
+    /** Any thread. */
+    Stream<String> problems() {
+        return Stream.concat(
+                        readers.keySet().stream().map(Reader::problem),
+                        streams.stream().map(PartitionStream::problem))
+                .filter(Objects::nonNull);
+    }
+
+    /** Does not wait: a reader that goes on a little beside its successor does no harm (R1). */
+    @Override
+    public void close() {
+        readers.forEach((reader, thread) -> {
+            reader.stop();
+            thread.interrupt();
+        });
+    }
+}

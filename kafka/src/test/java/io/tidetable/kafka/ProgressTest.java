@@ -1,0 +1,60 @@
+package io.tidetable.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class ProgressTest {
+    private final Progress progress = new Progress(0, millis(1000));
+
+    private static long millis(long millis) {
+        return TimeUnit.MILLISECONDS.toNanos(millis);
+    }
+
+    @Test
+    void isStaleUntilItKnowsBetter() {
+        progress.onCaughtUp(0);
+        assertThat(progress.backlogNanos(0)).isEqualTo(millis(1000));
+    }
+
+    @Test
+    void anIdlePartitionHasNoBacklog() {
+        progress.onRewound(7);
+        progress.onEnd(7, millis(5000));
+        progress.onCaughtUp(millis(5100));
+        assertThat(progress.backlogNanos(millis(5100))).isZero();
+        assertThat(progress.lagOffsets()).isZero();
+    }
+
+    @Test
+    void aBacklogIsAsOldAsTheLastEndThatWasReached() {
+        progress.onRewound(0);
+        for (int second = 1; second <= 5; second++) progress.onEnd(second * 100L, millis(second * 1000L));
+        progress.onHanded(250, millis(5000));
+        progress.onCaughtUp(millis(5000));
+        assertThat(progress.backlogNanos(millis(5000))).isEqualTo(millis(3000));
+        progress.onCommitted(250);
+        assertThat(progress.lagOffsets()).isEqualTo(250);
+    }
+
+    @Test
+    void aSilentBrokerIsNotAnIdleOne() {
+        progress.onRewound(0);
+        progress.onEnd(0, 0);
+        progress.onCaughtUp(millis(3000));
+        assertThat(progress.backlogNanos(millis(3000))).isEqualTo(millis(3000));
+    }
+
+    @Test
+    void whatIsHandedOverCountsOnlyOnceItIsLateOrTakenBack() {
+        progress.onRewound(0);
+        progress.onHanded(10, 0);
+        progress.onEnd(10, millis(600));
+        assertThat(progress.backlogNanos(millis(600))).isZero();
+        progress.onEnd(10, millis(1500));
+        assertThat(progress.backlogNanos(millis(1500))).isEqualTo(millis(1500));
+        progress.onRewound(0);
+        assertThat(progress.backlogNanos(millis(1600))).isEqualTo(millis(1600));
+    }
+}
