@@ -5,6 +5,7 @@ import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Ports;
+import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.node.client.ClientPolicy;
 import io.tidetable.node.client.ClientPort;
 import io.tidetable.node.link.PeerTrust;

@@ -5,6 +5,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidetable.control.ControlConfig;
 import io.tidetable.control.RatisControlLog;
 import io.tidetable.core.Node;
+import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.gateway.Gateway;
 import io.tidetable.gateway.GatewayConfig;
 import io.tidetable.gateway.access.Accounts;
