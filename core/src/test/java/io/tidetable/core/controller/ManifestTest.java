@@ -1,0 +1,58 @@
+package io.tidetable.core.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Span;
+import io.tidetable.core.state.StreamId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ManifestTest {
+    private static final Peer A = new Peer("a", 1, "a:1");
+    private static final Peer B = new Peer("b", 2, "b:1");
+
+    private static ToController.Range range(String stream, long from, long to, long attempt) {
+        return new ToController.Range(
+                new StreamId(0, stream), new Span(from, to, 0), attempt, (int) (to - from), 1000 + attempt);
+    }
+
+    private static Manifest manifest(List<ToController.Range> fromA, List<ToController.Range> fromB) {
+        Map<Peer, ToController.Report> reports = new LinkedHashMap<>();
+        reports.put(A, new ToController.Report(1, fromA, 0, false, false));
+        reports.put(B, new ToController.Report(1, fromB, 0, false, false));
+        return Manifest.of(reports, new ClusterState(), true);
+    }
+
+    @Test
+    void ofTwoFinishedAttemptsOnlyTheFirstToReportCounts() {
+        Manifest manifest = manifest(List.of(range("s", 0, 10, 7)), List.of(range("s", 0, 10, 8)));
+
+        assertThat(manifest.attempts()).containsExactly(new ToRunner.AttemptId(1, 7));
+        assertThat(manifest.events()).isEqualTo(10);
+        assertThat(manifest.discarded()).isEqualTo(1);
+        assertThat(manifest.leftBehindNanos()).containsEntry(B, 0L);
+    }
+
+    @Test
+    void anOverlapOrAGapIsLeftBehindAndHoldsTheHorizon() {
+        Manifest manifest = manifest(List.of(range("s", 0, 10, 1), range("t", 5, 6, 2)), List.of(range("s", 4, 20, 3)));
+
+        assertThat(manifest.attempts()).containsExactly(new ToRunner.AttemptId(1, 1));
+        assertThat(manifest.leftBehindNanos()).containsEntry(A, 1002L).containsEntry(B, 1003L);
+    }
+
+    @Test
+    void ordersByStreamAndOffsetWhateverTheOrderOfArrival() {
+        Manifest manifest = manifest(List.of(range("z", 0, 1, 1), range("m", 5, 9, 2)), List.of(range("m", 0, 5, 3)));
+
+        assertThat(manifest.attempts())
+                .containsExactly(
+                        new ToRunner.AttemptId(2, 3), new ToRunner.AttemptId(1, 2), new ToRunner.AttemptId(1, 1));
+    }
+}

@@ -1,0 +1,101 @@
+package io.tidetable.core.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Member;
+import io.tidetable.core.state.Proposal;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+    private static final int PARTITIONS = 4096;
+    private static final int SPREAD = 12;
+
+    private final ClusterState state = new ClusterState();
+    private final Planner planner = new Planner(state, SPREAD, 5);
+
+    private void decide(List<? extends Decision> decisions) {
+        assertThat(state.apply(new Proposal(state.version(), 0, List.copyOf(decisions))))
+                .isTrue();
+    }
+
+    private void found(int nodes) {
+        decide(List.of(new Decision.Found(1, PARTITIONS, 500)));
+        decide(IntStream.range(0, nodes)
+                .mapToObj(i -> new Decision.Admit(
+                        new Member(new Peer("n" + i, i, "n" + i), i == 0 ? 2 : 1, "rack" + i % 6, false)))
+                .toList());
+        decide(planner.repairs());
+        decide(IntStream.range(0, PARTITIONS)
+                .mapToObj(p -> new Decision.Activate(p, 1, trio(p)))
+                .toList());
+    }
+
+    private List<String> trio(int partition) {
+        return state.placement(partition).assigned().names();
+    }
+
+    private List<Integer> ownedBy(String node) {
+        return IntStream.range(0, PARTITIONS)
+                .filter(p -> trio(p).getFirst().equals(node))
+                .boxed()
+                .toList();
+    }
+
+    private void expel(List<String> nodes) {
+        decide(nodes.stream()
+                .map(node -> new Decision.Expel(state.member(node).peer()))
+                .toList());
+    }
+
+    @Test
+    void honoursWeightsDomainsAndTheSpreadOfHeirs() {
+        found(100);
+
+        assertThat(ownedBy("n0").size()).isBetween(80, 83);
+        assertThat(ownedBy("n1").size()).isBetween(40, 41);
+        assertThat(ownedBy("n1").stream()
+                        .flatMap(p -> trio(p).stream().skip(1))
+                        .distinct()
+                        .count())
+                .isBetween(8L, (long) SPREAD);
+        for (int p = 0; p < PARTITIONS; p++)
+            assertThat(trio(p).stream().map(node -> state.member(node).domain()))
+                    .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aDeadNodesPartitionsGoToManyOfItsHeirs() {
+        found(100);
+        Map<Integer, List<String>> before = ownedBy("n1").stream().collect(Collectors.toMap(p -> p, this::trio));
+
+        expel(List.of("n1"));
+        decide(planner.repairs());
+
+        before.forEach(
+                (partition, old) -> assertThat(trio(partition).getFirst()).isIn(old.subList(1, 3)));
+        assertThat(before.keySet().stream()
+                        .map(p -> trio(p).getFirst())
+                        .distinct()
+                        .count())
+                .isGreaterThanOrEqualTo(8);
+    }
+
+    @Test
+    void waitsForAWholeTrioAndNamesIt() {
+        found(7);
+        List<String> lost = trio(0);
+
+        expel(lost);
+        decide(planner.repairs());
+
+        assertThat(trio(0)).isEqualTo(lost);
+        assertThat(planner.awaited()).containsExactlyInAnyOrderElementsOf(lost);
+    }
+}

@@ -1,0 +1,68 @@
+package io.tidetable.core.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.PieceId;
+import io.tidetable.core.port.PieceStore;
+import io.tidetable.core.state.Checkpoints;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest {
+    private static final Peer SELF = new Peer("a", 1, "a:1");
+    private static final Peer OTHER = new Peer("b", 2, "b:1");
+    private static final Checkpoints NONE = new Checkpoints(0, 0, 0, 0);
+
+    private static History.Copy lineage(long from, long to) {
+        return new History.Copy(
+                new PieceStore.Held(new PieceId(0, 1, PieceId.Kind.LINEAGE, from, to, 0, true), 100), SELF);
+    }
+
+    private static History.Copy part(long term, long from, long to, int part, boolean last, Peer holder) {
+        return new History.Copy(
+                new PieceStore.Held(new PieceId(0, term, PieceId.Kind.CHECKPOINT, from, to, part, last), 100), holder);
+    }
+
+    private static Optional<List<History.Copy>> chain(Checkpoints recorded, long head, History.Copy... copies) {
+        return History.chain(List.of(copies), recorded, 0, head, SELF);
+    }
+
+    @Test
+    void anEmptyPartitionNeedsNothingAndAMissingOneIsNotEmpty() {
+        assertThat(chain(NONE, 0)).contains(List.of());
+        assertThat(chain(NONE, 3)).isEmpty();
+    }
+
+    @Test
+    void passesOverAnAbortedEpoch() {
+        assertThat(chain(NONE, 4, lineage(0, 2), lineage(2, 3), lineage(2, 4)))
+                .contains(List.of(lineage(0, 2), lineage(2, 4)));
+    }
+
+    @Test
+    void aHoleInTheLineageIsNoChain() {
+        assertThat(chain(NONE, 4, lineage(0, 2), lineage(3, 4))).isEmpty();
+    }
+
+    @Test
+    void neverMixesThePartsOfTwoOwners() {
+        assertThat(chain(NONE, 5, part(1, 0, 5, 0, false, SELF), part(2, 0, 5, 1, true, SELF)))
+                .isEmpty();
+    }
+
+    @Test
+    void takesAMissingPartFromAnotherHolder() {
+        History.Copy first = part(1, 0, 5, 0, false, OTHER);
+        History.Copy second = part(1, 0, 5, 1, true, SELF);
+        assertThat(chain(new Checkpoints(5, 1, 5, 1), 6, second, lineage(5, 6), first))
+                .contains(List.of(first, second, lineage(5, 6)));
+    }
+
+    @Test
+    void doesNotReplayWhatACheckpointCovers() {
+        assertThat(chain(new Checkpoints(2, 1, 2, 1), 3, lineage(0, 2), lineage(2, 3)))
+                .isEmpty();
+    }
+}

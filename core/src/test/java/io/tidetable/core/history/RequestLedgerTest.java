@@ -1,0 +1,53 @@
+package io.tidetable.core.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.wire.Limits;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RequestLedgerTest {
+    private static LogEntry entry(long id, long stamp) {
+        return new LogEntry(0, id * 7, stamp, id % 3, id, stamp + Limits.REQUEST_ID_EPOCHS, "", new byte[] {(byte) id});
+    }
+
+    private static RequestLedger.Answer answerOf(LogEntry entry) {
+        return new RequestLedger.Answer(RequestLedger.bodyHash(entry.body()), entry.stamp(), entry.position());
+    }
+
+    @Test
+    void remembersEveryIdUntilItExpiresAndThenForgets() {
+        RequestLedger ledger = new RequestLedger();
+        List<LogEntry> entries = LongStream.range(0, 200_000)
+                .mapToObj(id -> entry(id, 1 + id / 500))
+                .toList();
+        entries.forEach(ledger::add);
+        ledger.expire(401);
+
+        for (LogEntry entry : entries) {
+            RequestLedger.Answer found = ledger.find(entry.requestHigh(), entry.requestLow(), entry.expires());
+            if (entry.expires() >= 401) assertThat(found).isEqualTo(answerOf(entry));
+            if (entry.expires() < 401 - Limits.REQUEST_ID_EPOCHS)
+                assertThat(found).isNull();
+        }
+        assertThat(ledger.find(9, 9, 0)).isNull();
+    }
+
+    @Test
+    void aDeltaHoldsJustTheIdsAppliedSinceAndASliceIgnoresLaterOnes() {
+        RequestLedger ledger = new RequestLedger();
+        ledger.add(entry(1, 5));
+        ledger.add(entry(2, 6));
+        List<RequestLedger.Slice> slices = ledger.slices();
+        ledger.add(entry(3, 7));
+
+        RequestLedger restored = new RequestLedger();
+        slices.forEach(slice -> restored.restore(slice.encode(5)));
+
+        assertThat(restored.find(1, 1, 0)).isNull();
+        assertThat(restored.find(2, 2, 0)).isEqualTo(answerOf(entry(2, 6)));
+        assertThat(restored.find(0, 3, 0)).isNull();
+    }
+}
