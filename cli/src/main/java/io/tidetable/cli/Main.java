@@ -1,6 +1,19 @@
 package io.tidetable.cli;
 
 import io.tidetable.cli.cluster.ClusterCommand;
+import io.tidetable.cli.data.AcceptReplayCommand;
+import io.tidetable.cli.data.BackupCommand;
+import io.tidetable.cli.data.DeadLettersCommand;
+import io.tidetable.cli.data.DrainCommand;
+import io.tidetable.cli.data.ExportCommand;
+import io.tidetable.cli.data.GetCommand;
+import io.tidetable.cli.data.ImportCommand;
+import io.tidetable.cli.data.IngestCommand;
+import io.tidetable.cli.data.JobCommand;
+import io.tidetable.cli.data.RestoreCommand;
+import io.tidetable.cli.data.RetireCommand;
+import io.tidetable.cli.data.StatusCommand;
+import io.tidetable.cli.data.UpdateCommand;
 import io.tidetable.cli.node.NodeCommand;
 import io.tidetable.cli.node.SecretsCommand;
 import java.io.UncheckedIOException;
@@ -28,6 +41,19 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ClusterCommand.class,
             NodeCommand.class,
             SecretsCommand.class,
+            StatusCommand.class,
+            GetCommand.class,
+            UpdateCommand.class,
+            IngestCommand.class,
+            ExportCommand.class,
+            ImportCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
+            JobCommand.class,
+            DeadLettersCommand.class,
+            DrainCommand.class,
+            RetireCommand.class,
+            AcceptReplayCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -40,7 +40,11 @@ public record ClientOptions(
     }
 
     public ClientOptions withCredentials(String account, String secret) {
-        return new ClientOptions(addresses, new Credentials(account, secret), tls, timeout, gather, network);
+        return withCredentials(new Credentials(account, secret));
+    }
+
+    public ClientOptions withCredentials(Credentials account) {
+        return new ClientOptions(addresses, account, tls, timeout, gather, network);
     }
 
     /** Uses TLS, and trusts only nodes whose certificate names their address and is signed by this PEM authority. */

@@ -24,6 +24,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -202,7 +203,7 @@ public final class FakeCluster implements AutoCloseable {
 
     /** The work ends with an exception when its socket closes. */
     private static void daemon(Callable<Void> work) {
-        Thread thread = new Thread(new java.util.concurrent.FutureTask<>(work));
+        Thread thread = new Thread(new FutureTask<>(work));
         thread.setDaemon(true);
         thread.start();
     }

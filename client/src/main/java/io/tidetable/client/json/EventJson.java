@@ -9,7 +9,6 @@ import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
@@ -38,7 +37,9 @@ public final class EventJson {
      * @throws RefusedException naming the line and the cause; the batch then holds the events before it
      */
     public void addLines(byte[] text, int from, int to, long firstLine, EventBatch batch) {
-        Lines.forEach(text, from, to, firstLine, (start, end) -> add(text, start, end, batch));
+        Lines.forEach(text, from, to, firstLine, (start, end) -> add(text, start, end, batch), refusal -> {
+            throw refusal;
+        });
     }
 
     /**
@@ -47,16 +48,7 @@ public final class EventJson {
      * @throws RefusedException naming the cause; the batch is then unchanged
      */
     public void add(byte[] json, int from, int to, EventBatch batch) {
-        try (JsonParser in = Json.parser(json, from, to)) {
-            Json.expectObject(in.nextToken(), "an event");
-            readFields(in, batch.source(), 0, batch);
-            Json.expectEnd(in);
-            batch.endEvent();
-        } catch (JacksonException e) {
-            throw Json.malformed(e);
-        } finally {
-            batch.discardEvent();
-        }
+        Json.addEvent(json, from, to, batch, in -> readFields(in, batch.source(), 0, batch));
     }
 
     /** Reads the rest of an object whose fields are those of {@code names}, which stand {@code shift} later in the batch. */

@@ -1,6 +1,8 @@
 package io.tidetable.client.json;
 
+import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -29,6 +31,20 @@ final class Json {
 
     static void expectObject(@Nullable JsonToken token, String what) {
         if (token != JsonToken.START_OBJECT) throw RefusedException.invalid(what + " must be a JSON object");
+    }
+
+    /** Makes one event of one JSON object, whose members the reader takes. A failure leaves the batch as it was. */
+    static void addEvent(byte[] json, int from, int to, EventBatch batch, Consumer<JsonParser> reader) {
+        try (JsonParser in = parser(json, from, to)) {
+            expectObject(in.nextToken(), "a record");
+            reader.accept(in);
+            expectEnd(in);
+            batch.endEvent();
+        } catch (JacksonException e) {
+            throw malformed(e);
+        } finally {
+            batch.discardEvent();
+        }
     }
 
     static void expectEnd(JsonParser in) {

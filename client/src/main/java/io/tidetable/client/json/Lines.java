@@ -1,6 +1,7 @@
 package io.tidetable.client.json;
 
 import io.tidetable.client.RefusedException;
+import java.util.function.Consumer;
 
 /** Splits JSON Lines. */
 public final class Lines {
@@ -11,8 +12,9 @@ public final class Lines {
 
     private Lines() {}
 
-    /** Visits each line that is not blank, and puts the line's number before the message of a refusal. */
-    public static void forEach(byte[] text, int from, int to, long firstLine, Visitor visitor) {
+    /** Visits each line that is not blank, and hands each refusal on with the line's number in its message. */
+    public static void forEach(
+            byte[] text, int from, int to, long firstLine, Visitor visitor, Consumer<RefusedException> onRefusal) {
         long line = firstLine;
         for (int start = from; start < to; line++) {
             int end = start;
@@ -21,7 +23,7 @@ public final class Lines {
             try {
                 if (start < end) visitor.line(start, end);
             } catch (RefusedException e) {
-                throw atLine(line, e);
+                onRefusal.accept(atLine(line, e));
             }
             start = end + 1;
         }

@@ -1,0 +1,15 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.client.Tidetable;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "accept-replay",
+        description = "Accepts the rows of partitions whose replay differed from the first run, so that epochs go on.")
+public final class AcceptReplayCommand extends DataCommand {
+    @Override
+    void run(Tidetable client) {
+        client.admin().acceptReplay();
+        report("the replayed state is accepted, and appears under a new epoch", object().put("accepted", true));
+    }
+}

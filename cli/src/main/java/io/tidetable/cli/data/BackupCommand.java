@@ -1,0 +1,67 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.client.Snapshot;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Reply;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.apache.commons.io.file.PathUtils;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "backup",
+        description = "Copies a live cluster's tables, job and stream offsets to a folder, all at one epoch.")
+public final class BackupCommand extends DataCommand {
+    @Parameters(paramLabel = "FOLDER", description = "A new or empty folder. Only its owner may read it.")
+    private Path folder = Path.of("");
+
+    @Override
+    void run(Tidetable client) throws IOException {
+        if (Files.exists(folder) && !(Files.isDirectory(folder) && PathUtils.isEmptyDirectory(folder)))
+            throw new IOException(folder + " is not an empty folder");
+        int versionBefore = client.admin().job().version();
+        try (Snapshot snapshot = client.snapshot()) {
+            Reply.CurrentJob current = client.admin().job();
+            if (current.version() != versionBefore) throw new IOException("a job was being deployed; run this again");
+            Files.setPosixFilePermissions(
+                    Files.createDirectories(folder), PosixFilePermissions.fromString("rwx------"));
+            List<BackupManifest.Offset> streams = offsets(snapshot);
+            List<BackupManifest.Table> tables = new ArrayList<>();
+            for (Catalog.Table table : snapshot.catalog().tables())
+                tables.add(new BackupManifest.Table(
+                        table.name(),
+                        TableExport.toFile(snapshot, table.name(), BackupManifest.tableFile(folder, tables.size()))));
+            JobSpec job = current.job();
+            BackupManifest.writeDurably(folder.resolve(BackupManifest.JAR), job.jar());
+            var manifest = new BackupManifest(
+                    BackupManifest.FORMAT,
+                    UUID.randomUUID().toString(),
+                    snapshot.epoch(),
+                    BackupManifest.checksum(job.jar()),
+                    job.parameters(),
+                    tables,
+                    streams);
+            manifest.write(folder);
+            report("backed up " + manifest.summary(), manifest.summaryJson());
+        }
+    }
+
+    /** Imports' streams are never sent again, and those of sources that the job has dropped cannot be. */
+    private static List<BackupManifest.Offset> offsets(Snapshot snapshot) {
+        List<BackupManifest.Offset> offsets = new ArrayList<>();
+        for (Reply.StreamOffset stream : snapshot.streams()) {
+            Catalog.Source source = snapshot.catalog().sources().get(stream.source());
+            if (source.live() && !source.name().startsWith(Catalog.IMPORT_PREFIX))
+                offsets.add(new BackupManifest.Offset(source.name(), stream.stream(), stream.nextOffset()));
+        }
+        return offsets;
+    }
+}

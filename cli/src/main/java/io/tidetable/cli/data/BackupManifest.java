@@ -1,0 +1,101 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.wire.JobSpec;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.zip.CRC32C;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * What a backup folder holds. It is written last, so a folder without it is no backup.
+ *
+ * @param id names the streams of a restore, so that one can be run again
+ */
+record BackupManifest(
+        int format,
+        String id,
+        long epoch,
+        int jarCrc32c,
+        List<JobSpec.Parameter> parameters,
+        List<Table> tables,
+        List<Offset> streams) {
+    static final int FORMAT = 1;
+    static final String JAR = "job.jar";
+
+    private static final String FILE = "backup.json";
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .build();
+
+    record Table(String name, long rows) {}
+
+    record Offset(String source, String stream, long nextOffset) {}
+
+    static BackupManifest read(Path dir) throws IOException {
+        Path file = dir.resolve(FILE);
+        if (!Files.isRegularFile(file)) throw new IOException(dir + " is not a finished backup: it has no " + FILE);
+        try {
+            var json = MAPPER.readTree(file);
+            int format = json.path("format").asInt(0);
+            if (format != FORMAT)
+                throw new IOException(file + " has format " + format + ", and this version reads " + FORMAT);
+            return MAPPER.readerFor(BackupManifest.class)
+                    .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+                    .readValue(json);
+        } catch (JacksonException e) {
+            throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    /** Named by number, since a table's name need not suit a file system. */
+    static Path tableFile(Path dir, int index) {
+        return dir.resolve("table-" + index + ".jsonl.gz");
+    }
+
+    static int checksum(byte[] jar) {
+        CRC32C crc = new CRC32C();
+        crc.update(jar);
+        return (int) crc.getValue();
+    }
+
+    static void writeDurably(Path file, byte[] bytes) throws IOException {
+        Files.write(file, bytes, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        try (var folder = FileChannel.open(file.toAbsolutePath().resolveSibling("."))) {
+            folder.force(true);
+        }
+    }
+
+    void write(Path dir) throws IOException {
+        writeDurably(dir.resolve(FILE), MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+    }
+
+    JobSpec job(Path dir) throws IOException {
+        byte[] jar = Files.readAllBytes(dir.resolve(JAR));
+        if (checksum(jar) != jarCrc32c) throw new IOException(dir.resolve(JAR) + " is damaged: its checksum is wrong");
+        return new JobSpec(jar, parameters);
+    }
+
+    long rows() {
+        return tables.stream().mapToLong(Table::rows).sum();
+    }
+
+    String summary() {
+        return rows() + " rows in " + tables.size() + " tables, " + streams.size() + " streams and the job, at epoch "
+                + epoch;
+    }
+
+    Object summaryJson() {
+        return DataCommand.object()
+                .put("epoch", epoch)
+                .put("rows", rows())
+                .put("tables", tables.size())
+                .put("streams", streams.size());
+    }
+}

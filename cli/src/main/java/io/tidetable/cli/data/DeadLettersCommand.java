@@ -1,0 +1,130 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
+import io.tidetable.client.Producer;
+import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.Session;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.Update;
+import io.tidetable.wire.Catalog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "dead-letters",
+        description = "Records that could not be processed.",
+        subcommands = {DeadLettersCommand.ListLetters.class, DeadLettersCommand.Resend.class})
+public final class DeadLettersCommand {
+    @Command(name = "list", description = "Shows the newest dead letters with their cause.")
+    static final class ListLetters extends DataCommand {
+        @Option(names = "--stage", paramLabel = "NAME", description = "Only those of this stage.")
+        private @Nullable String stage;
+
+        @Option(names = "--limit", paramLabel = "N", description = "How many to show. Default: ${DEFAULT-VALUE}.")
+        private int limit = 100;
+
+        @Override
+        void run(Tidetable client) {
+            TreeSet<DeadLetter> newest = new TreeSet<>(DeadLetter.OLDEST_FIRST);
+            LongAdder total = new LongAdder();
+            DeadLetter.scan(client, stage, letter -> {
+                total.increment();
+                newest.add(letter);
+                if (newest.size() > limit) newest.pollFirst();
+            });
+            var json = object().put("total", total.sum());
+            var letters = json.putArray("letters");
+            StringBuilder text = new StringBuilder();
+            for (DeadLetter letter : newest) {
+                var shown = letter.toJson(client);
+                letters.add(shown);
+                text.append(printable(letter.key() + "  " + shown.get("time").asString() + "  " + letter.stage() + ": "
+                                + letter.cause()))
+                        .append("\n    ")
+                        .append(printable(shown.objectNode()
+                                .setAll(shown)
+                                .retain("record", "record_base64")
+                                .toString()))
+                        .append('\n');
+            }
+            report(
+                    text
+                            + (total.sum() + " dead letters")
+                            + (newest.size() < total.sum()
+                                    ? ", of which the newest " + newest.size() + " are shown"
+                                    : ""),
+                    json);
+        }
+    }
+
+    /**
+     * A stage's letters are sent as one sparse stream, whose offsets come from their batch time. Letters only ever arrive
+     * with later times, so the stream's position says which have been sent, and a run that was cut short before it had
+     * removed them repeats nothing.
+     */
+    @Command(
+            name = "resend",
+            description =
+                    "Sends dead letters again to the stage where they failed, once each, and removes them. One that fails again is a new dead letter.")
+    static final class Resend extends DataCommand {
+        private static final int OFFSET_BITS_PER_MILLI = 20;
+        private static final int DELETES_AT_ONCE = 1000;
+
+        @Option(names = "--stage", paramLabel = "NAME", description = "Only those of this stage.")
+        private @Nullable String stage;
+
+        @Override
+        void run(Tidetable client) {
+            Map<List<String>, List<DeadLetter>> byStage = new HashMap<>();
+            DeadLetter.scan(
+                    client,
+                    stage,
+                    letter -> byStage.computeIfAbsent(
+                                    List.of(letter.source(), letter.stage()), key -> new ArrayList<>())
+                            .add(letter));
+            Session session = client.session();
+            long total = 0;
+            for (List<DeadLetter> letters : byStage.values()) {
+                letters.sort(DeadLetter.OLDEST_FIRST);
+                send(client, letters);
+                inGroups(
+                        letters,
+                        DELETES_AT_ONCE,
+                        letter -> session.updateAsync(
+                                Update.of(Catalog.DEAD_LETTERS, letter.key()).delete()));
+                total += letters.size();
+            }
+            report("sent " + total + " dead letters again", object().put("resent", total));
+        }
+
+        private static void send(Tidetable client, List<DeadLetter> letters) {
+            String source = letters.getFirst().source();
+            String stream = "dead-letters-" + letters.getFirst().stage();
+            long committed = Futures.await(client.position(source, stream));
+            try (Producer producer = client.producer(ProducerOptions.of(source).withStream(stream, committed))) {
+                EventBatch batch = producer.newBatch();
+                long next = 0;
+                for (DeadLetter letter : letters) {
+                    if (batch.sizeBytes() >= Spool.BATCH_BYTES) {
+                        var _ = producer.send(batch, next);
+                        batch.clear();
+                    }
+                    next = Math.max(next, letter.timeMillis() << OFFSET_BITS_PER_MILLI) + 1;
+                    if (next > committed) batch.addPacked(letter.record(), 0, letter.record().length);
+                }
+                if (batch.count() > 0) {
+                    var _ = producer.send(batch, next);
+                }
+                producer.flush();
+            }
+        }
+    }
+}

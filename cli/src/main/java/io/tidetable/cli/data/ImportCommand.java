@@ -1,0 +1,39 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.json.ExportJson;
+import io.tidetable.wire.Catalog;
+import java.io.IOException;
+import java.util.UUID;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "import",
+        description = "Loads the JSON Lines of an export, gzipped or not. Each line replaces its row; other rows stay.")
+public final class ImportCommand extends DataCommand {
+    @Parameters(index = "0", paramLabel = "TABLE")
+    private String table = "";
+
+    @Parameters(index = "1", paramLabel = "FILE", description = "A file, or - for standard input.")
+    private String file = "";
+
+    @Mixin
+    private InputOptions options = new InputOptions();
+
+    @Override
+    void run(Tidetable client) throws IOException {
+        Remarks remarks = options.remarks(this::remark);
+        ExportJson lines = new ExportJson(client.table(table), options.json(remarks));
+        try (Spool spool = new Spool(client.source(Catalog.IMPORT_PREFIX + table))) {
+            options.read(file, input -> new JsonLinesReader(lines::add, spool, remarks).read(input.text()));
+            // A fresh stream, since importing a file again must put its rows back.
+            spool.send(client, "import-" + UUID.randomUUID(), 0);
+            report(
+                    "imported " + spool.records() + " rows into " + table
+                            + (remarks.skipped() == 0 ? "" : "; skipped " + remarks.skipped() + " bad lines"),
+                    object().put("table", table).put("rows", spool.records()).put("skipped_lines", remarks.skipped()));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.tidetable.cli.data;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.apache.commons.io.input.ReaderInputStream;
+
+/** A file or standard input, unzipped, as UTF-8 without a byte-order mark. */
+final class Input implements AutoCloseable {
+    static final String STANDARD = "-";
+
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    private final Progress progress;
+    private final MessageDigest digest = sha256();
+    private final BufferedInputStream text;
+
+    /** @param encoding that of a file without a byte-order mark */
+    Input(String file, Charset encoding) throws IOException {
+        Path path = Path.of(file);
+        if (Files.isDirectory(path)) throw new IOException(file + " is a folder, not a file");
+        InputStream raw = file.equals(STANDARD) ? System.in : Files.newInputStream(path);
+        progress = Progress.ofBytes("Checking", Files.isRegularFile(path) ? Files.size(path) : Progress.UNKNOWN);
+        BOMInputStream marked = BOMInputStream.builder()
+                .setInputStream(new DigestInputStream(unzipped(new Counted(raw, progress)), digest))
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .get();
+        Charset charset = marked.hasBOM() ? Charset.forName(marked.getBOMCharsetName()) : encoding;
+        text = new BufferedInputStream(
+                charset.equals(StandardCharsets.UTF_8) ? marked : toUtf8(marked, charset), BUFFER_BYTES);
+    }
+
+    InputStream text() {
+        return text;
+    }
+
+    /** The first bytes, which stay unread. */
+    String peek(int bytes) throws IOException {
+        text.mark(bytes);
+        byte[] head = text.readNBytes(bytes);
+        text.reset();
+        return new String(head, StandardCharsets.UTF_8);
+    }
+
+    /** The SHA-256 of the unzipped content. Ask once, when all of it has been read. */
+    String contentHash() {
+        return HexFormat.of().formatHex(digest.digest());
+    }
+
+    @Override
+    public void close() throws IOException {
+        progress.close();
+        text.close();
+    }
+
+    private static InputStream unzipped(InputStream raw) throws IOException {
+        BufferedInputStream in = new BufferedInputStream(raw, BUFFER_BYTES);
+        in.mark(2);
+        boolean gzip = (in.read() | in.read() << Byte.SIZE) == GZIPInputStream.GZIP_MAGIC;
+        in.reset();
+        return gzip ? new GZIPInputStream(in, BUFFER_BYTES) : in;
+    }
+
+    private static InputStream toUtf8(InputStream in, Charset charset) throws IOException {
+        return ReaderInputStream.builder()
+                .setReader(new InputStreamReader(in, charset.newDecoder()))
+                .setCharset(StandardCharsets.UTF_8)
+                .get();
+    }
+
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK has SHA-256", e);
+        }
+    }
+
+    private static final class Counted extends ProxyInputStream {
+        private final Progress progress;
+
+        Counted(InputStream in, Progress progress) {
+            super(in);
+            this.progress = progress;
+        }
+
+        @Override
+        protected void afterRead(int bytes) {
+            progress.add(Math.max(bytes, 0));
+        }
+    }
+}

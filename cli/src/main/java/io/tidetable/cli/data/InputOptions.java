@@ -1,0 +1,61 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.json.EventJson;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
+import java.util.zip.ZipException;
+import picocli.CommandLine.Option;
+
+/** How a file's text is read, and what may be left out of it. */
+final class InputOptions {
+    /** Reads a whole input. */
+    interface Reading {
+        void read(Input input) throws IOException;
+    }
+
+    @Option(
+            names = "--encoding",
+            paramLabel = "CHARSET",
+            description = "That of a file without a byte-order mark. Default: UTF-8.")
+    private Charset encoding = StandardCharsets.UTF_8;
+
+    @Option(names = "--ignore-unknown", description = "Leave out JSON fields that the schema lacks, and name them.")
+    private boolean ignoreUnknown;
+
+    @Option(
+            names = "--skip-bad-lines",
+            description = "Leave out bad lines, and name each. By default one stops the whole file.")
+    private boolean skipBadLines;
+
+    Remarks remarks(Consumer<String> say) {
+        return new Remarks(say, skipBadLines);
+    }
+
+    EventJson json(Remarks remarks) {
+        return ignoreUnknown ? EventJson.ignoringUnknown(remarks::unknownField) : EventJson.strict();
+    }
+
+    /** Returns the content's hash. A failure names the file. */
+    String read(String file, Reading reading) throws IOException {
+        try (Input input = new Input(file, encoding)) {
+            reading.read(input);
+            return input.contentHash();
+        } catch (RefusedException e) {
+            throw unread(file, String.valueOf(e.getMessage()), e);
+        } catch (CharacterCodingException e) {
+            throw unread(file, "its bytes do not fit its encoding", e);
+        } catch (EOFException | ZipException e) {
+            throw unread(file, "its gzip data is damaged or cut short", e);
+        }
+    }
+
+    private static IOException unread(String file, String why, Exception cause) {
+        String name = file.equals(Input.STANDARD) ? "standard input" : file;
+        return new IOException(DataCommand.printable(name + ": " + why + ". Nothing was sent."), cause);
+    }
+}

@@ -1,0 +1,93 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.json.Lines;
+import io.tidetable.wire.Limits;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Cuts JSON Lines into chunks, packs them on all cores, and spools them in file order. */
+final class JsonLinesReader {
+    /** Adds one line to a batch, or throws {@link RefusedException}. Called from many threads. */
+    interface LineFormat {
+        void add(byte[] text, int from, int to, EventBatch batch);
+    }
+
+    private record Packed(List<EventBatch> batches, List<RefusedException> badLines) {}
+
+    private static final int CHUNK_BYTES = 1 << 20;
+    /** Room for the largest event, with every character escaped. */
+    private static final int LINE_BYTES = 8 * Limits.EVENT_BYTES;
+
+    private static final int THREADS = Math.min(Runtime.getRuntime().availableProcessors(), 16);
+
+    private final LineFormat format;
+    private final Spool spool;
+    private final Remarks remarks;
+
+    JsonLinesReader(LineFormat format, Spool spool, Remarks remarks) {
+        this.format = format;
+        this.spool = spool;
+        this.remarks = remarks;
+    }
+
+    void read(InputStream in) throws IOException {
+        ArrayDeque<CompletableFuture<Packed>> underWay = new ArrayDeque<>();
+        try (ExecutorService pool = Executors.newFixedThreadPool(THREADS)) {
+            byte[] rest = new byte[0];
+            long line = 1;
+            for (boolean more = true; more; ) {
+                byte[] chunk = Arrays.copyOf(rest, rest.length + CHUNK_BYTES);
+                int filled = rest.length + in.readNBytes(chunk, rest.length, CHUNK_BYTES);
+                more = filled == chunk.length;
+                int end = more ? afterLastLine(chunk) : filled;
+                long firstLine = line;
+                underWay.add(CompletableFuture.supplyAsync(() -> pack(chunk, end, firstLine), pool));
+                line += countLines(chunk, end);
+                rest = Arrays.copyOfRange(chunk, end, filled);
+                boolean tooLong = rest.length > LINE_BYTES;
+                while (underWay.size() > (more && !tooLong ? 2 * THREADS : 0))
+                    store(Futures.await(underWay.removeFirst()));
+                if (tooLong)
+                    throw Lines.atLine(line, RefusedException.invalid("it is longer than " + LINE_BYTES + " bytes"));
+            }
+        }
+    }
+
+    private Packed pack(byte[] chunk, int end, long firstLine) {
+        Packed packed = new Packed(new ArrayList<>(List.of(new EventBatch(spool.source()))), new ArrayList<>());
+        Lines.Visitor add = (from, to) -> {
+            if (packed.batches.getLast().sizeBytes() >= Spool.BATCH_BYTES)
+                packed.batches.add(new EventBatch(spool.source()));
+            format.add(chunk, from, to, packed.batches.getLast());
+        };
+        Lines.forEach(chunk, 0, end, firstLine, add, packed.badLines::add);
+        return packed;
+    }
+
+    private void store(Packed packed) throws IOException {
+        packed.badLines.forEach(remarks::badLine);
+        for (EventBatch batch : packed.batches) spool.add(batch);
+    }
+
+    private static int afterLastLine(byte[] chunk) {
+        int end = chunk.length;
+        while (end > 0 && chunk[end - 1] != '\n') end--;
+        return end;
+    }
+
+    private static int countLines(byte[] chunk, int end) {
+        int lines = 0;
+        for (int i = 0; i < end; i++) lines += chunk[i] == '\n' ? 1 : 0;
+        return lines;
+    }
+}

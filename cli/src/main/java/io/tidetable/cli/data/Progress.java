@@ -1,0 +1,45 @@
+package io.tidetable.cli.data;
+
+import me.tongfei.progressbar.ProgressBar;
+import me.tongfei.progressbar.ProgressBarBuilder;
+import me.tongfei.progressbar.ProgressBarStyle;
+import org.jspecify.annotations.Nullable;
+
+/** A progress bar on standard error, drawn only for a person at a terminal. */
+final class Progress implements AutoCloseable {
+    static final long UNKNOWN = -1;
+
+    private final @Nullable ProgressBar bar;
+
+    private Progress(String task, long total, String unit, long unitSize) {
+        var console = System.console();
+        bar = console == null || !console.isTerminal()
+                ? null
+                : new ProgressBarBuilder()
+                        .setTaskName(task)
+                        .setInitialMax(total)
+                        .setUnit(unit, unitSize)
+                        .setStyle(ProgressBarStyle.ASCII)
+                        .setUpdateIntervalMillis(200)
+                        .showSpeed()
+                        .clearDisplayOnFinish()
+                        .build();
+    }
+
+    static Progress ofBytes(String task, long total) {
+        return new Progress(task, total, " MB", 1_000_000);
+    }
+
+    static Progress ofRecords(String task, long total) {
+        return new Progress(task, total, "", 1);
+    }
+
+    void add(long done) {
+        if (bar != null) bar.stepBy(done);
+    }
+
+    @Override
+    public void close() {
+        if (bar != null) bar.close();
+    }
+}

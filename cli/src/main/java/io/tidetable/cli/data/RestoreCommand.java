@@ -1,0 +1,130 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Snapshot;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.json.EventJson;
+import io.tidetable.client.json.ExportJson;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Reply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "restore",
+        description = {
+            "Loads a backup into an empty cluster of any size: its job, tables and stream offsets.",
+            "Start producers and services only afterwards. If it is interrupted, run it again."
+        })
+public final class RestoreCommand extends DataCommand {
+    private static final int OFFSETS_AT_ONCE = 1000;
+
+    @Parameters(paramLabel = "FOLDER")
+    private Path folder = Path.of("");
+
+    @Option(
+            names = "--ignore-unknown",
+            description = "Leave out tables and fields that only earlier jobs had, and name them.")
+    private boolean ignoreUnknown;
+
+    @Override
+    void run(Tidetable client) throws IOException {
+        BackupManifest manifest = BackupManifest.read(folder);
+        JobSpec job = manifest.job(folder);
+        String stream = "restore-" + manifest.id();
+        requireEmpty(client, manifest, stream);
+        deploy(client, job);
+        List<Spool> spools = new ArrayList<>();
+        try {
+            for (int i = 0; i < manifest.tables().size(); i++)
+                check(client, manifest.tables().get(i), BackupManifest.tableFile(folder, i), spools);
+            for (Spool spool : spools)
+                spool.send(
+                        client,
+                        stream,
+                        Futures.await(client.position(spool.source().name(), stream)));
+        } finally {
+            for (Spool spool : spools) spool.close();
+        }
+        restoreOffsets(client, manifest.streams());
+        report("restored " + manifest.summary(), manifest.summaryJson());
+    }
+
+    /** Only what an earlier run of this same restore left may be there. */
+    private static void requireEmpty(Tidetable client, BackupManifest manifest, String ownStream) {
+        try (Snapshot snapshot = client.snapshot()) {
+            Set<BackupManifest.Offset> restored = new HashSet<>(manifest.streams());
+            boolean begun = false;
+            for (Reply.StreamOffset stream : snapshot.streams()) {
+                String source =
+                        snapshot.catalog().sources().get(stream.source()).name();
+                if (stream.stream().equals(ownStream)) begun = true;
+                else if (!restored.contains(new BackupManifest.Offset(source, stream.stream(), stream.nextOffset())))
+                    throw notEmpty("it has taken events from stream '" + printable(stream.stream()) + "'");
+            }
+            if (begun) return;
+            for (Catalog.Table table : snapshot.catalog().tables())
+                snapshot.scan(table.name(), 8, page -> {
+                    throw notEmpty("table '" + table.name() + "' has rows");
+                });
+        }
+    }
+
+    private static void deploy(Tidetable client, JobSpec job) {
+        JobSpec running = client.admin().job().job();
+        if (Arrays.equals(running.jar(), job.jar()) && running.parameters().equals(job.parameters())) return;
+        try {
+            client.admin().deploy(job);
+        } catch (RefusedException e) {
+            throw new IllegalStateException(
+                    "cannot deploy the backup's job: " + e.getMessage()
+                            + ". Start the cluster with its job.jar and the parameters in backup.json.",
+                    e);
+        }
+        client.session().sync();
+        Futures.await(client.refresh());
+    }
+
+    private void check(Tidetable client, BackupManifest.Table table, Path file, List<Spool> spools) throws IOException {
+        if (table.rows() == 0) return;
+        Remarks remarks = new Remarks(this::remark, false);
+        if (ignoreUnknown && client.map().catalog().tableIndex(table.name()) < 0) {
+            remark("ignoring the " + table.rows() + " rows of the unknown table '" + table.name() + "'");
+            return;
+        }
+        var lines = new ExportJson(
+                client.table(table.name()),
+                ignoreUnknown ? EventJson.ignoringUnknown(remarks::unknownField) : EventJson.strict());
+        Spool spool = new Spool(client.source(Catalog.IMPORT_PREFIX + table.name()));
+        spools.add(spool);
+        new InputOptions()
+                .read(file.toString(), input -> new JsonLinesReader(lines::add, spool, remarks).read(input.text()));
+        if (spool.records() != table.rows())
+            throw new IOException(file + " is damaged: it has " + spool.records() + " rows, not " + table.rows()
+                    + ". Nothing was sent.");
+    }
+
+    /** A batch that covers offsets but holds no events moves its stream on. */
+    private static void restoreOffsets(Tidetable client, List<BackupManifest.Offset> streams) {
+        inGroups(
+                streams,
+                OFFSETS_AT_ONCE,
+                offset -> client.send(
+                        offset.stream(), 0, offset.nextOffset(), new EventBatch(client.source(offset.source()))));
+    }
+
+    private static IllegalStateException notEmpty(String why) {
+        return new IllegalStateException("a backup is restored only into an empty cluster, but " + why);
+    }
+}

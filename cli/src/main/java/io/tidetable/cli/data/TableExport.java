@@ -1,0 +1,100 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.client.Snapshot;
+import io.tidetable.client.TidetableException;
+import io.tidetable.client.UnknownNameException;
+import io.tidetable.client.json.ExportJson;
+import io.tidetable.client.json.RowJson;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import tools.jackson.core.JsonGenerator;
+
+/** Writes a snapshot's table as JSON Lines. Each page is formatted, and zipped, on the thread that fetched it. */
+final class TableExport {
+    private static final int THREADS = Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 16);
+
+    private TableExport() {}
+
+    /** The file appears only once it is whole and on disk. It is gzipped if its name ends in .gz. Returns the rows written. */
+    static long toFile(Snapshot snapshot, String table, Path file) throws IOException {
+        boolean zip = file.toString().endsWith(".gz");
+        if (Files.exists(file) && !Files.isRegularFile(file)) throw new IOException(file + " is not a regular file");
+        Path partial = file.resolveSibling(
+                file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
+        try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            OutputStream out = Channels.newOutputStream(channel);
+            if (zip) out.write(zipped(new byte[0])); // so that an empty table gives valid gzip too
+            long rows = write(snapshot, table, out, zip ? TableExport::zipped : UnaryOperator.identity());
+            channel.force(true);
+            Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+            return rows;
+        } finally {
+            Files.deleteIfExists(partial);
+        }
+    }
+
+    static long toStream(Snapshot snapshot, String table, OutputStream out) {
+        return write(snapshot, table, out, UnaryOperator.identity());
+    }
+
+    private static long write(Snapshot snapshot, String table, OutputStream out, UnaryOperator<byte[]> finish) {
+        LongAdder rows = new LongAdder();
+        try (Progress progress = Progress.ofRecords(table, Progress.UNKNOWN)) {
+            snapshot.scan(table, THREADS, page -> {
+                ByteArrayOutputStream text = new ByteArrayOutputStream(4 * page.bytes().length);
+                int[] count = {0};
+                try (JsonGenerator json = RowJson.generator(text)) {
+                    page.forEach((key, row) -> {
+                        ExportJson.write(json, key, snapshot.epoch(), row);
+                        count[0]++;
+                    });
+                }
+                append(out, finish.apply(text.toByteArray()));
+                rows.add(count[0]);
+                progress.add(count[0]);
+            });
+        } catch (TidetableException e) {
+            if (e instanceof UnknownNameException) throw e;
+            throw new IllegalStateException(
+                    "the export of " + table + " is incomplete; run it again: " + e.getMessage(), e);
+        }
+        return rows.sum();
+    }
+
+    private static void append(OutputStream out, byte[] bytes) {
+        try {
+            synchronized (out) {
+                out.write(bytes);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Gzip members that follow one another are one gzip file. */
+    private static byte[] zipped(byte[] text) {
+        ByteArrayOutputStream zipped = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(zipped, 1 << 16) {
+            {
+                def.setLevel(Deflater.BEST_SPEED);
+            }
+        }) {
+            out.write(text);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return zipped.toByteArray();
+    }
+}

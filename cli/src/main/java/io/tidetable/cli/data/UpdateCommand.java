@@ -1,0 +1,84 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.client.OutcomeUnknownException;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Saved;
+import io.tidetable.client.Session;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.Update;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BiFunction;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "update",
+        description = "Sets fields of a row, adds to them, or deletes the row. Returns once the change is readable.",
+        footer = "%nExample: tidetable update viewers alice --set banned=true --add strikes=1 --dir D")
+public final class UpdateCommand extends DataCommand {
+    @Parameters(index = "0", paramLabel = "TABLE")
+    private String table = "";
+
+    @Parameters(index = "1", paramLabel = "KEY")
+    private String key = "";
+
+    @Option(
+            names = "--set",
+            paramLabel = "FIELD=VALUE",
+            description = "Bytes are Base64; floats are separated by commas.")
+    private List<String> sets = new ArrayList<>();
+
+    @Option(names = "--add", paramLabel = "FIELD=NUMBER", description = "The number may be negative.")
+    private List<String> adds = new ArrayList<>();
+
+    @Option(names = "--delete", description = "Delete the row.")
+    private boolean delete;
+
+    @Option(
+            names = "--id",
+            paramLabel = "ID",
+            description = "An idempotency key: sending the update again with it applies it once.")
+    private String id = UUID.randomUUID().toString();
+
+    @Option(names = "--no-wait", description = "Return once the update is saved, before its epoch commits.")
+    private boolean noWait;
+
+    @Override
+    void run(Tidetable client) {
+        Update update = Update.of(table, key).withKey(id);
+        for (String edit : sets) update = with(edit, update::setText);
+        for (String edit : adds) update = with(edit, update::addText);
+        Session session = client.session();
+        Saved saved;
+        try {
+            saved = session.update(delete ? update.delete() : update);
+        } catch (OutcomeUnknownException e) {
+            throw new IllegalStateException(e.getMessage() + ". It is safe to run this again with --id " + id, e);
+        }
+        if (!noWait) awaitReadable(session, update.row());
+        report(
+                "saved with stamp " + saved.stamp() + ", at position " + saved.position(),
+                object().put("stamp", saved.stamp())
+                        .put("position", saved.position())
+                        .put("session", session.token()));
+    }
+
+    /** The update is saved whatever happens here, so the command must not fail and invite a second one. */
+    private void awaitReadable(Session session, RowKey row) {
+        try {
+            session.get(row);
+        } catch (RefusedException e) {
+            remark("the update is saved, but could not be read back yet: " + e.getMessage());
+        }
+    }
+
+    private static Update with(String edit, BiFunction<String, String, Update> apply) {
+        int equals = edit.indexOf('=');
+        if (equals < 1) throw new IllegalArgumentException("'" + edit + "' is not of the form FIELD=VALUE");
+        return apply.apply(edit.substring(0, equals), edit.substring(equals + 1));
+    }
+}
