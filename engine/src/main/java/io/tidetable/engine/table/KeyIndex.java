@@ -132,9 +132,9 @@ final class KeyIndex {
     /** Rebuilds the segment that holds this hash, if removals have left it nearly empty. */
     void tidy(int hash) {
         Segment segment = segmentOf(hash);
-        if (segment.mask >= LEAST_SLOTS
-                && (size >> segment.depth) < segment.mask / 8
-                && segment.occupied > segment.mask / 4) rebuild(hash);
+        int share = size >> segment.depth;
+        if (segment.mask >= LEAST_SLOTS && share < segment.mask / 8 && segment.occupied > segment.mask / 4)
+            rebuild(hash);
     }
 
     void close() {
@@ -147,7 +147,11 @@ final class KeyIndex {
 
     private Segment segmentOf(int hash) {
         Segment[] segments = directory;
-        return segments[(int) (Integer.toUnsignedLong(hash) * segments.length >>> 32)];
+        return segments[placeIn(segments, Integer.toUnsignedLong(hash))];
+    }
+
+    private static int placeIn(Segment[] directory, long hash) {
+        return (int) ((hash * directory.length) >>> 32);
     }
 
     private void rebuild(int hash) {
@@ -157,15 +161,14 @@ final class KeyIndex {
         Longs entries = new Longs();
         collect(start, start + span, entries);
         // Keys that were chosen to share their high bits get a larger segment, not an enormous directory.
-        int parts = entries.size() > MOST_SLOTS / 2 && (1L << old.depth) < 16L * size ? 2 : 1;
+        int parts = entries.size() > MOST_SLOTS / 2 && directory.length < 16L * size ? 2 : 1;
         int depth = old.depth + parts - 1;
         Segment[] next = new Segment[Math.max(directory.length, 1 << depth)];
         for (int i = 0; i < next.length; i++) next[i] = directory[i / (next.length / directory.length)];
         for (long from = start; from < start + span; from += span / parts) {
             entries.truncate(0);
             long to = collect(from, from + span / parts, entries);
-            Arrays.fill(
-                    next, (int) (from * next.length >>> 32), (int) (to * next.length >>> 32), segment(entries, depth));
+            Arrays.fill(next, placeIn(next, from), placeIn(next, to), segment(entries, depth));
         }
         directory = next;
         retire.accept(old);
