@@ -26,6 +26,10 @@
       <artifactId>tidetable-gateway</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.tidetable</groupId>
+      <artifactId>tidetable-kafka</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>

@@ -36,9 +36,14 @@ public final class KafkaSources implements Sources, AutoCloseable {
         this.meters = meters;
     }
 
+    /** As {@link #check}, for a caller that has no node yet. */
+    public static void checkParameters(List<JobSpec.Parameter> parameters, Catalog catalog) {
+        SourceSettings.parseAll(parameters, catalog);
+    }
+
     @Override
     public void check(List<JobSpec.Parameter> parameters, Catalog catalog) {
-        SourceSettings.parseAll(parameters, catalog);
+        checkParameters(parameters, catalog);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Ports;
+import io.tidetable.core.port.Sources;
 import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.node.client.ClientPolicy;
 import io.tidetable.node.client.ClientPort;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /** One life of a node: the protocol with its own threads, links, clients, storage and rows. All end together. */
 final class Incarnation implements AutoCloseable {
     /** What outlives incarnations. */
-    record Surroundings(ServerConfig config, PeerTrust trust, ClientPolicy policy, ControlLog controlLog) {}
+    record Surroundings(
+            ServerConfig config, PeerTrust trust, ClientPolicy policy, ControlLog controlLog, Sources sources) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
     private static final long WORKERS_END_MILLIS = 1_000;
@@ -51,7 +53,15 @@ final class Incarnation implements AutoCloseable {
                 (from, envelope) -> node.join().receive(from, envelope));
         clients = new ClientPort(around.policy, host.loop(), this::handle);
         Ports ports = new Ports(
-                host, workers, links, around.controlLog, storage.journal(), storage.pieces(), storage.mark(), engine);
+                host,
+                workers,
+                links,
+                around.controlLog,
+                storage.journal(),
+                storage.pieces(),
+                storage.mark(),
+                engine,
+                around.sources);
         host.execute(() -> {
             node.complete(new Node(config.protocol().forIncarnation(self), ports));
             node.join().start();

@@ -9,12 +9,14 @@ import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.gateway.Gateway;
 import io.tidetable.gateway.GatewayConfig;
 import io.tidetable.gateway.access.Accounts;
+import io.tidetable.kafka.KafkaSources;
 import io.tidetable.node.client.ClientPolicy;
 import io.tidetable.node.client.RequestMeters;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.net.Address;
 import io.tidetable.node.security.PrivateFiles;
 import io.tidetable.node.security.SecretsFolder;
+import io.tidetable.node.security.SourcesAccount;
 import io.tidetable.node.security.Tls;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
@@ -42,7 +44,7 @@ public final class Server {
     /** @throws IllegalArgumentException with the cause, if no cluster could run the job */
     public static void check(JobSpec job) {
         try (OffHeapEngine engine = new OffHeapEngine()) {
-            engine.describe(job, null);
+            KafkaSources.checkParameters(job.parameters(), engine.describe(job, null));
         }
     }
 
@@ -52,7 +54,8 @@ public final class Server {
         SecretsFolder secrets = config.secrets().checked();
         Optional<Tls> tls = config.isSecured() ? Optional.of(Tls.load(secrets)) : Optional.empty();
         PeerTrust trust = new PeerTrust(secrets.clusterSecret(), tls);
-        Accounts accounts = Accounts.load(secrets.accounts(), tls.isEmpty());
+        var own = new SourcesAccount(secrets.clusterSecret());
+        Accounts accounts = own.addTo(Accounts.load(secrets.accounts(), tls.isEmpty()));
         ClientPolicy policy = new ClientPolicy(accounts, tls, config.clients(), new RequestMeters(registry));
         try (FileChannel lock = lockFolder();
                 Doorway doorway = Doorway.open(
@@ -60,9 +63,11 @@ public final class Server {
                         trust,
                         config.threads().network());
                 RatisControlLog controlLog = RatisControlLog.start(controlConfig(), Node::newMachine);
-                Gateway gateway = Gateway.start(gatewayConfig(policy))) {
+                Gateway gateway = Gateway.start(gatewayConfig(policy));
+                KafkaSources kafka =
+                        new KafkaSources(config.id(), own.clientOptions(config.advertised(), tls), registry)) {
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
-            var around = new Incarnation.Surroundings(config, trust, policy, controlLog);
+            var around = new Incarnation.Surroundings(config, trust, policy, controlLog, kafka);
             supervisor = Optional.of(new Supervisor(around, doorway, stopped, registry));
             supervisor.get().run();
         }

@@ -8,6 +8,7 @@ import io.tidetable.engine.tuple.Records;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Rejected;
 import java.util.List;
 
 /** One thread's read tasks: checks each event, and runs it through the steps before the first shuffle. */
@@ -63,6 +64,12 @@ final class ReadTask {
                 from = in.skip(length);
                 end = from + length;
                 if (!live) throw new MalformedException("the job does not read this source");
+                if (Rejected.isAt(batch, from, end)) {
+                    // Not a packed event, so it names no source to which it could be sent again.
+                    Rejected bad = Rejected.unpack(batch, from, end);
+                    post(input, offset, letters.of(bad.cause(), STAGE, "", bad.input(), 0, bad.input().length));
+                    continue;
+                }
                 events[source].decode(batch, from, end);
                 Records.check(events[source]);
                 pipes[source].emit(events[source]);
@@ -81,8 +88,11 @@ final class ReadTask {
         String name =
                 source >= 0 && source < pipes.length ? plan.inlets().get(source).name() : "";
         String cause = "offset " + offset + " of stream '" + input.stream() + "': " + DeadLetters.describe(thrown);
+        post(input, offset, letters.of(cause, STAGE, name, batch, from, end - from));
+    }
+
+    private void post(Program.Input input, long offset, Slots letter) {
         int partition = Math.floorMod(input.stream().hashCode() + offset, partitions);
-        shuffle.outbox.addOrdered(
-                partition, Plan.DEAD_LETTER_STAGE, letters.of(cause, STAGE, name, batch, from, end - from));
+        shuffle.outbox.addOrdered(partition, Plan.DEAD_LETTER_STAGE, letter);
     }
 }

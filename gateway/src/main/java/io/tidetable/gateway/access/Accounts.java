@@ -3,6 +3,7 @@ package io.tidetable.gateway.access;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
@@ -30,6 +31,13 @@ public final class Accounts {
      */
     public static Accounts load(Path file, boolean openOnLoopback) throws IOException {
         return new Accounts(AccountsFile.read(file), openOnLoopback);
+    }
+
+    /** These accounts, and one that is in no file. */
+    public Accounts with(Account account, String secret) {
+        Map<String, AccountsFile.Entry> more = new HashMap<>(entries);
+        more.put(account.name(), new AccountsFile.Entry(account, AccountsFile.hash(secret)));
+        return new Accounts(Map.copyOf(more), open);
     }
 
     /** Whether callers need no credentials. */

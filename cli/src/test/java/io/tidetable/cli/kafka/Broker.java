@@ -1,0 +1,119 @@
+package io.tidetable.cli.kafka;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** A real Kafka broker in a process of its own, on loopback. One port is open, and one demands a password. */
+final class Broker implements AutoCloseable {
+    static final String PASSWORD = "swordfish-of-the-tests";
+
+    private final Path folder;
+    private final Path settings;
+    private final int port;
+    private final int securedPort;
+    private final Admin admin;
+    private Process process;
+
+    Broker(Path folder) throws Exception {
+        this.folder = Files.createDirectories(folder);
+        settings = folder.resolve("server.properties");
+        int controllerPort;
+        try (var one = freePort();
+                var two = freePort();
+                var three = freePort()) {
+            port = one.getLocalPort();
+            securedPort = two.getLocalPort();
+            controllerPort = three.getLocalPort();
+        }
+        Files.writeString(
+                settings, """
+                process.roles=broker,controller
+                node.id=1
+                listeners=PLAINTEXT://%s,SASL_PLAINTEXT://%s,CONTROLLER://127.0.0.1:%d
+                controller.listener.names=CONTROLLER
+                controller.quorum.voters=1@127.0.0.1:%3$d
+                sasl.enabled.mechanisms=PLAIN
+                listener.name.sasl_plaintext.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_reader="%s";
+                log.dirs=%s
+                metric.reporters=
+                offsets.topic.replication.factor=1
+                transaction.state.log.replication.factor=1
+                transaction.state.log.min.isr=1
+                transaction.state.log.num.partitions=1
+                broker.session.timeout.ms=3000
+                broker.heartbeat.interval.ms=300
+                """.formatted(address(), securedAddress(), controllerPort, PASSWORD, folder.resolve("data")));
+        Process format = java(
+                "kafka.tools.StorageTool", "format", "-c", settings.toString(), "--cluster-id=" + Uuid.randomUuid());
+        if (format.waitFor() != 0) throw new IOException(Files.readString(folder.resolve("log")));
+        start();
+        admin = Admin.create(Map.of("bootstrap.servers", address(), "enable.metrics.push", false));
+    }
+
+    private static ServerSocket freePort() throws IOException {
+        return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    }
+
+    private Process java(String... mainAndArguments) throws IOException {
+        List<String> command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx1g"));
+        command.addAll(List.of(mainAndArguments));
+        File log = folder.resolve("log").toFile();
+        var builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.appendTo(log));
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        return builder.start();
+    }
+
+    String address() {
+        return "127.0.0.1:" + port;
+    }
+
+    String securedAddress() {
+        return "127.0.0.1:" + securedPort;
+    }
+
+    Admin admin() {
+        return admin;
+    }
+
+    void start() throws IOException {
+        if (process == null || !process.isAlive()) process = java("kafka.Kafka", settings.toString());
+    }
+
+    void kill() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    void createTopic(String name, int partitions) throws Exception {
+        admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1)))
+                .all()
+                .get();
+    }
+
+    KafkaProducer<String, String> producer(Map<String, Object> more) {
+        Map<String, Object> config = new HashMap<>(more);
+        config.putAll(Map.of("bootstrap.servers", address(), "enable.metrics.push", false));
+        return new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+        kill();
+    }
+}
