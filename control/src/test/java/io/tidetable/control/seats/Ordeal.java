@@ -1,0 +1,259 @@
+package io.tidetable.control.seats;
+
+import io.tidetable.core.port.Peer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * One seeded run: faults at random, then calm. Within the promise, at most two machines have lost their disks since
+ * the group was last whole, and it must become whole again. Beyond it, disks are wiped at will, and the group may
+ * refuse to go on. Either way {@link World#committed} checks every commit.
+ */
+final class Ordeal {
+    private static final int FAULTS = 25;
+    private static final long RECOVERY_MILLIS = 120_000;
+
+    private final World world;
+    private final boolean withinPromise;
+    private final Set<ModelMachine> harmed = new HashSet<>();
+    private final List<ModelMachine> destroyed = new ArrayList<>();
+    private final Map<ModelMachine, List<ModelMachine.Disk>> oldDisks = new HashMap<>();
+
+    Ordeal(long seed) {
+        this.world = new World(seed, 5 + (int) (seed % 4));
+        this.withinPromise = seed % 5 != 0;
+    }
+
+    /** Returns the committed history. */
+    List<Long> run() {
+        world.lossRate = world.chance(0.5) ? 0.01 : 0.15;
+        world.powerCutRate = world.chance(0.5) ? 0 : 0.02;
+        double ambushRate = world.chance(0.5) ? 0.01 : 0.06;
+        world.onCriticalMoment = () -> {
+            if (world.chance(ambushRate))
+                world.after(world.random.nextLong(world.chance(0.5) ? 100 : 1500), this::blackout);
+        };
+        startAll();
+        for (int i = 0; i < FAULTS; i++) {
+            world.run(world.random.nextLong(world.chance(0.3) ? 12_000 : 2_000));
+            if (world.chance(0.3)) respite();
+            if (whole()) harmed.clear();
+            world.machines.forEach(machine ->
+                    oldDisks.computeIfAbsent(machine, key -> new ArrayList<>()).add(machine.disk));
+            fault();
+        }
+        calm();
+        return world.history();
+    }
+
+    private void fault() {
+        ModelMachine machine = any();
+        switch (world.random.nextInt(19)) {
+            case 0, 1 -> machine.crash();
+            case 2 -> restartSome(3);
+            case 3 -> blackout();
+            case 4 -> harmDisk(machine);
+            case 5 -> cut(Set.copyOf(List.of(any(), any(), any())), world.chance(0.3));
+            case 6, 7 -> world.cutLinks.clear();
+            case 8 -> failDisk(machine);
+            case 9 -> destroy(machine);
+            case 10 -> retireTheLiving(machine);
+            case 11, 12 -> offerCandidates(peer -> world.chance(0.8));
+            case 13, 14, 15 -> commitOnThreeDisksThenBlackout();
+            default -> startAll();
+        }
+    }
+
+    private void blackout() {
+        living().forEach(ModelMachine::crash);
+        List<ModelMachine> bestFirst = living().stream()
+                .sorted(Comparator.comparing(Ordeal::newestLog).reversed())
+                .toList();
+        for (int i = 0, count = world.random.nextInt(withinPromise ? 3 : 4); i < count; i++)
+            harmDisk(world.chance(0.7) ? bestFirst.get(i) : any());
+        for (ModelMachine machine : living())
+            world.after(world.random.nextLong(world.chance(0.8) ? 500 : 8_000), () -> start(machine));
+    }
+
+    private static Position newestLog(ModelMachine machine) {
+        return machine.disk.seats().values().stream()
+                .map(seat ->
+                        seat.log() == null ? View.NONE.at() : seat.log().end().at())
+                .max(Comparator.naturalOrder())
+                .orElse(View.NONE.at());
+    }
+
+    /** The two that are cut off may include the leader, which then keeps a tail that never commits. */
+    private void commitOnThreeDisksThenBlackout() {
+        respite();
+        cut(Set.copyOf(List.of(any(), any())), false);
+        world.run(world.random.nextLong(500, 3000));
+        blackout();
+        world.cutLinks.clear();
+    }
+
+    private void respite() {
+        world.cutLinks.clear();
+        startAll();
+        world.run(world.random.nextLong(6000));
+    }
+
+    private void restartSome(int count) {
+        for (int i = 0; i < count; i++) any().crash();
+        startAll();
+    }
+
+    private void harmDisk(ModelMachine machine) {
+        if (!mayHarm(machine)) return;
+        machine.crash();
+        List<ModelMachine.Disk> earlier = oldDisks.getOrDefault(machine, List.of(ModelMachine.Disk.EMPTY));
+        machine.disk = switch (withinPromise ? world.random.nextInt(4) : 0) {
+            case 0 -> ModelMachine.Disk.EMPTY;
+            case 1 -> earlier.get(world.random.nextInt(earlier.size()));
+            case 2 -> earlier.getLast();
+            default -> damaged(machine.disk);
+        };
+    }
+
+    /** Logs are cut short, noticeably or not, and the ledger may be unreadable. */
+    private ModelMachine.Disk damaged(ModelMachine.Disk disk) {
+        ModelMachine.Disk cut = disk.withSeats(seats -> seats.replaceAll((id, seat) -> seat.log() == null
+                ? seat
+                : new ModelMachine.Stored(
+                        seat.under(),
+                        seat.log().prefix(world.random.nextInt(seat.log().size() + 1)),
+                        world.chance(0.5))));
+        return world.chance(0.5) ? cut : new ModelMachine.Disk(Ledger.EMPTY, true, cut.seats());
+    }
+
+    /** Before the first commit there is no cluster to keep, and with all five seeds wiped a new one is right. */
+    private boolean mayHarm(ModelMachine machine) {
+        if (world.history().isEmpty()) return false;
+        if (!withinPromise) return !machine.equals(world.machines.getFirst());
+        if (harmed.size() < 2) harmed.add(machine);
+        return harmed.contains(machine);
+    }
+
+    private void failDisk(ModelMachine machine) {
+        machine.diskFails = true;
+        machine.crash();
+        start(machine);
+        world.after(world.random.nextLong(10_000), () -> machine.diskFails = false);
+    }
+
+    private void destroy(ModelMachine machine) {
+        if (destroyed.size() == 2 || !world.chance(0.3) || !mayHarm(machine)) return;
+        machine.crash();
+        destroyed.add(machine);
+        retire(machine);
+    }
+
+    /** An operator's mistake, which costs that machine's copy. */
+    private void retireTheLiving(ModelMachine machine) {
+        if (world.chance(0.3) && mayHarm(machine)) retire(machine);
+    }
+
+    private void retire(ModelMachine machine) {
+        world.retiringUntilMillis = world.now() + World.LATEST_CALL_MILLIS;
+        Optional.ofNullable(any().keeper).ifPresent(keeper -> keeper.retire(machine.name));
+    }
+
+    /** @param ragged cuts single links at random instead, each in one direction */
+    private void cut(Set<ModelMachine> side, boolean ragged) {
+        for (ModelMachine from : world.machines) {
+            for (ModelMachine to : world.machines) {
+                if (ragged ? world.chance(0.2) : side.contains(from) != side.contains(to))
+                    world.cutLinks.add(List.of(from.address, to.address));
+            }
+        }
+    }
+
+    private void offerCandidates(Predicate<Peer> chosen) {
+        List<Peer> peers = living().stream()
+                .map(machine -> new Peer(machine.name, 1, machine.address))
+                .filter(chosen)
+                .toList();
+        running().forEach(machine -> machine.keeper.candidates(peers));
+    }
+
+    private void calm() {
+        world.onCriticalMoment = () -> {};
+        world.lossRate = 0;
+        world.powerCutRate = 0;
+        world.cutLinks.clear();
+        world.run(20_000);
+        startAll();
+        offerCandidates(peer -> true);
+        destroyed.forEach(this::retire);
+        int before = world.history().size();
+        for (long waited = 0; waited < RECOVERY_MILLIS; waited += 1000) {
+            world.run(1000);
+            if (world.history().size() > before && (living().size() < Roster.SEATS || seated())) return;
+        }
+        List<String> problems = running()
+                .map(machine -> machine.name + ": " + machine.keeper.problem())
+                .toList();
+        if (withinPromise || problems.stream().noneMatch(problem -> problem.contains("records may be lost")))
+            throw new AssertionError("the group did not recover:\n" + String.join("\n", problems));
+    }
+
+    /** Five running voters have applied the configuration that holds them. */
+    private boolean seated() {
+        return leader().filter(leader -> leader.roster().stable() && !leader.changing())
+                .filter(leader -> running()
+                                .filter(machine -> machine.raft != null
+                                        && leader.roster().seats().contains(machine.raft.self)
+                                        && machine.standing().applied().equals(leader.applied())
+                                        && leader.applied().roster().equals(leader.roster()))
+                                .count()
+                        == Roster.SEATS)
+                .isPresent();
+    }
+
+    /** Seated, every harmed machine knows it, and no voter is counted as retired. */
+    private boolean whole() {
+        if (!seated() || world.now() < world.retiringUntilMillis) return false;
+        View committed = leader().orElseThrow().applied();
+        return living().stream()
+                .allMatch(machine -> (!harmed.contains(machine)
+                                || machine.disk.ledger().known().equals(committed))
+                        && machine.disk.ledger().retired().stream().noneMatch(committed.roster()::has));
+    }
+
+    private Optional<SeatHost.Standing> leader() {
+        return running()
+                .map(ModelMachine::standing)
+                .filter(SeatHost.Standing::leading)
+                .findAny();
+    }
+
+    private void startAll() {
+        living().forEach(this::start);
+    }
+
+    private void start(ModelMachine machine) {
+        if (!destroyed.contains(machine)) world.start(machine);
+    }
+
+    private ModelMachine any() {
+        return living().get(world.random.nextInt(living().size()));
+    }
+
+    private List<ModelMachine> living() {
+        return world.machines.stream()
+                .filter(machine -> !destroyed.contains(machine))
+                .toList();
+    }
+
+    private Stream<ModelMachine> running() {
+        return world.machines.stream().filter(machine -> machine.keeper != null);
+    }
+}
