@@ -64,8 +64,18 @@ public record LocalNode(String id, Path dir, Address address, long pid) {
         return PortBlocks.firstBusy(address.port(), 1);
     }
 
+    /** Settings for this node alone, such as its weight, from its next start on. */
+    public void configure(Settings own) throws IOException {
+        own.write(ownSettingsFile());
+    }
+
     Process spawn(Settings shared) throws IOException {
-        shared.with("id", id).with("data", dir).with("bind", address).write(settingsFile());
+        Settings own = Files.exists(ownSettingsFile()) ? Settings.read(ownSettingsFile()) : Settings.NONE;
+        Settings.over(own, shared)
+                .with("id", id)
+                .with("data", dir)
+                .with("bind", address)
+                .write(settingsFile());
         // The options go in a file, since only the first few kilobytes of a command line can be read back.
         Path options = dir.resolveSibling(id + ".options");
         PrivateFiles.write(options, jvmOptions());
@@ -96,6 +106,10 @@ public record LocalNode(String id, Path dir, Address address, long pid) {
 
     private Path settingsFile() {
         return dir.resolveSibling(id + ".conf");
+    }
+
+    private Path ownSettingsFile() {
+        return dir.resolveSibling(id + ".own.conf");
     }
 
     private String settingsFlag() {
