@@ -28,15 +28,17 @@ final class ClusterWatch implements Script {
         Status first = statusAt(stage, 0);
         Status last = statusAt(stage, plan.seconds());
         double measuredMillis = stage.second() * 1000;
+        long checkpoints = growth(first, last, Status.NodeLoad::checkpointsWritten);
         figures = new Report.Cluster(
                 last.nodes().size(),
                 last.partitions().total(),
                 last.intervalMillis(),
                 modelSize,
-                last.nodes().stream()
-                        .filter(node -> node.owned() > 0)
-                        .allMatch(node -> node.load().oldestCheckpointMillis() < measuredMillis),
-                growth(first, last, Status.NodeLoad::checkpointsWritten),
+                checkpoints >= last.partitions().total()
+                        && last.nodes().stream()
+                                .filter(node -> node.owned() > 0)
+                                .allMatch(node -> node.load().oldestCheckpointMillis() < measuredMillis),
+                checkpoints,
                 growth(first, last, Status.NodeLoad::checkpointBytes),
                 last.counters(),
                 last.hotKeys());

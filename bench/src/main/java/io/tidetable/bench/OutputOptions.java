@@ -12,9 +12,6 @@ import picocli.CommandLine.Option;
 
 /** The command-line options that say where a run's progress and report go. */
 public final class OutputOptions {
-    @Option(names = "--json", description = "Print the report as JSON, with figures for every second.")
-    private boolean json;
-
     @Option(names = "--plot", paramLabel = "FILE", description = "Draw latency, lag and backlog over time as SVG.")
     private @Nullable Path plot;
 
@@ -27,7 +24,7 @@ public final class OutputOptions {
     }
 
     /** Returns the exit code. */
-    public int present(Report report, CommandSpec command) throws IOException {
+    public int present(Report report, boolean json, CommandSpec command) throws IOException {
         PrintWriter out = command.commandLine().getOut();
         ReportText.print(report, json ? command.commandLine().getErr() : out);
         if (json) out.println(Json.MAPPER.writeValueAsString(report));

@@ -1,7 +1,10 @@
 package io.tidetable.bench;
 
+import io.tidetable.bench.drive.Rows;
 import io.tidetable.bench.load.Load;
 import io.tidetable.bench.load.Plan;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.Tidetable;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -98,10 +101,14 @@ public final class PlanOptions {
     @Option(names = "--faults", description = "Faults or overload are expected: answers marked stale count as served.")
     private boolean faults;
 
-    /** @param modelSize the job's parameter N on the cluster */
-    public Plan plan(int modelSize, int shares) {
+    /** Asks the cluster how wide its rows are, since the default number of viewers depends on that. */
+    public Plan plan(ClientOptions cluster, int shares) {
         if (shares > 1 && seed == null) throw new IllegalArgumentException("give all shares the same --seed");
         Plan.Rates scaled = Plan.Rates.ofScale(scale);
+        int modelSize;
+        try (Tidetable client = Tidetable.connect(cluster)) {
+            modelSize = Rows.modelSize(client);
+        }
         int fittingViewers = STANDARD_VIEWERS * STANDARD_MODEL_SIZE / Math.max(modelSize, STANDARD_MODEL_SIZE);
         return new Plan(
                 load,

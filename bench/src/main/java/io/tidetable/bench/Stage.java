@@ -2,7 +2,6 @@ package io.tidetable.bench;
 
 import io.tidetable.bench.drive.Run;
 import io.tidetable.bench.measure.Report;
-import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Status;
 import java.time.Duration;
@@ -10,7 +9,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -51,10 +49,8 @@ public final class Stage {
         progress.accept(String.format(Locale.ROOT, "%7.1f s  >>> %s", second(), text));
     }
 
-    /** Waits until the cluster's status, asked every tenth of a second, meets the condition. */
     public Status awaitStatus(String what, Duration limit, Predicate<Status> condition) throws InterruptedException {
-        return Patience.retry(
-                what, limit, () -> Optional.of(Futures.await(client.status())).filter(condition));
+        return Patience.awaitStatus(client, what, limit, condition);
     }
 
     /** From now on, requests for partitions that these nodes do not own at present are also timed apart. */

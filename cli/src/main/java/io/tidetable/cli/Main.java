@@ -1,5 +1,8 @@
 package io.tidetable.cli;
 
+import io.tidetable.cli.bench.BenchCommand;
+import io.tidetable.cli.bench.DemoCommand;
+import io.tidetable.cli.bench.ScenarioCommand;
 import io.tidetable.cli.cluster.ClusterCommand;
 import io.tidetable.cli.data.AcceptReplayCommand;
 import io.tidetable.cli.data.BackupCommand;
@@ -38,6 +41,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         mixinStandardHelpOptions = true,
         versionProvider = Main.Version.class,
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             SecretsCommand.class,
@@ -54,6 +58,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DrainCommand.class,
             RetireCommand.class,
             AcceptReplayCommand.class,
+            BenchCommand.class,
+            ScenarioCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

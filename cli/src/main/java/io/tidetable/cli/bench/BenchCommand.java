@@ -1,0 +1,78 @@
+package io.tidetable.cli.bench;
+
+import io.tidetable.bench.Bench;
+import io.tidetable.bench.OutputOptions;
+import io.tidetable.bench.PlanOptions;
+import io.tidetable.bench.Script;
+import io.tidetable.bench.Share;
+import io.tidetable.cli.ClusterOptions;
+import io.tidetable.client.ClientOptions;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code tidetable bench}. */
+@Command(
+        name = "bench",
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        description = {
+            "Drives a cluster that runs the Tidewater job, measures it, and checks the answers against a model.",
+            "It overwrites the rows viewer-0, viewer-1, ... and video-0, video-1, ..."
+        })
+@SuppressWarnings("NullAway.Init")
+public final class BenchCommand implements Callable<Integer> {
+    private static final Pattern SHARE = Pattern.compile("(\\d{1,4})/(\\d{1,4})");
+
+    @Mixin
+    final PlanOptions load = new PlanOptions();
+
+    @Option(
+            names = "--share",
+            paramLabel = "I/N",
+            description = "Be process I, counted from 0, of N that drive the cluster together.")
+    String share = "0/1";
+
+    @Option(
+            names = "--collector",
+            paramLabel = "HOST:PORT",
+            description = "With --share: where share 0 listens for the others' records.")
+    Optional<String> collector = Optional.empty();
+
+    @Mixin
+    final OutputOptions output = new OutputOptions();
+
+    @Mixin
+    final ClusterOptions cluster = new ClusterOptions();
+
+    @Spec
+    CommandSpec command;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Matcher parts = SHARE.matcher(share);
+        if (!parts.matches() || Integer.parseInt(parts.group(1)) >= Integer.parseInt(parts.group(2)))
+            throw new IllegalArgumentException("--share takes I/N, with I from 0 to N-1, not '" + share + "'");
+        int shares = Integer.parseInt(parts.group(2));
+        Share own = shares == 1 ? Share.ONLY : new Share(Integer.parseInt(parts.group(1)), collectorAddress());
+        ClientOptions client = cluster.clientOptions();
+        Bench bench = new Bench(client, load.plan(client, shares), own, OutputOptions.progress(command));
+        return output.present(bench.preload().run(Script.NONE), cluster.json(), command);
+    }
+
+    private InetSocketAddress collectorAddress() {
+        URI address = URI.create("//" + collector.orElse("?"));
+        if (address.getHost() == null || address.getPort() < 1)
+            throw new IllegalArgumentException("several shares need --collector HOST:PORT");
+        return new InetSocketAddress(address.getHost(), address.getPort());
+    }
+}

@@ -1,0 +1,138 @@
+package io.tidetable.cli.bench;
+
+import io.tidetable.bench.Stage;
+import io.tidetable.cli.cluster.LocalNode;
+import io.tidetable.wire.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** What scenarios do to a cluster, each noting what it did and when the cluster had got over it. */
+final class Faults {
+    private static final Duration LIMIT = Duration.ofMinutes(5);
+
+    /** Runs for 5 ms in every 50, until its input closes. It then leaves the process running. */
+    private static final String DUTY_CYCLE = """
+            trap 'kill -CONT $1' EXIT
+            pause() { read -r -t "$1"; [ $? -gt 128 ]; }
+            while kill -STOP $1 && pause 0.045 && kill -CONT $1 && pause 0.005; do :; done
+            """;
+
+    private Faults() {}
+
+    static Status status(Stage stage) throws InterruptedException {
+        return stage.awaitStatus(
+                "a controller", LIMIT, status -> !status.controller().isEmpty());
+    }
+
+    /** The last nodes by name, leaving out the controller. */
+    static List<String> ordinaryNodes(Status status, int count) {
+        return status.nodes().stream()
+                .map(Status.NodeStatus::id)
+                .filter(id -> !id.equals(status.controller()))
+                .sorted(Comparator.reverseOrder())
+                .limit(count)
+                .toList();
+    }
+
+    /** Kills the nodes and deletes their data. Returns once their partitions have new owners that serve. */
+    static void destroy(Stage stage, ScratchCluster scratch, List<String> ids)
+            throws IOException, InterruptedException {
+        Status before = status(stage);
+        stage.watchAllBut(before, ids);
+        String role = ids.contains(before.controller()) ? " (" + before.controller() + " is the controller)" : "";
+        stage.note("killing " + String.join(" and ", ids) + role + ", and deleting the data");
+        scratch.destroy(ids);
+        stage.awaitStatus(
+                "new owners",
+                LIMIT,
+                status -> isServing(status) && ids.stream().allMatch(id -> owned(status, id) == 0));
+        stage.note("every partition serves again");
+    }
+
+    static void awaitCopies(Stage stage) throws InterruptedException {
+        stage.awaitStatus("three copies", LIMIT, Faults::isWhole);
+        stage.note("three copies exist again");
+    }
+
+    static void slowTenfold(Stage stage, LocalNode node, double untilSecond) throws IOException, InterruptedException {
+        stage.watchAllBut(status(stage), List.of(node.id()));
+        Process cycle = new ProcessBuilder("bash", "-c", DUTY_CYCLE, "duty-cycle", Long.toString(node.pid())).start();
+        try {
+            stage.note(node.id() + " runs a tenth of the time");
+            stage.sleepUntil(untilSecond);
+        } finally {
+            cycle.getOutputStream().close();
+        }
+        cycle.waitFor();
+        stage.note(node.id() + " is at full speed again, and owns " + owned(status(stage), node.id()) + " partitions");
+    }
+
+    /** Stops a node with SIGTERM, so that it hands its partitions over, and waits until it is back. */
+    static void restart(Stage stage, ScratchCluster scratch, String id) throws IOException, InterruptedException {
+        ProcessHandle process = scratch.cluster().node(id).process().orElseThrow();
+        stage.note("restarting " + id);
+        process.destroy();
+        process.onExit().join();
+        stage.awaitStatus(id + " to leave", LIMIT, status -> !isUp(status, id));
+        scratch.launch(id);
+        stage.awaitStatus(id + " to return", LIMIT, status -> isUp(status, id) && isWhole(status));
+    }
+
+    static void drainAndRetire(Stage stage, ScratchCluster scratch, String id)
+            throws IOException, InterruptedException {
+        stage.note("draining " + id);
+        stage.client().admin().drain(id, true);
+        stage.awaitStatus(id + " to drain", LIMIT, status -> isIn(status, id, "drained"));
+        stage.client().admin().retire(id);
+        scratch.destroy(List.of(id));
+        stage.note("retired " + id);
+    }
+
+    /** Waits until no node that is up owns a tenth more or less than the mean. */
+    static void awaitEven(Stage stage, int nodes) throws InterruptedException {
+        Status even = stage.awaitStatus("even ownership", LIMIT, status -> {
+            double mean = (double) status.partitions().total() / nodes;
+            return isWhole(status)
+                    && status.nodes().stream()
+                                    .filter(node -> Math.abs(node.owned() - mean) <= Math.max(1, mean / 10))
+                                    .count()
+                            == nodes;
+        });
+        stage.note("ownership is even: " + ownership(even));
+    }
+
+    static String ownership(Status status) {
+        return status.nodes().stream()
+                .map(node -> Integer.toString(node.owned()))
+                .collect(Collectors.joining(", "));
+    }
+
+    static boolean isWhole(Status status) {
+        return isServing(status) && status.partitions().shortOfCopies() == 0;
+    }
+
+    static int owned(Status status, String id) {
+        return status.nodes().stream()
+                .filter(node -> node.id().equals(id))
+                .mapToInt(Status.NodeStatus::owned)
+                .sum();
+    }
+
+    private static boolean isServing(Status status) {
+        return !status.controller().isEmpty()
+                && status.partitions().recovering() == 0
+                && !status.owners().contains(-1);
+    }
+
+    private static boolean isUp(Status status, String id) {
+        return isIn(status, id, "up");
+    }
+
+    private static boolean isIn(Status status, String id, String state) {
+        return status.nodes().stream()
+                .anyMatch(node -> node.id().equals(id) && node.state().equals(state));
+    }
+}

@@ -1,0 +1,143 @@
+package io.tidetable.cli.bench;
+
+import io.tidetable.bench.Stage;
+import io.tidetable.bench.load.Load;
+import io.tidetable.bench.load.Side;
+import io.tidetable.cli.cluster.LocalCluster;
+import io.tidetable.cli.cluster.LocalNode;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Producer;
+import io.tidetable.client.Snapshot;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The scenarios of docs/failure-scenarios.md. */
+final class Scenarios {
+    private static final int FAULT_SECOND = 15;
+    private static final int NEW_ROWS_PER_BATCH = 1000;
+
+    static final List<Scenario> ALL = List.of(
+            Scenario.of("viral", "One video, which keeps changing, takes 30% of events, reads and updates.")
+                    .withLoad("load", Load.VIRAL)
+                    .acting((stage, _) -> noteHeat(stage)),
+            Scenario.of("bot", "One viewer sends 30% of events.")
+                    .withLoad("load", Load.BOT)
+                    .acting((stage, _) -> noteHeat(stage)),
+            Scenario.of("slow-node", "One node runs a tenth of the time. Add --balance false to turn the defence off.")
+                    .withFaults()
+                    .acting((stage, scratch) -> {
+                        stage.sleepUntil(10);
+                        String id =
+                                Faults.ordinaryNodes(Faults.status(stage), 1).getFirst();
+                        Faults.slowTenfold(stage, scratch.cluster().node(id), stage.seconds() - 15);
+                    }),
+            death("dead-node", "One of seven nodes dies with its disk.", status -> Faults.ordinaryNodes(status, 1)),
+            death("dead-controller", "The controller dies with its disk.", status -> List.of(status.controller())),
+            death(
+                    "dead-pair",
+                    "Two of seven nodes die at once with their disks.",
+                    status -> Faults.ordinaryNodes(status, 2)),
+            WideNode.SCENARIO,
+            Scenario.of("checkpoints", "Every partition is checkpointed every 15 seconds.")
+                    .withSetting("checkpoint-age", "15s"),
+            Scenario.of("export", "The viewers table is exported over and over.")
+                    .acting((stage, _) -> export(stage)),
+            Scenario.of("growth", "100,000 new viewers a second are added.").acting((stage, _) -> grow(stage)),
+            Scenario.of("burst", "Events come three times as fast for ten seconds.")
+                    .withLoad("burst-events", 3),
+            Scenario.of("request-burst", "Reads and updates come three times as fast for 30 seconds.")
+                    .withLoad("burst-requests", 3)
+                    .withLoad("burst-seconds", 30),
+            Scenario.of("flood", "The same, with 30% of them for one key on one node.")
+                    .withLoad("load", Load.VIRAL)
+                    .withLoad("viral-millis", Duration.ofHours(1).toMillis())
+                    .withLoad("burst-requests", 3)
+                    .withLoad("burst-seconds", 30),
+            Scenario.of("resize", "Two nodes are added, and then one is drained and retired.")
+                    .withLoad("seconds", 120)
+                    .acting(Scenarios::resize),
+            Scenario.of("rolling-restart", "Each node in turn gets SIGTERM and is started again.")
+                    .withLoad("seconds", 180)
+                    .acting((stage, scratch) -> {
+                        stage.sleepUntil(5);
+                        for (LocalNode node : scratch.cluster().nodes()) Faults.restart(stage, scratch, node.id());
+                        Faults.awaitEven(stage, scratch.cluster().nodes().size());
+                    }));
+
+    private Scenarios() {}
+
+    static Scenario named(String name) {
+        return ALL.stream()
+                .filter(scenario -> scenario.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("there is no scenario '" + name + "'; there are "
+                        + ALL.stream().map(Scenario::name).collect(Collectors.joining(", "))));
+    }
+
+    private static Scenario death(String name, String summary, Function<Status, List<String>> victims) {
+        return Scenario.of(name, summary).onNodes(7).withFaults().acting((stage, scratch) -> {
+            stage.sleepUntil(FAULT_SECOND);
+            Faults.destroy(stage, scratch, victims.apply(Faults.status(stage)));
+            Faults.awaitCopies(stage);
+        });
+    }
+
+    private static void noteHeat(Stage stage) throws InterruptedException {
+        for (int third = 1; third <= 2; third++) {
+            stage.sleepUntil(stage.seconds() * third / 3.0);
+            Status status = Faults.status(stage);
+            String hottest = status.hotKeys().stream()
+                    .max(Comparator.comparingDouble(Status.HotKey::share))
+                    .map(hot -> hot.key() + " (" + Math.round(100 * hot.share()) + "%)")
+                    .orElse("no key");
+            stage.note("status names " + hottest + "; nodes own " + Faults.ownership(status));
+        }
+    }
+
+    private static void export(Stage stage) throws InterruptedException {
+        for (int second = 10; second < stage.seconds() - 10; second += 20) {
+            stage.sleepUntil(second);
+            stage.note("export begins");
+            LongAdder bytes = new LongAdder();
+            try (Snapshot snapshot = stage.client().snapshot()) {
+                snapshot.scan(Side.VIEWERS.table(), 4, page -> bytes.add(page.bytes().length));
+            }
+            stage.note("exported " + bytes.sum() / 1_000_000 + " MB");
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A failed batch fails the flush.
+    private static void grow(Stage stage) throws InterruptedException {
+        try (Producer producer = stage.client().producer(Catalog.IMPORT_PREFIX + Side.VIEWERS.table())) {
+            EventBatch batch = producer.newBatch();
+            for (int hundredth = 0; hundredth < 100 * stage.seconds(); hundredth++) {
+                stage.sleepUntil(hundredth / 100.0);
+                batch.clear();
+                for (int i = 0; i < NEW_ROWS_PER_BATCH; i++)
+                    batch.setString(0, "newcomer-" + (producer.nextOffset() + i))
+                            .endEvent();
+                producer.send(batch);
+            }
+            producer.flush();
+            stage.note("added " + producer.nextOffset() + " viewers");
+        }
+    }
+
+    private static void resize(Stage stage, ScratchCluster scratch) throws IOException, InterruptedException {
+        int nodes = scratch.cluster().nodes().size() + 2;
+        stage.sleepUntil(5);
+        stage.note("adding two nodes");
+        scratch.start(LocalCluster.Options.DEFAULTS.withNodes(nodes));
+        Faults.awaitEven(stage, nodes);
+        Faults.drainAndRetire(
+                stage, scratch, scratch.cluster().nodes().getFirst().id());
+        Faults.awaitEven(stage, nodes - 1);
+    }
+}

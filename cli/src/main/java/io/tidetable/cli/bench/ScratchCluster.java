@@ -1,0 +1,107 @@
+package io.tidetable.cli.bench;
+
+import io.tidetable.cli.cluster.LocalCluster;
+import io.tidetable.cli.cluster.LocalNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A local cluster for the length of one command. Its processes and its folder go when it is closed, or on Ctrl-C. */
+final class ScratchCluster implements AutoCloseable {
+    private final Path dir;
+    private final Optional<String> cores;
+    private final Thread onExit = new Thread(this::remove, "scratch-cluster-removal");
+    private boolean removed;
+
+    /** @param cores a list for {@code taskset}, to which the nodes are kept */
+    ScratchCluster(Path parent, Optional<String> cores) throws IOException {
+        this.dir = Files.createTempDirectory(Files.createDirectories(parent), "tidetable-")
+                .toRealPath();
+        this.cores = cores;
+        Runtime.getRuntime().addShutdownHook(onExit);
+    }
+
+    static Path defaultParent() {
+        return Path.of(System.getProperty("java.io.tmpdir"));
+    }
+
+    Path dir() {
+        return dir;
+    }
+
+    LocalCluster cluster() throws IOException {
+        return LocalCluster.open(dir);
+    }
+
+    /** Starts the nodes that are not running, and returns once the cluster serves. */
+    LocalCluster start(LocalCluster.Options options) throws IOException, InterruptedException {
+        LocalCluster cluster = LocalCluster.start(dir, options);
+        for (LocalNode node : cluster.nodes()) pin(node);
+        return cluster;
+    }
+
+    /** Starts one node, and does not wait for it. */
+    void launch(String id) throws IOException, InterruptedException {
+        cluster().launch(id);
+        pin(cluster().node(id));
+    }
+
+    /** Kills the nodes at once, and deletes their data. */
+    void destroy(Collection<String> ids) throws IOException {
+        List<LocalNode> nodes = ids.stream().map(cluster()::node).toList();
+        LocalNode.kill(nodes);
+        for (LocalNode node : nodes) delete(node.dir());
+    }
+
+    private void pin(LocalNode node) throws IOException, InterruptedException {
+        if (cores.isEmpty()) return;
+        // It fails if one of the threads ends just then, so a failure counts only if it repeats.
+        for (int tries = 0; tries < 3; tries++) {
+            Process taskset = new ProcessBuilder("taskset", "-a", "-c", "-p", cores.get(), Long.toString(node.pid()))
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start();
+            if (taskset.waitFor() == 0) return;
+        }
+        throw new IOException("cannot keep node " + node.id() + " to the cores " + cores.get());
+    }
+
+    @Override
+    public void close() {
+        remove();
+    }
+
+    /** Another thread may still be starting nodes. Moving the folder away first makes that fail. */
+    private synchronized void remove() {
+        if (removed) return;
+        removed = true;
+        try {
+            Path doomed = Files.move(dir, dir.resolveSibling(dir.getFileName() + "-removed"));
+            List<ProcessHandle> nodes =
+                    ProcessHandle.current().children().filter(this::isNode).toList();
+            nodes.forEach(ProcessHandle::destroyForcibly);
+            nodes.forEach(node -> node.onExit().join());
+            delete(doomed);
+            delete(dir);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private boolean isNode(ProcessHandle child) {
+        return child.info().commandLine().orElse("").contains(dir.toString());
+    }
+
+    private static void delete(Path folder) throws IOException {
+        if (!Files.exists(folder)) return;
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) Files.delete(file);
+        }
+    }
+}
