@@ -16,11 +16,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads {@link Command}s: arrays of bulk strings, or inline words as typed into a terminal. After bytes that are
- * neither, it passes on one {@link Failure} and ignores the rest, since the next command's start cannot be found.
+ * Reads {@link Command}s: arrays of bulk strings, or inline words as typed into a terminal. One that is past a limit is
+ * refused at once, and its remaining bytes are dropped as they come.
  */
 final class CommandDecoder extends ByteToMessageDecoder {
-    static final int MOST_ARGUMENTS = 4096;
+    /** @param last whether the next command's start cannot be found, so that all further bytes are ignored */
+    record Refused(Failure failure, boolean last) {}
+
+    private static final int MOST_ARGUMENTS = 4096;
     private static final int LINE_BYTES = 4096;
     private static final int LENGTH_DIGITS = 10;
 
@@ -35,18 +38,26 @@ final class CommandDecoder extends ByteToMessageDecoder {
     private boolean broken;
 
     private static final class Partial {
-        final int count;
         final Upload upload;
         final List<byte[]> words = new ArrayList<>();
+        long wordsToCome;
 
-        /** Of the bulk string that is arriving, or -1 before its header. */
-        int length = -1;
+        /** Of the bulk string that is arriving, less what was dropped of it; -1 before its header. */
+        long length = -1;
 
-        int chargedOfLength;
+        long chargedOfLength;
+        boolean refused;
 
-        Partial(int count, Upload upload) {
-            this.count = count;
+        Partial(long count, Upload upload) {
+            this.wordsToCome = count;
             this.upload = upload;
+        }
+
+        void refuse(Failure.Kind kind, String why, List<Object> out) {
+            if (!refused) out.add(new Refused(kind.because(why), false));
+            refused = true;
+            words.clear();
+            upload.release();
         }
     }
 
@@ -62,7 +73,7 @@ final class CommandDecoder extends ByteToMessageDecoder {
         } catch (Failure failure) {
             broken = true;
             handlerRemoved0(context);
-            out.add(failure);
+            out.add(new Refused(failure, true));
         }
         if (broken) in.skipBytes(in.readableBytes());
     }
@@ -77,8 +88,10 @@ final class CommandDecoder extends ByteToMessageDecoder {
         if (!hasLine(in)) return;
         if (in.getByte(in.readerIndex()) == '*') {
             long count = readLength(in, '*');
-            if (count > MOST_ARGUMENTS) throw tooLarge(MOST_ARGUMENTS + " arguments");
-            if (count > 0) partial = new Partial((int) count, new Upload(channel, uploads));
+            if (count == 0) return;
+            partial = new Partial(count, new Upload(channel, uploads));
+            if (count > MOST_ARGUMENTS)
+                partial.refuse(Failure.Kind.TOO_LARGE, "a command takes at most " + MOST_ARGUMENTS + " arguments", out);
             return;
         }
         String line = in.readString(in.bytesBefore((byte) '\n') + 1, StandardCharsets.ISO_8859_1)
@@ -94,29 +107,39 @@ final class CommandDecoder extends ByteToMessageDecoder {
     }
 
     private void resume(Partial command, ByteBuf in, List<Object> out) {
-        while (command.words.size() < command.count) {
-            if (command.length < 0) {
-                if (!hasLine(in)) return;
-                long length = readLength(in, '$');
-                if (command.upload.size() + length > GatewayLimits.REQUEST_BYTES)
-                    throw tooLarge(GatewayLimits.REQUEST_BYTES + " bytes");
-                command.length = (int) length;
-                command.chargedOfLength = -ARGUMENT_OVERHEAD_BYTES;
-            }
-            int arrived = Math.min(in.readableBytes(), command.length);
-            if (!command.upload.grow(arrived - command.chargedOfLength))
-                throw Failure.Kind.BUSY.because("this node holds too many large requests");
-            command.chargedOfLength = arrived;
-            if (in.readableBytes() < command.length + 2) return;
-            byte[] word = new byte[command.length];
-            in.readBytes(word);
-            expectLineEnd(in.readByte(), in);
-            command.words.add(word);
-            command.length = -1;
-        }
+        for (; command.wordsToCome > 0; command.wordsToCome--) if (!readWord(command, in, out)) return;
         command.upload.complete();
         partial = null;
-        out.add(command(command.words, command.upload));
+        if (!command.refused) out.add(command(command.words, command.upload));
+    }
+
+    /** Returns false if more bytes are needed. */
+    private static boolean readWord(Partial command, ByteBuf in, List<Object> out) {
+        if (command.length < 0) {
+            if (!hasLine(in)) return false;
+            command.length = readLength(in, '$');
+            command.chargedOfLength = -ARGUMENT_OVERHEAD_BYTES;
+            if (command.upload.size() + command.length > GatewayLimits.REQUEST_BYTES)
+                command.refuse(
+                        Failure.Kind.TOO_LARGE,
+                        "a command takes at most " + GatewayLimits.REQUEST_BYTES + " bytes",
+                        out);
+        }
+        int arrived = (int) Math.min(in.readableBytes(), command.length);
+        if (!command.refused && !command.upload.grow((int) (arrived - command.chargedOfLength)))
+            command.refuse(Failure.Kind.BUSY, "this node holds too many large requests", out);
+        command.chargedOfLength = arrived;
+        if (command.refused) {
+            in.skipBytes(arrived);
+            command.length -= arrived;
+        }
+        if (in.readableBytes() < command.length + 2) return false;
+        byte[] word = new byte[(int) command.length];
+        in.readBytes(word);
+        expectLineEnd(in.readByte(), in);
+        if (!command.refused) command.words.add(word);
+        command.length = -1;
+        return true;
     }
 
     private static Command command(List<byte[]> words, Upload upload) {
@@ -149,9 +172,5 @@ final class CommandDecoder extends ByteToMessageDecoder {
 
     private static Failure malformed(String problem) {
         return Failure.Kind.INVALID.because("Protocol error: " + problem);
-    }
-
-    private static Failure tooLarge(String limit) {
-        return Failure.Kind.TOO_LARGE.because("Protocol error: a command takes at most " + limit);
     }
 }

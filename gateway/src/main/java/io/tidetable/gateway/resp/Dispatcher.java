@@ -40,9 +40,9 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
             }
             context.fireChannelRead(new PlannedCall(plan(command), command.upload()::release));
             if (command.name().equals("QUIT")) end(context);
-        } else if (!ended) {
-            context.fireChannelRead(new PlannedCall(Plan.refusal((Failure) message), () -> {}));
-            end(context);
+        } else if (message instanceof CommandDecoder.Refused refused && !ended) {
+            context.fireChannelRead(new PlannedCall(Plan.refusal(refused.failure()), () -> {}));
+            if (refused.last()) end(context);
         }
     }
 

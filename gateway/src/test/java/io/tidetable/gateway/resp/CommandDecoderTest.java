@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tidetable.gateway.serve.Budget;
-import io.tidetable.gateway.serve.Failure;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -91,7 +90,7 @@ class CommandDecoderTest {
                 decoded.add(describe(command.name(), command.arguments()));
                 command.upload().release();
             } else {
-                decoded.add(((Failure) message).message());
+                decoded.add(((CommandDecoder.Refused) message).failure().message());
             }
         }
         assertThat(budget.used()).isZero();

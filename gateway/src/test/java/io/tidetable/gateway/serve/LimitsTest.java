@@ -60,6 +60,18 @@ class LimitsTest {
     }
 
     @Test
+    void anOversizedCommandGetsOneRefusalAndKeepsItsConnection() throws IOException {
+        String commands =
+                resp("ECHO", "x".repeat(5 << 20), "PING") + "*5000\r\n" + "$1\r\nx\r\n".repeat(5000) + "PING\r\n";
+
+        assertThat(TestGateway.talk(gateway.respPort(), commands).lines())
+                .containsExactly(
+                        "-ERR a command takes at most 2097152 bytes",
+                        "-ERR a command takes at most 4096 arguments",
+                        "+PONG");
+    }
+
+    @Test
     void headersNestingAndKeysHaveLimits() throws IOException {
         String keys = String.join(",", Collections.nCopies(1001, "{\"table\":\"viewers\",\"key\":\"a\"}"));
 
