@@ -1,0 +1,199 @@
+package io.tidetable.cli.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.cli.cluster.LocalCluster;
+import io.tidetable.cli.cluster.LocalNode;
+import io.tidetable.node.net.Address;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.RedisProtocol;
+import redis.clients.jedis.exceptions.JedisDataException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** HTTP and the Redis protocol on five real nodes, with a different node for nearly every step. */
+@Timeout(120)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class GatewayOnClusterTest {
+    private static final String SESSION = "Tidetable-Session";
+    private static final String KEY = "Idempotency-Key";
+    private static final String VIEWERS = "/v1/tables/viewers/rows/";
+    private static final String STRIKE = "{\"add\": {\"strikes\": 1}}";
+    private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+    private static LocalCluster cluster;
+    private static List<LocalNode> nodes;
+
+    @BeforeAll
+    static void start(@TempDir Path dir) throws IOException {
+        cluster = LocalCluster.start(dir, LocalCluster.Options.DEFAULTS.with("partitions", 64));
+        nodes = cluster.nodes();
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void aBanKeepsLaterEventsOutOfTheVideosCounts() {
+        String events = "/v1/sources/events/events?stream=s&offset=";
+        String view = "{\"viewer\": \"a/b+é\", \"video\": \"cats\", \"type\": \"view\", \"watch_ms\": 0, \"ts\": 1}\n";
+
+        call(0, events + 0, view);
+        call(1, VIEWERS + "a%2Fb+%C3%A9", "{\"set\": {\"banned\": true}}", KEY, "ban");
+        call(2, events + 0, view);
+        var sent = call(3, events + 1, view + view);
+        JsonNode read = json(call(
+                4,
+                "/v1/read",
+                "{\"keys\": [{\"table\": \"viewers\", \"key\": \"a/b+é\"}, {\"table\": \"videos\", \"key\": \"cats\"}]}",
+                SESSION,
+                token(sent)));
+
+        assertThat(json(sent).get("next_offset").asInt()).isEqualTo(3);
+        assertThat(read.at("/rows/0/dropped").asInt()).isEqualTo(2);
+        assertThat(read.at("/rows/1/views").asInt()).isEqualTo(1);
+        assertThat(call(0, events + 9, view).statusCode()).isEqualTo(409);
+        assertThat(call(1, events + 1, (view + view).replace("cats", "dogs")).statusCode())
+                .isEqualTo(409);
+    }
+
+    @Test
+    void oneRequestIdIsOneUpdateThroughEitherProtocol() {
+        JsonNode saved = json(call(0, VIEWERS + "once", STRIKE, KEY, "case-1"));
+
+        try (Jedis jedis = redis(1)) {
+            assertThat(send(jedis, "TT.UPDATE", "viewers:once", "case-1", "ADD", "strikes", "1"))
+                    .isEqualTo(List.of(
+                            saved.get("stamp").asLong(), saved.get("position").asLong()));
+            assertThat(strikes(jedis, "once")).isEqualTo("1");
+        }
+        assertThat(call(2, VIEWERS + "once", "{\"delete\": true}", KEY, "case-1")
+                        .statusCode())
+                .isEqualTo(422);
+    }
+
+    @Test
+    void aReconnectToAnyNodeSeesTheLastUpdate() {
+        for (int round = 1; round <= nodes.size(); round++) {
+            try (Jedis jedis = redis(round % nodes.size())) {
+                assertThat(strikes(jedis, "roamer")).isEqualTo(round == 1 ? null : String.valueOf(round - 1));
+                send(jedis, "TT.UPDATE", "viewers:roamer", "round-" + round, "ADD", "strikes", "1");
+            }
+        }
+    }
+
+    @Test
+    void aTokenJoinsConnectionsToDifferentNodes() {
+        try (Jedis writer = redis(0);
+                Jedis reader = redis(1)) {
+            assertThat(strikes(reader, "joined")).isNull();
+            send(writer, "TT.SESSION");
+            send(writer, "TT.UPDATE", "viewers:joined", "1", "ADD", "strikes", "1");
+            send(reader, "TT.SESSION", new String((byte[]) send(writer, "TT.SESSION"), StandardCharsets.UTF_8));
+
+            assertThat(strikes(reader, "joined")).isEqualTo("1");
+        }
+    }
+
+    @Test
+    void everyNodeReportsItsOwnShareOfThePartitions() {
+        Pattern owned = Pattern.compile("(?m)^tidetable_owned_partitions (\\d+)");
+
+        assertThat(IntStream.range(0, nodes.size())
+                        .mapToObj(node -> call(node, "/metrics", null).body())
+                        .flatMap(metrics -> owned.matcher(metrics).results())
+                        .map(match -> match.group(1)))
+                .hasSize(nodes.size())
+                .doesNotContain("0");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void updatesResentAcrossANodesDeathApplyOnce() throws IOException {
+        List<String> keys =
+                IntStream.range(0, 40).mapToObj(i -> VIEWERS + "crash-" + i).toList();
+        String[] tokens = new String[keys.size()];
+        for (int i = 0; i < keys.size(); i++) {
+            if (i == keys.size() / 2) nodes.getLast().kill();
+            tokens[i] = token(call(i % 4, keys.get(i), STRIKE, KEY, "k"));
+        }
+        for (int i = 0; i < keys.size(); i++) call((i + 1) % 4, keys.get(i), STRIKE, KEY, "k");
+        String all = String.join(",", tokens) + "," + token(call(0, VIEWERS + "last", STRIKE, KEY, "k"));
+        all = token(call(1, VIEWERS + "last", null, SESSION, all));
+
+        for (String key : keys)
+            assertThat(json(call(2, key, null, SESSION, all)).at("/row/strikes").asInt())
+                    .isEqualTo(1);
+    }
+
+    /** A GET if there is no body. Tries again after 503 and 504, as callers should. */
+    private static HttpResponse<String> call(int node, String path, String body, String... headers) {
+        var request = HttpRequest.newBuilder(
+                URI.create("http://" + nodes.get(node).address().http() + path));
+        if (body != null) request.POST(HttpRequest.BodyPublishers.ofString(body));
+        if (headers.length > 0) request.headers(headers);
+        while (true) {
+            var response = HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                    .join();
+            if (response.statusCode() < 503 || Thread.currentThread().isInterrupted()) return response;
+        }
+    }
+
+    private static JsonNode json(HttpResponse<String> response) {
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        return JsonMapper.shared().readTree(response.body());
+    }
+
+    private static String token(HttpResponse<String> response) {
+        json(response);
+        return response.headers().firstValue(SESSION).orElseThrow();
+    }
+
+    private static Jedis redis(int node) {
+        Address address = nodes.get(node).address().resp();
+        return new Jedis(
+                new HostAndPort(address.host(), address.port()),
+                DefaultJedisClientConfig.builder()
+                        .protocol(RedisProtocol.RESP3)
+                        .timeoutMillis(60_000)
+                        .build());
+    }
+
+    /** A busy test machine can make an epoch late, and the read is then rightly refused. */
+    private static String strikes(Jedis jedis, String viewer) {
+        while (true) {
+            try {
+                return jedis.hget("viewers:" + viewer, "strikes");
+            } catch (JedisDataException e) {
+                if (!e.getMessage().startsWith("STALE")
+                        || Thread.currentThread().isInterrupted()) throw e;
+            }
+        }
+    }
+
+    private static Object send(Jedis jedis, String command, String... arguments) {
+        return jedis.sendCommand(() -> command.getBytes(StandardCharsets.UTF_8), arguments);
+    }
+}
