@@ -2,7 +2,9 @@ package io.tidetable.cli.cluster;
 
 import io.tidetable.cli.node.Settings;
 import io.tidetable.client.ClientOptions;
-import io.tidetable.client.LocalCluster.Member;
+import io.tidetable.client.ClusterFile;
+import io.tidetable.client.ClusterFile.Member;
+import io.tidetable.client.Credentials;
 import io.tidetable.node.net.Address;
 import io.tidetable.node.security.PrivateFiles;
 import io.tidetable.node.security.SecretsFolder;
@@ -30,13 +32,8 @@ import tools.jackson.databind.json.JsonMapper;
 public record ClusterFolder(Path dir) {
     /** Options for a client with the admin's credentials. */
     public ClientOptions clientOptions() throws IOException {
-        ClientOptions options =
-                ClientOptions.of(io.tidetable.client.LocalCluster.read(dir).addresses());
-        String[] credentials = Files.readString(PrivateFiles.checked(secrets().adminCredentials()))
-                .strip()
-                .split(":", 2);
-        if (credentials.length < 2) throw new IOException(secrets().adminCredentials() + " is not ACCOUNT:SECRET");
-        options = options.withCredentials(credentials[0], credentials[1]);
+        ClientOptions options = ClientOptions.of(ClusterFile.read(dir).addresses())
+                .withCredentials(Credentials.read(PrivateFiles.checked(secrets().adminCredentials())));
         return usesTls() ? options.withTrustedAuthority(secrets().authority()) : options;
     }
 
@@ -66,7 +63,7 @@ public record ClusterFolder(Path dir) {
     }
 
     List<LocalNode> nodes() {
-        List<Member> members = io.tidetable.client.LocalCluster.read(dir).nodes();
+        List<Member> members = ClusterFile.read(dir).nodes();
         return IntStream.range(0, members.size())
                 .mapToObj(i -> node(
                         i,
@@ -105,7 +102,7 @@ public record ClusterFolder(Path dir) {
     }
 
     private Path nodesFile() {
-        return dir.resolve(io.tidetable.client.LocalCluster.FILE);
+        return dir.resolve(ClusterFile.FILE);
     }
 
     private Path settingsFile() {

@@ -36,7 +36,7 @@ public final class LocalCluster implements AutoCloseable {
             return new Options(nodes, OptionalInt.of(port), settings, timeout);
         }
 
-        /** For example {@code with("partitions", 64).with("param", "model=8").with("checkpoint-age", "5s")}. */
+        /** For example {@code with("partitions", 64).with("param", "N=8").with("checkpoint-age", "5s")}. */
         public Options with(String setting, Object value) {
             return new Options(nodes, basePort, settings.with(setting, value), timeout);
         }
@@ -98,14 +98,14 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Starts one node, unless it runs, and does not wait for it. */
-    public void launch(String id) throws IOException {
+    public synchronized void launch(String id) throws IOException {
         try (FileChannel lock = folder.lock()) {
             if (node(id).process().isEmpty()) spawn(node(id));
         }
     }
 
     /** Starts the nodes that are not running, and returns once the cluster serves. */
-    public void revive() throws IOException {
+    public synchronized void revive() throws IOException {
         try (FileChannel lock = folder.lock()) {
             serve(Options.DEFAULTS.timeout);
         }
@@ -116,7 +116,7 @@ public final class LocalCluster implements AutoCloseable {
      *
      * @return how many were running
      */
-    public int stop() throws IOException {
+    public synchronized int stop() throws IOException {
         try (FileChannel lock = folder.lock()) {
             return killAll();
         }

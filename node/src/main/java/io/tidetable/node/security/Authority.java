@@ -2,134 +2,94 @@ package io.tidetable.node.security;
 
 import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.io.StringWriter;
-import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
-import java.security.PrivateKey;
+import java.security.KeyStore;
 import java.security.SecureRandom;
-import java.security.spec.ECGenParameterSpec;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Collection;
-import java.util.Date;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
-import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.asn1.x509.BasicConstraints;
-import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
-import org.bouncycastle.asn1.x509.KeyPurposeId;
-import org.bouncycastle.asn1.x509.KeyUsage;
-import org.bouncycastle.cert.X509CertificateHolder;
-import org.bouncycastle.cert.X509v3CertificateBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
-import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
-import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
-import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Collectors;
 
-/** A cluster's own certificate authority, which signs its nodes' certificate and nothing else. */
-final class Authority {
-    /** A certificate and its key, as PEM text. */
-    record Pem(String certificate, String key) {}
+/**
+ * A cluster's own certificate authority, which signs its nodes' certificate and nothing else. The JDK's keytool does the
+ * work, since Java has no API for making certificates.
+ *
+ * @param store a PKCS #12 file with the authority's key
+ */
+record Authority(Path store) {
+    /** PEM texts. The key is PKCS #8. */
+    record Issued(String authority, String certificate, String key) {}
 
-    private static final Duration LIFE = Duration.ofDays(3650);
-    /** Machines whose clocks are behind must accept a new certificate too. */
-    private static final Duration BACKDATED = Duration.ofDays(1);
+    /** The format needs a password. It is the file's permissions that protect the key. */
+    private static final String PASSWORD = "tidetable";
 
-    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final String AUTHORITY = "authority";
+    private static final String NODE = "node";
 
-    private Authority() {}
-
-    static Pem found() throws IOException, GeneralSecurityException {
-        KeyPair keys = newKeys();
-        X500Name name = new X500Name("CN=Tidetable authority " + Long.toHexString(RANDOM.nextLong()));
-        X509v3CertificateBuilder draft = draft(name, name, keys)
-                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-        return sign(draft, keys, keys.getPrivate());
+    void found() throws IOException {
+        // The tool makes a file that all can read, so it works in a folder that only the owner can enter.
+        Path workshop = Files.createTempDirectory(store.toAbsolutePath().getParent(), ".draft");
+        Path draft = workshop.resolve("authority.p12");
+        String name = "CN=Tidetable authority " + Long.toHexString(new SecureRandom().nextLong());
+        generate(draft, AUTHORITY, name, "-ext", "bc:critical=ca:true,pathlen:0", "-ext", "ku:critical=keyCertSign");
+        Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString("rw-------"));
+        Files.move(draft, store, StandardCopyOption.ATOMIC_MOVE);
+        Files.delete(workshop);
     }
 
     /** A certificate that serves, and calls other nodes, under any of these host names and IP addresses. */
-    static Pem issue(Path authority, Path authorityKey, Collection<String> hosts)
-            throws IOException, GeneralSecurityException {
-        X509CertificateHolder issuer = read(authority, X509CertificateHolder.class);
-        KeyPair keys = newKeys();
-        GeneralName[] names = hosts.stream().map(Authority::name).toArray(GeneralName[]::new);
-        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-        X509v3CertificateBuilder draft = draft(issuer.getSubject(), new X500Name("CN=Tidetable node"), keys)
-                .addExtension(
-                        Extension.authorityKeyIdentifier,
-                        false,
-                        new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getSubjectPublicKeyInfo()))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
-        return sign(draft, keys, new JcaPEMKeyConverter().getPrivateKey(read(authorityKey, PrivateKeyInfo.class)));
-    }
-
-    private static GeneralName name(String host) {
-        if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host))
-            return new GeneralName(GeneralName.iPAddress, host);
-        if (!host.matches("(\\*\\.)?[A-Za-z0-9.-]+"))
-            throw new IllegalArgumentException("'" + host + "' is not a host name or an IP address");
-        return new GeneralName(GeneralName.dNSName, host);
-    }
-
-    private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, KeyPair keys)
-            throws IOException, GeneralSecurityException {
-        Instant now = Instant.now();
-        return new JcaX509v3CertificateBuilder(
-                        issuer,
-                        new BigInteger(120, RANDOM),
-                        Date.from(now.minus(BACKDATED)),
-                        Date.from(now.plus(LIFE)),
-                        subject,
-                        keys.getPublic())
-                .addExtension(
-                        Extension.subjectKeyIdentifier,
-                        false,
-                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
-    }
-
-    private static Pem sign(X509v3CertificateBuilder draft, KeyPair keys, PrivateKey signer)
-            throws IOException, GeneralSecurityException {
+    Issued issue(List<String> hosts) throws IOException, GeneralSecurityException {
+        String names = "san=" + hosts.stream().map(Authority::name).collect(Collectors.joining(","));
+        Path draft = Files.copy(store, store.resolveSibling(".draft.p12"), StandardCopyOption.REPLACE_EXISTING);
         try {
-            return new Pem(
-                    pem(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer))),
-                    pem(new JcaPKCS8Generator(keys.getPrivate(), null)));
-        } catch (OperatorCreationException e) {
-            throw new GeneralSecurityException("cannot sign with the authority's key: " + e.getMessage(), e);
+            generate(
+                    draft,
+                    NODE,
+                    "CN=Tidetable node",
+                    "-signer",
+                    AUTHORITY,
+                    "-ext",
+                    names,
+                    "-ext",
+                    "eku=serverAuth,clientAuth");
+            KeyStore keys = KeyStore.getInstance(draft.toFile(), PASSWORD.toCharArray());
+            return new Issued(
+                    pem("CERTIFICATE", keys.getCertificate(AUTHORITY).getEncoded()),
+                    pem("CERTIFICATE", keys.getCertificate(NODE).getEncoded()),
+                    pem("PRIVATE KEY", keys.getKey(NODE, PASSWORD.toCharArray()).getEncoded()));
+        } finally {
+            Files.delete(draft);
         }
     }
 
-    private static KeyPair newKeys() throws GeneralSecurityException {
-        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-        generator.initialize(new ECGenParameterSpec("secp256r1"));
-        return generator.generateKeyPair();
+    private static String name(String host) {
+        if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) return "ip:" + host;
+        if (host.matches("(\\*\\.)?[A-Za-z0-9.-]+")) return "dns:" + host;
+        throw new IllegalArgumentException("'" + host + "' is not a host name or an IP address");
     }
 
-    private static String pem(Object value) throws IOException {
-        StringWriter text = new StringWriter();
-        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
-            writer.writeObject(value);
-        }
-        return text.toString();
+    /** Ten years from yesterday, so that a machine whose clock is behind accepts it too. */
+    private static void generate(Path file, String alias, String subject, String... more) throws IOException {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+        command.addAll(List.of("-genkeypair -keyalg EC -groupname secp256r1 -startdate -1d -validity 3653".split(" ")));
+        command.addAll(
+                List.of("-keystore", file.toString(), "-storepass", PASSWORD, "-alias", alias, "-dname", subject));
+        command.addAll(List.of(more));
+        Process keytool = new ProcessBuilder(command).redirectErrorStream(true).start();
+        keytool.getOutputStream().close();
+        String output = new String(keytool.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        if (keytool.onExit().join().exitValue() != 0)
+            throw new IOException("cannot make a certificate: " + output.strip());
     }
 
-    private static <T> T read(Path file, Class<T> type) throws IOException {
-        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
-            Object value = parser.readObject();
-            if (type.isInstance(value)) return type.cast(value);
-            throw new IOException(file + " is not the PEM file that was made for it");
-        }
+    private static String pem(String label, byte[] der) {
+        String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
+        return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
     }
 }

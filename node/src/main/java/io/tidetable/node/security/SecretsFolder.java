@@ -29,9 +29,7 @@ public record SecretsFolder(Path folder) {
         if (exists())
             throw new IOException(folder + " holds a cluster's secrets already, and new ones would lock its nodes out");
         PrivateFiles.createFolder(folder);
-        Authority.Pem authority = Authority.found();
-        PrivateFiles.write(authority(), authority.certificate());
-        PrivateFiles.write(authorityKey(), authority.key());
+        signer().found();
         certify(hosts);
         Files.deleteIfExists(accounts());
         String secret = AccountsFile.add(accounts(), ADMIN, EnumSet.allOf(Right.class));
@@ -44,10 +42,10 @@ public record SecretsFolder(Path folder) {
 
     /** Replaces the nodes' certificate with one for these hosts. Nodes that still have the old one stay trusted. */
     public void certify(List<String> hosts) throws IOException, GeneralSecurityException {
-        Authority.Pem node = Authority.issue(
-                authority(),
-                authorityKey(),
-                Stream.concat(hosts.stream(), LOOPBACK.stream()).distinct().toList());
+        Authority.Issued node = signer().issue(Stream.concat(hosts.stream(), LOOPBACK.stream())
+                .distinct()
+                .toList());
+        PrivateFiles.write(authority(), node.authority());
         PrivateFiles.write(certificate(), node.certificate());
         PrivateFiles.write(key(), node.key());
     }
@@ -93,8 +91,8 @@ public record SecretsFolder(Path folder) {
         return folder.resolve("admin.credentials");
     }
 
-    private Path authorityKey() {
-        return folder.resolve("authority.key");
+    private Authority signer() {
+        return new Authority(folder.resolve("authority.p12"));
     }
 
     private Path clusterSecretFile() {

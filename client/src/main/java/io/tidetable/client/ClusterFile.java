@@ -8,20 +8,20 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The {@code cluster.json} of a cluster that {@code cluster start} made on this machine. */
-public record LocalCluster(List<Member> nodes) {
+public record ClusterFile(List<Member> nodes) {
     public static final String FILE = "cluster.json";
 
     /** The last three are {@code host:port}. */
     public record Member(String id, long pid, String dir, String address, String http, String resp) {}
 
     /** @throws IllegalArgumentException if the folder holds no cluster */
-    public static LocalCluster read(Path dir) {
+    public static ClusterFile read(Path dir) {
         Path file = dir.resolve(FILE);
         if (!Files.isRegularFile(file))
             throw new IllegalArgumentException("no cluster in " + dir + ": it has no " + FILE);
         try {
             return JsonMapper.shared()
-                    .readerFor(LocalCluster.class)
+                    .readerFor(ClusterFile.class)
                     .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
                     .readValue(file);
         } catch (JacksonException e) {

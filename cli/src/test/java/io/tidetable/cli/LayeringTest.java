@@ -1,0 +1,102 @@
+package io.tidetable.cli;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.ObjectInputStream;
+import java.io.RandomAccessFile;
+import java.security.SecureRandom;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The layers of docs/architecture.md. The simulator and the example jobs are held to theirs by their poms. */
+class LayeringTest {
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("io.tidetable");
+
+    @ParameterizedTest
+    @CsvSource({
+        "api, ''",
+        "wire, ''",
+        "core, wire",
+        "engine, api core wire",
+        "storage, core wire",
+        "control, core wire",
+        "client, wire",
+        "gateway, client wire",
+        "kafka, client core wire",
+        "node, kafka engine storage control gateway client core wire",
+        "bench, client wire",
+    })
+    void importsPointDownward(String layer, String below) {
+        String[] allowed = (layer + " " + below)
+                .strip()
+                .replaceAll("\\w+", "io.tidetable.$0..")
+                .split(" ");
+        noClasses()
+                .that()
+                .resideInAPackage(allowed[0])
+                .should()
+                .dependOnClassesThat(resideInAnyPackage("io.tidetable..").and(resideOutsideOfPackages(allowed)))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theProtocolOwnsNoThreadSocketFileOrClock() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.tidetable.core..")
+                .should()
+                .dependOnClassesThat(resideInAnyPackage(
+                        "java.net..", "java.nio.file..", "java.nio.channels..", "io.netty.channel.."))
+                .orShould()
+                .dependOnClassesThat(belongToAnyOf(
+                        File.class,
+                        FileInputStream.class,
+                        FileOutputStream.class,
+                        RandomAccessFile.class,
+                        Thread.class,
+                        Executors.class,
+                        ExecutorService.class,
+                        CompletableFuture.class,
+                        LockSupport.class,
+                        java.util.Timer.class,
+                        Clock.class,
+                        ThreadLocalRandom.class,
+                        SecureRandom.class))
+                .orShould()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .orShould()
+                .callMethod(Math.class, "random")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void nothingUsesJavaDeserialisation() {
+        noClasses()
+                .should()
+                .dependOnClassesThat(belongToAnyOf(ObjectInputStream.class))
+                .check(PRODUCT);
+    }
+}

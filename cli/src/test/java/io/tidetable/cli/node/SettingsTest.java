@@ -1,0 +1,93 @@
+package io.tidetable.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.core.Tuning;
+import io.tidetable.node.ServerConfig;
+import io.tidetable.wire.JobSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class SettingsTest {
+    private static final Settings LEAST = Settings.NONE
+            .with("id", "n1")
+            .with("data", "data")
+            .with("secrets", "secrets")
+            .with("seeds", "a:10,b:10,c:10,d:10,e:10");
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void flagsOverrideVariablesWhichOverrideTheFile() throws IOException {
+        Path file = Files.writeString(folder.resolve("node.conf"), """
+                # a comment
+                weight = 2
+                memory-limit = 1GB
+                suspect-after = 1.5min
+                bulk-rate = 2MiB/s
+                balance = false
+                """);
+        Map<String, String> environment =
+                Map.of("TIDETABLE_NODE_MEMORY_LIMIT", "2GiB", "TIDETABLE_NODE_WEIGHT", "3", "HOME", "/");
+        CommandLine command = new CommandLine(new NodeCommand());
+        command.parseArgs("--weight", "4", "--tls", "--param", "N=8");
+
+        NodeSettings settings = LEAST.applyTo(new NodeSettings(), "test");
+        Settings.read(file).applyTo(settings, "file");
+        Settings.ofEnvironment(environment).applyTo(settings, "environment");
+        Settings.ofFlags(command.getCommandSpec(), "flags").applyTo(settings, "flags");
+
+        ServerConfig config = settings.config();
+        assertThat(config.tls()).isTrue();
+        assertThat(config.protocol().weight()).isEqualTo(4);
+        assertThat(config.protocol().memoryLimitBytes()).isEqualTo(2L << 30);
+        assertThat(config.protocol().founding().job().parameters()).containsExactly(new JobSpec.Parameter("N", "8"));
+        Tuning tuning = config.protocol().tuning();
+        assertThat(tuning.suspectAfter()).isEqualTo(Duration.ofSeconds(90));
+        assertThat(tuning.bulkBytesPerSecond()).isEqualTo(2 << 20);
+        assertThat(tuning.balance()).isFalse();
+        assertThat(tuning.stallAfter()).isEqualTo(Tuning.DEFAULTS.stallAfter());
+    }
+
+    @Test
+    void whatIsWrittenIsReadBack() throws IOException {
+        Settings settings = LEAST.with("param", "a=b=c # d").with("param", "e=");
+        settings.write(folder.resolve("node.conf"));
+        assertThat(Settings.read(folder.resolve("node.conf"))).isEqualTo(settings);
+        assertThatThrownBy(() -> LEAST.with("param", "a=b\ntls=false").write(folder.resolve("node.conf")))
+                .hasMessageContaining("line break");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            memory-limt   | 1GiB           | unknown setting 'memory-limt'
+            memory-limit  | 1024           | is not a size
+            suspect-after | 1500           | is not a time
+            suspect-after | 0s             | above zero
+            chunk-size    | 1GiB           | at most 8MiB
+            weight        | NaN            | weight must be
+            id            | ../n1          | id must be
+            seeds         | a:1,b:1        | at least 5 nodes
+            seeds         | a,b,c,d,e      | not HOST:PORT
+            bind          | 0.0.0.0:7400   | set advertise
+            advertise     | a:7500         | the port of bind
+            job           | pom.xml        | cannot run the job pom.xml
+            """)
+    void aWrongSettingIsRefusedWithItsCause(String name, String value, String cause) {
+        assertThatThrownBy(() -> LEAST.with(name, value)
+                        .applyTo(new NodeSettings(), "test")
+                        .config())
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining(cause);
+    }
+}
