@@ -51,7 +51,7 @@ final class Roles {
     private final Reads reads;
     private final Scans scans;
     private final FrontDoor frontDoor;
-    private Peer controller;
+    private long greetedTakeover;
     private long retainedFor = -1;
 
     Roles(Context context, Lease lease, Membership membership) {
@@ -72,7 +72,7 @@ final class Roles {
         reads = new Reads(context, lease, replicas);
         scans = new Scans(context, reads);
         frontDoor = new FrontDoor(context, reads, scans, updates, intake);
-        controller = context.self();
+
         context.every(HEARTBEAT, this::beat);
     }
 
@@ -95,8 +95,8 @@ final class Roles {
         copies.reconcile();
         keeper.reconcile();
         runner.advance();
-        if (!controller.equals(state.controller())) {
-            controller = state.controller();
+        if (greetedTakeover != state.takeovers()) {
+            greetedTakeover = state.takeovers();
             heartbeat();
         }
     }

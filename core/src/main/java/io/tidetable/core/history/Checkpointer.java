@@ -3,7 +3,6 @@ package io.tidetable.core.history;
 import io.tidetable.core.Tuning;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.ToController;
-import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.Checkpoints;
@@ -45,7 +44,7 @@ public final class Checkpointer {
     private final Replicas replicas;
     private final Keeper keeper;
     private final Map<Integer, Job> jobs = new LinkedHashMap<>();
-    private Peer toldController;
+    private long toldTakeover;
     private long paceNanos;
     private long written;
     private long writtenBytes;
@@ -55,15 +54,15 @@ public final class Checkpointer {
         this.state = context.state();
         this.replicas = replicas;
         this.keeper = keeper;
-        toldController = state.controller();
+        toldTakeover = state.takeovers();
         paceNanos = context.now();
     }
 
     /** Call before the replicas look at a new state, since an accepted replay moves a head. */
     public void reconcile() {
         jobs.values().removeIf(this::ended);
-        if (toldController.equals(state.controller())) return;
-        toldController = state.controller();
+        if (toldTakeover == state.takeovers()) return;
+        toldTakeover = state.takeovers();
         jobs.values().stream().filter(job -> job.written).forEach(this::tell);
     }
 

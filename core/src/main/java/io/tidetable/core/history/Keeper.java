@@ -111,7 +111,7 @@ public final class Keeper {
                 pieces.forEach(piece -> emptied.clear(piece.id().partition()));
                 DiskWatch disk = pieces.getFirst().id().kind() == PieceId.Kind.LINEAGE ? lineageDisk : checkpointDisk;
                 store.put(pieces, disk.watching(() -> {
-                    pieces.forEach(piece -> emptied.clear(piece.id().partition()));
+                    pieces.forEach(piece -> stored(piece.id()));
                     context.send(from, Lane.PROMPT, new ToKeeper.Stored(ticket));
                 }));
             }
@@ -124,6 +124,14 @@ public final class Keeper {
                 if (call != null) call.then.accept(Optional.of(response));
             }
         }
+    }
+
+    /** A deposed owner's piece may arrive after the last cleaning that its partition will ever have. */
+    private void stored(PieceId id) {
+        int partition = id.partition();
+        emptied.clear(partition);
+        if (state.checkpoints(partition).cover(id)) store.drop(partition, id::equals);
+        clean(partition);
     }
 
     List<History.Copy> own(int partition) {

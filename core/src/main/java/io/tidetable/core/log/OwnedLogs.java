@@ -31,7 +31,7 @@ public final class OwnedLogs {
     private final Set<OwnedLog> inactive = new LinkedHashSet<>();
     private final Set<OwnedLog> nonEmpty = new LinkedHashSet<>();
     private @Nullable Layout seen;
-    private Peer toldController;
+    private long toldTakeover;
     private long pendingBytes;
 
     public OwnedLogs(Context context, Replicas replicas) {
@@ -39,7 +39,7 @@ public final class OwnedLogs {
         this.state = context.state();
         this.replicas = replicas;
         logs = new OwnedLog[state.partitions()];
-        toldController = state.controller();
+        toldTakeover = state.takeovers();
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -50,8 +50,8 @@ public final class OwnedLogs {
         }
         nonEmpty.removeIf(this::dropCommitted);
         advance();
-        if (!toldController.equals(state.controller())) {
-            toldController = state.controller();
+        if (toldTakeover != state.takeovers()) {
+            toldTakeover = state.takeovers();
             activate(inactive.stream()
                     .filter(log -> log.phase == OwnedLog.Phase.ACTIVATING)
                     .toList());

@@ -8,6 +8,7 @@ import io.tidetable.core.port.ClusterMark;
 import io.tidetable.core.port.Lane;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Proposal;
 import java.time.Duration;
@@ -76,7 +77,9 @@ public final class Membership {
 
     public void decided(Peer from, Proposal proposal) {
         if (proposal.baseVersion() > state.version()) {
-            if (!from.equals(askedForState))
+            // A request that found the controller out of office was dropped, and it may have taken office again.
+            if (!from.equals(askedForState)
+                    || proposal.decisions().stream().anyMatch(Decision.Takeover.class::isInstance))
                 context.ports().links().send(from, Lane.PROMPT, new Envelope(0, new ToController.WantState()));
             askedForState = from;
         } else if (state.apply(proposal)) {
@@ -93,7 +96,7 @@ public final class Membership {
 
     private void advanced() {
         invited(new ToMember.Invite(state.version(), state.controller().address()));
-        // A controller that lost its role ignores a request, so the next gap asks again.
+
         askedForState = null;
         ClusterMark mark = context.ports().mark();
         if (mark.cluster() != 0 && mark.cluster() != state.cluster()) {

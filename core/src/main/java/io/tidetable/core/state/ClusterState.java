@@ -33,6 +33,7 @@ public final class ClusterState implements ControlLog.Machine {
     private long nextEpoch = 1;
     private long acceptedEpoch;
     private Peer controller = new Peer("", 0, "");
+    private long takeovers;
     private final List<CommittedEpoch> recent = new ArrayList<>(List.of(new CommittedEpoch(0, 0)));
     private final Map<String, Member> members = new TreeMap<>();
     private final Map<String, Peer> absent = new TreeMap<>();
@@ -63,7 +64,10 @@ public final class ClusterState implements ControlLog.Machine {
     private void decide(Decision decision) {
         switch (decision) {
             case Decision.Found found -> found(found);
-            case Decision.Takeover takeover -> controller = takeover.controller();
+            case Decision.Takeover takeover -> {
+                controller = takeover.controller();
+                takeovers++;
+            }
             case Decision.Abort _ -> nextEpoch++;
             case Decision.Admit admit -> {
                 members.put(admit.member().name(), admit.member());
@@ -176,6 +180,7 @@ public final class ClusterState implements ControlLog.Machine {
                         nextEpoch,
                         acceptedEpoch,
                         controller,
+                        takeovers,
                         recent,
                         List.copyOf(members.values()),
                         List.copyOf(absent.values()),
@@ -199,6 +204,7 @@ public final class ClusterState implements ControlLog.Machine {
         nextEpoch = image.nextEpoch();
         acceptedEpoch = image.acceptedEpoch();
         controller = image.controller();
+        takeovers = image.takeovers();
         replace(recent, image.recent());
         replace(expelled, image.expelled());
         replace(retired, image.retired());
@@ -293,6 +299,11 @@ public final class ClusterState implements ControlLog.Machine {
 
     public Set<String> retired() {
         return retired;
+    }
+
+    /** Rises with each term of office, also of the same incarnation. What a controller was told ends with its term. */
+    public long takeovers() {
+        return takeovers;
     }
 
     /** The current job, after those that some lineage may still name. */

@@ -16,6 +16,7 @@ record StateImage(
         long nextEpoch,
         long acceptedEpoch,
         Peer controller,
+        long takeovers,
         List<CommittedEpoch> recent,
         List<Member> members,
         List<Peer> absent,
