@@ -17,5 +17,10 @@
       <groupId>io.tidetable</groupId>
       <artifactId>tidetable-storage</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 </project>

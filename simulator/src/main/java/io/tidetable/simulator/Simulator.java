@@ -1,0 +1,49 @@
+package io.tidetable.simulator;
+
+import java.util.Arrays;
+import java.util.Locale;
+
+/** The command line; see {@code docs/testing.md}. */
+public final class Simulator {
+    private static final String USAGE = """
+            usage: simulate run FIRST COUNT [THREADS [MOST_FAILURES]]   runs that range of seeds
+                   simulate replay SEED                                 prints one seed's trace
+                   simulate scale NODES [PARTITIONS]                    counts messages and bytes per epoch""";
+
+    private Simulator() {}
+
+    public static void main(String[] args) throws InterruptedException {
+        System.exit(execute(args));
+    }
+
+    private static int execute(String[] args) throws InterruptedException {
+        if (args.length < 2 || !Arrays.stream(args).skip(1).allMatch(number -> number.matches("[0-9]{1,9}")))
+            return usage();
+        int[] numbers = Arrays.stream(args).skip(1).mapToInt(Integer::parseInt).toArray();
+        boolean replay = args[0].equals("replay");
+        System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
+        System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", replay ? "info" : "off");
+        if (replay) return replay(numbers[0]);
+        if (args[0].equals("scale")) {
+            new Scale(numbers[0], numbers.length > 1 ? numbers[1] : 4096).measure(System.out);
+            return 0;
+        }
+        if (!args[0].equals("run") || numbers.length < 2) return usage();
+        int threads = numbers.length > 2 ? numbers[2] : Runtime.getRuntime().availableProcessors();
+        int mostFailures = numbers.length > 3 ? numbers[3] : Integer.MAX_VALUE;
+        return new Sweep(System.out).run(numbers[0], numbers[1], threads, mostFailures) ? 0 : 1;
+    }
+
+    private static int replay(long seed) {
+        Outcome outcome = Run.of(seed, System.out::println);
+        System.out.printf(Locale.ROOT, "trace hash %016x%n", outcome.traceHash());
+        if (outcome.failure() == null) return 0;
+        outcome.failure().printStackTrace(System.out);
+        return 1;
+    }
+
+    private static int usage() {
+        System.err.println(USAGE);
+        return 2;
+    }
+}

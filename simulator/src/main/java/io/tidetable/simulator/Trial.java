@@ -1,0 +1,143 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
+
+import io.tidetable.simulator.check.Epochs;
+import io.tidetable.simulator.check.Invariant;
+import io.tidetable.simulator.check.P1Saved;
+import io.tidetable.simulator.check.P2Once;
+import io.tidetable.simulator.check.P3Whole;
+import io.tidetable.simulator.check.P4Session;
+import io.tidetable.simulator.check.P5NextBatch;
+import io.tidetable.simulator.check.P6Fresh;
+import io.tidetable.simulator.check.P7Majority;
+import io.tidetable.simulator.check.Settled;
+import io.tidetable.simulator.check.Violation;
+import io.tidetable.simulator.client.Clients;
+import io.tidetable.simulator.client.Operator;
+import io.tidetable.simulator.client.Scanner;
+import io.tidetable.simulator.job.History;
+import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.simulator.job.Model;
+import io.tidetable.simulator.job.Write;
+import io.tidetable.simulator.time.Dice;
+import io.tidetable.simulator.time.Show;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Setup;
+import io.tidetable.simulator.world.World;
+import io.tidetable.wire.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster with its clients and invariants, and the demands that can be made of it. Seeds and scenario tests script it. */
+final class Trial implements AutoCloseable {
+    /** Longer than the longest time for which the controller keeps a node set aside. */
+    private static final long PATIENCE_NANOS = 120 * SECOND;
+
+    final World world;
+    final Epochs epochs;
+    final Clients clients;
+    final Operator operator;
+    private final List<Invariant> invariants;
+    private long noise;
+
+    Trial(Mode mode, Dice dice, Setup setup, @Nullable Consumer<String> traceLines) {
+        LedgerJob job = new LedgerJob(() -> mode == Mode.NOT_DETERMINISTIC ? noise++ : 0);
+        world = new World(dice, setup, new World.Software(LedgerJob.version(1), job), traceLines);
+        world.trace.note(0, () -> mode + " " + Show.of(setup));
+        epochs = new Epochs(world);
+        invariants = List.of(
+                new P1Saved(),
+                new P2Once(),
+                new P3Whole(epochs),
+                new P4Session(),
+                new P5NextBatch(epochs),
+                new P6Fresh(setup.intervalNanos(), mode == Mode.CALM),
+                new P7Majority(world));
+        world.watch(epochs);
+        invariants.forEach(world::watch);
+        clients = new Clients(world, invariants);
+        operator = new Operator(clients);
+    }
+
+    /** Liveness: every write gets its answer, there are three copies again, the disks level off, and all nodes are back. */
+    void settle(Set<Server> gone) {
+        clients.stop();
+        await(() -> clients.unfinished() == 0 ? "" : clients.unfinished() + " writes have no answer");
+        awaitWhole();
+        await(this::scan);
+        await(() -> world.servers.stream()
+                .filter(server -> !server.ready() && !gone.contains(server))
+                .map(server -> server + " is not back. " + server.haltedFor())
+                .collect(Collectors.joining()));
+        await(() -> status().filter(Settled::drained).isPresent() ? "" : "status shows a backlog or a problem");
+        await(() -> Settled.disks(world, epochs.state()));
+    }
+
+    /** Safety, over the whole history. */
+    void judge() {
+        History history = clients.history;
+        Model model = new Model(history);
+        for (Invariant invariant : invariants) invariant.atEnd(history, model);
+        long judged = history.reads.stream()
+                .filter(read -> model.certain(read.key(), read.epoch()))
+                .count();
+        world.trace.count("reads compared with the model", judged);
+        world.trace.count("reads that the model could not judge", history.reads.size() - judged);
+        world.trace.count(
+                "writes acknowledged",
+                history.writes.stream().filter(Write::acknowledged).count());
+        world.trace.count(
+                "writes refused for good",
+                history.writes.stream().filter(write -> write.refused).count());
+        world.trace.count("scans", history.scans.size());
+        world.trace.count("virtual seconds", world.now() / SECOND);
+    }
+
+    void awaitWhole() {
+        await(() -> status().filter(Settled::whole).isPresent() ? "" : "status does not show three copies");
+    }
+
+    /** @return why it failed; empty if it is in the history */
+    String scan() {
+        Scanner scanner = new Scanner(clients);
+        world.timeline.runUntil(scanner::finished, PATIENCE_NANOS);
+        return scanner.finished() ? scanner.failure() : "a scan never ends";
+    }
+
+    List<String> problems() {
+        return status().map(Status::problems).orElse(List.of("there is no status"));
+    }
+
+    /** @param amiss says what is still wrong, or nothing */
+    void await(Supplier<String> amiss) {
+        long deadline = world.now() + PATIENCE_NANOS;
+        for (String wrong = amiss.get(); !wrong.isEmpty(); wrong = amiss.get()) {
+            if (world.now() > deadline) {
+                // A wrong answer is the better clue, if there is one.
+                judge();
+                throw new Violation("Liveness", wrong + "; " + problems());
+            }
+            world.timeline.runFor(250 * MILLI);
+        }
+    }
+
+    private Optional<Status> status() {
+        List<Status> answer = new ArrayList<>();
+        operator.status(answer::add);
+        world.timeline.runUntil(() -> !answer.isEmpty(), SECOND);
+        return answer.stream().findFirst();
+    }
+
+    @Override
+    public void close() {
+        world.end();
+    }
+}

@@ -1,0 +1,58 @@
+package io.tidetable.simulator.check;
+
+import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Watcher;
+import io.tidetable.simulator.world.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The truth about epochs, taken from the control log itself and from the first message that opened each. */
+public final class Epochs implements Watcher {
+    private final World world;
+    private final ClusterState state = new ClusterState();
+    private final Map<Long, Long> openedAt = new HashMap<>();
+    private final TreeSet<Long> committed = new TreeSet<>(List.of(0L));
+    private final TreeMap<Long, Long> committedByOpening = new TreeMap<>();
+
+    public Epochs(World world) {
+        this.world = world;
+    }
+
+    @Override
+    public void sent(Server from, Server to, Message message) {
+        if (message instanceof ToRunner.Open open)
+            openedAt.putIfAbsent(open.epoch().epoch(), world.now());
+    }
+
+    @Override
+    public void committed(byte[] controlRecord) {
+        state.apply(controlRecord);
+        if (!committed.add(state.committed())) return;
+        committedByOpening.put(Objects.requireNonNull(openedAt.get(state.committed())), state.committed());
+        world.trace.count("epochs", 1);
+    }
+
+    public ClusterState state() {
+        return state;
+    }
+
+    boolean isCommitted(long epoch) {
+        return committed.contains(epoch);
+    }
+
+    long firstCommittedFrom(long epoch) {
+        return Objects.requireNonNullElse(committed.ceiling(epoch), Long.MAX_VALUE);
+    }
+
+    long firstCommittedOpenedAfter(long nanos) {
+        var first = committedByOpening.higherEntry(nanos);
+        return first == null ? Long.MAX_VALUE : first.getValue();
+    }
+}

@@ -1,0 +1,57 @@
+package io.tidetable.simulator.check;
+
+import io.tidetable.simulator.job.History;
+import io.tidetable.simulator.job.Model;
+import io.tidetable.simulator.job.Write;
+import io.tidetable.simulator.time.Show;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * A read that is not marked stale holds all that reached the cluster two intervals before it. Without faults, no read
+ * is stale or refused.
+ */
+public final class P6Fresh implements Invariant {
+    private final long boundNanos;
+    private final boolean calm;
+
+    public P6Fresh(long intervalNanos, boolean calm) {
+        this.boundNanos = 2 * intervalNanos;
+        this.calm = calm;
+    }
+
+    @Override
+    public void answered(Server server, Request request, Reply reply) {
+        if (!calm || !(request instanceof Request.Read read) || read.exact()) return;
+        require(
+                !(reply instanceof Reply.Row row && row.stale())
+                        && !(reply instanceof Reply.Refused refused && refused.reason() != Refusal.NOT_OWNER),
+                () -> "with no fault, " + server + " answered " + Show.of(reply));
+    }
+
+    @Override
+    public void atEnd(History history, Model model) {
+        NavigableMap<Long, Write> newestBy = new TreeMap<>();
+        List<Write> reached = history.writes.stream()
+                .filter(Write::acknowledged)
+                .sorted(Comparator.comparingLong(write -> write.arrivedAt))
+                .toList();
+        for (Write write : reached) {
+            if (newestBy.isEmpty() || write.epoch > newestBy.lastEntry().getValue().epoch)
+                newestBy.put(write.arrivedAt, write);
+        }
+        for (History.Read read : history.reads) {
+            var due = newestBy.lowerEntry(read.sentAt() - boundNanos);
+            if (read.stale() || due == null) continue;
+            require(
+                    due.getValue().epoch <= read.epoch(),
+                    () -> read + " is not marked stale, but lacks " + due.getValue() + " of " + due.getKey() / 1e9);
+        }
+    }
+}

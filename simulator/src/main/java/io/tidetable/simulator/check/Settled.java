@@ -1,0 +1,89 @@
+package io.tidetable.simulator.check;
+
+import io.tidetable.core.port.PieceId;
+import io.tidetable.core.port.PieceStore;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.simulator.time.Show;
+import io.tidetable.simulator.world.Incarnation;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Setup;
+import io.tidetable.simulator.world.World;
+import io.tidetable.wire.Status;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What a healed and idle cluster must come to: three whole copies of everything, and nothing else on its disks. */
+public final class Settled {
+    private Settled() {}
+
+    public static boolean whole(Status status) {
+        return status.serving()
+                && !status.controller().isEmpty()
+                && status.partitions().recovering() == 0
+                && status.partitions().shortOfCopies() == 0;
+    }
+
+    /** Machines that are lost for good may leave the cluster with fewer than five, which status rightly mentions. */
+    public static boolean drained(Status status) {
+        return status.nodes().stream().allMatch(node -> node.load().backlogBytes() == 0)
+                && status.partitions().moving() == 0
+                && status.problems().stream().allMatch(problem -> problem.contains("nodes are up"));
+    }
+
+    /** @return the first thing amiss on a running machine's disk; empty if nothing */
+    public static String disks(World world, ClusterState state) {
+        for (Server server : world.servers) {
+            Incarnation incarnation = server.incarnation();
+            if (incarnation == null) continue;
+            long liveBytes = 0;
+            for (int partition = 0; partition < state.partitions(); partition++) {
+                List<PieceStore.Held> held = incarnation.pieces().inventory(partition);
+                String amiss = amiss(
+                        state,
+                        partition,
+                        server,
+                        held.stream().map(PieceStore.Held::id).toList());
+                if (!amiss.isEmpty()) return server + " " + amiss + " of partition " + partition + ": " + Show.of(held);
+                liveBytes += held.stream()
+                        .mapToLong(piece -> piece.bytes() + 2L * world.setup.blockBytes() + 128)
+                        .sum();
+            }
+            if (server.drive().bytes() > allowance(world.setup) + 3 * liveBytes)
+                return server + " keeps " + server.drive().bytes() + " bytes of files for " + liveBytes + " of pieces";
+        }
+        return "";
+    }
+
+    /** The journal's files and the piece files that are open or spare, each of which may have overshot its limit. */
+    private static long allowance(Setup setup) {
+        return 4L * setup.sizes().journalBytes() + 8L * setup.sizes().fileBytes() + (1 << 17);
+    }
+
+    private static String amiss(ClusterState state, int partition, Server server, List<PieceId> held) {
+        long head = state.head(partition);
+        if (!state.placement(partition).assigned().names().contains(server.name))
+            return held.isEmpty() ? "" : "is outside the trio, but keeps pieces";
+        List<PieceId> checkpoints =
+                held.stream().filter(id -> id.kind() == PieceId.Kind.CHECKPOINT).toList();
+        if (!reaches(checkpoints, 0, head)) return "has no checkpoints up to epoch " + head;
+        long base = state.checkpoints(partition).base();
+        boolean covered =
+                held.stream().anyMatch(id -> id.kind() == PieceId.Kind.LINEAGE ? id.to() <= head : id.to() < base);
+        return covered ? "keeps what a checkpoint covers" : "";
+    }
+
+    private static boolean reaches(List<PieceId> held, long from, long head) {
+        return from == head
+                || held.stream()
+                        .filter(last ->
+                                last.last() && last.from() == from && last.to() > from && hasAllParts(held, last))
+                        .anyMatch(last -> reaches(held, last.to(), head));
+    }
+
+    private static boolean hasAllParts(List<PieceId> held, PieceId last) {
+        return IntStream.range(0, last.part())
+                .mapToObj(part ->
+                        new PieceId(last.partition(), last.term(), last.kind(), last.from(), last.to(), part, false))
+                .allMatch(held::contains);
+    }
+}

@@ -1,0 +1,81 @@
+package io.tidetable.simulator.client;
+
+import io.tidetable.simulator.check.Invariant;
+import io.tidetable.simulator.job.History;
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.time.Dice;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.World;
+import java.util.List;
+
+/** What all clients share: the history that they write, the keys that they use, and the state of their network. */
+public final class Clients {
+    public final History history = new History();
+    final World world;
+    final Dice dice;
+    final List<Invariant> invariants;
+    private final int keysPerTable;
+    private long requests;
+    private double lossRate;
+    private boolean writing = true;
+    private int unfinished;
+
+    public Clients(World world, List<Invariant> invariants) {
+        this.world = world;
+        this.dice = world.dice;
+        this.invariants = invariants;
+        this.keysPerTable = (int) dice.spread(2, 30);
+    }
+
+    /** @param unruly whether clients also hedge, resend for no reason and ask the wrong node */
+    public void start(boolean unruly) {
+        for (int i = dice.between(1, 3); i > 0; i--) new Producer(this, "s" + i, unruly).start();
+        for (int i = dice.between(2, 3); i > 0; i--) new Session(this, unruly).start();
+    }
+
+    /** How often a request or its reply is lost or comes very late. */
+    public void setLossRate(double lossRate) {
+        this.lossRate = lossRate;
+    }
+
+    /** No new writes start. Those under way are seen through. */
+    public void stop() {
+        writing = false;
+    }
+
+    public int unfinished() {
+        return unfinished;
+    }
+
+    boolean active() {
+        return writing;
+    }
+
+    boolean mishap() {
+        return dice.chance(lossRate);
+    }
+
+    void owe(int writes) {
+        unfinished += writes;
+    }
+
+    long nextRequestId() {
+        return ++requests;
+    }
+
+    Ledger.Key anyKey(int table) {
+        return new Ledger.Key(table, (table == Ledger.ACCOUNTS ? "a" : "t") + dice.between(1, keysPerTable));
+    }
+
+    Ledger.Key anyKey() {
+        return anyKey(dice.between(Ledger.ACCOUNTS, Ledger.TARGETS));
+    }
+
+    Server anyServer() {
+        return dice.pick(world.servers);
+    }
+
+    void later(long typicalNanos, Runnable action) {
+        world.timeline.after(dice.around(typicalNanos), action);
+    }
+}

@@ -1,0 +1,60 @@
+package io.tidetable.simulator.client;
+
+import io.tidetable.simulator.job.History;
+import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.Status;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Asks for status and sends admin commands. */
+public final class Operator {
+    private final Clients clients;
+    private final Connections connections;
+    private int jobVersion = 1;
+    private boolean deploying;
+
+    public Operator(Clients clients) {
+        this.clients = clients;
+        this.connections = new Connections(clients);
+    }
+
+    /** Asks the true leader, so that the answer is not an old one. There may be no answer. */
+    public void status(Consumer<Status> then) {
+        clients.world
+                .control
+                .leader()
+                .ifPresent(leader -> connections.call(leader, Request.GetStatus::new, answer -> {
+                    if (answer.reply() instanceof Reply.StatusReport report
+                            && clients.world.control.leader().equals(Optional.of(leader))) then.accept(report.status());
+                }));
+    }
+
+    public void deploy() {
+        if (deploying) return;
+        deploying = true;
+        int version = ++jobVersion;
+        History history = clients.history;
+        history.maybeDeployed.add(version);
+        connections.call(clients.anyServer(), id -> new Request.Deploy(id, LedgerJob.version(version)), answer -> {
+            deploying = false;
+            if (answer.reply() instanceof Reply.Unknown) return;
+            history.maybeDeployed.remove(version);
+            if (answer.reply() instanceof Reply.Done) history.deployedAt.put(version, clients.world.now());
+        });
+    }
+
+    public void drain(Server node, boolean draining) {
+        connections.call(clients.anyServer(), id -> new Request.Drain(id, node.name, draining), _ -> {});
+    }
+
+    public void retire(Server node) {
+        connections.call(clients.anyServer(), id -> new Request.Retire(id, node.name), _ -> {});
+    }
+
+    public void acceptReplay() {
+        connections.call(clients.anyServer(), Request.AcceptReplay::new, _ -> {});
+    }
+}

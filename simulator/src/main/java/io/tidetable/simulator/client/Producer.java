@@ -1,0 +1,137 @@
+package io.tidetable.simulator.client;
+
+import io.tidetable.simulator.check.Violation;
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.job.Write;
+import io.tidetable.simulator.time.Dice;
+import io.tidetable.simulator.time.Timeline;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Writes one stream. It pipelines batches to one node, and after any failure resends with other boundaries, often elsewhere. */
+final class Producer {
+    private static final int MOST_UNCOMMITTED = 40;
+
+    private final Clients clients;
+    private final Dice dice;
+    private final Connections connections;
+    private final String stream;
+    private final boolean unruly;
+    private final long paceNanos;
+    private final List<Write.Event> events = new ArrayList<>();
+    private Server server;
+    private int committed;
+    private int sent;
+    private int rewinds;
+
+    Producer(Clients clients, String stream, boolean unruly) {
+        this.clients = clients;
+        this.dice = clients.dice;
+        this.connections = new Connections(clients);
+        this.stream = stream;
+        this.unruly = unruly;
+        this.paceNanos = dice.spread(100 * Timeline.MILLI, 600 * Timeline.MILLI);
+        this.server = clients.anyServer();
+    }
+
+    void start() {
+        if (!clients.active() && committed == events.size()) return;
+        clients.later(paceNanos, this::start);
+        if (connections.map() == null) return;
+        if (clients.active() && events.size() - committed < MOST_UNCOMMITTED) {
+            for (int count = dice.between(1, 4); count > 0; count--) make();
+        }
+        while (sent < events.size()) {
+            int to = Math.min(events.size(), sent + (int) dice.spread(2, 20));
+            send(server, sent, to, rewinds);
+            sent = to;
+        }
+        if (unruly && clients.active() && dice.chance(0.2)) hedge();
+        if (unruly && committed > 0 && dice.chance(0.03)) forge();
+    }
+
+    private void make() {
+        long amount =
+                dice.chance(0.1) ? dice.pick(List.of(Ledger.CLOSES_ACCOUNT, Ledger.THROWS)) : dice.between(2, 999);
+        events.add(new Write.Event(
+                clients.history,
+                clients.anyKey(Ledger.ACCOUNTS),
+                clients.world.now(),
+                new Write.Event.Place(stream, events.size()),
+                clients.anyKey(Ledger.TARGETS),
+                amount));
+        clients.owe(1);
+    }
+
+    /** A second attempt through any node, over offsets that may be committed, in flight or both. */
+    private void hedge() {
+        int from = Math.max(0, dice.between(committed - 3, events.size() - 1));
+        if (from < events.size()) send(clients.anyServer(), from, dice.between(from + 1, events.size()), -1);
+    }
+
+    /** Another event at an offset that is committed. Whatever the answer, the model expects no trace of it. */
+    private void forge() {
+        int at = dice.between(Math.max(0, committed - 3), committed - 1);
+        byte[] event = Ledger.event("forged", events.get(at).key, events.get(at).target, 7);
+        connections.call(
+                clients.anyServer(),
+                id -> new Request.Produce(id, connections.cluster(), source(), stream, at, at + 1, 1, event),
+                _ -> {});
+    }
+
+    private void send(Server to, int from, int end, int attempt) {
+        List<Write.Event> batch = List.copyOf(events.subList(from, end));
+        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        for (Write.Event event : batch) {
+            event.tries++;
+            packed.writeBytes(event.packed());
+        }
+        byte[] bytes = packed.toByteArray();
+        // A batch behind a gap is no input yet, so it only counts as having arrived when it is known to have.
+        boolean mayWait = unruly && from > committed;
+        connections.call(
+                to,
+                id -> new Request.Produce(id, connections.cluster(), source(), stream, from, end, batch.size(), bytes),
+                answer -> {
+                    if (answer.reply() instanceof Reply.Committed done)
+                        acknowledge(done, end, mayWait ? clients.world.now() : answer.arrivedAt());
+                    else if (attempt == rewinds && end > committed) rewind(answer.reply(), batch);
+                });
+    }
+
+    private void acknowledge(Reply.Committed done, int end, long arrivedAt) {
+        clients.history.sawEpoch(done.epoch());
+        for (Reply.Mark mark : done.marks()) {
+            if (mark.to() > events.size()) throw new Violation("P2Once", mark + " holds events that were never sent");
+            for (long offset = mark.from(); offset < mark.to(); offset++) events.get((int) offset).epoch = mark.epoch();
+        }
+        for (; committed < end; committed++) {
+            events.get(committed).acknowledge(arrivedAt, clients.world.now());
+            clients.owe(-1);
+        }
+        sent = Math.max(sent, committed);
+    }
+
+    private void rewind(Reply failure, List<Write.Event> batch) {
+        boolean onlyTry =
+                batch.getLast().equals(events.getLast()) && batch.stream().allMatch(e -> e.tries == 1);
+        if (failure instanceof Reply.Refused && onlyTry && dice.chance(0.5)) {
+            // Other events take these offsets, so the model notices if a refused one is applied after all.
+            batch.forEach(event -> event.refused = true);
+            events.subList(events.size() - batch.size(), events.size()).clear();
+            clients.owe(-batch.size());
+        }
+        rewinds++;
+        sent = Math.max(0, committed - (dice.chance(0.3) ? dice.between(1, 3) : 0));
+        if (dice.chance(0.8)) server = clients.anyServer();
+    }
+
+    private int source() {
+        return Objects.requireNonNull(connections.map()).catalog().sourceIndex("moves");
+    }
+}

@@ -1,0 +1,121 @@
+package io.tidetable.simulator.client;
+
+import io.tidetable.simulator.check.Violation;
+import io.tidetable.simulator.job.History;
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.time.Show;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+
+/** Reads every table and every stream's position at one epoch, as an export does. Any failure ends the try. */
+public final class Scanner {
+    private static final int LEASE_MILLIS = 5000;
+
+    private final Clients clients;
+    private final Connections connections;
+    private final long scan;
+    private final Map<Ledger.Key, long[]> rows = new LinkedHashMap<>();
+    private final Map<String, Long> offsets = new TreeMap<>();
+    private int deadLetters;
+    private int waiting;
+    private String failure = "";
+    private boolean finished;
+
+    public Scanner(Clients clients) {
+        this.clients = clients;
+        this.connections = new Connections(clients);
+        this.scan = clients.nextRequestId();
+        connections.fetchMap(this::chooseEpoch);
+    }
+
+    public boolean finished() {
+        return finished;
+    }
+
+    /** Empty if the scan is in the history. */
+    public String failure() {
+        return failure;
+    }
+
+    private void chooseEpoch() {
+        if (connections.map() == null) {
+            fail("no map");
+            return;
+        }
+        int waitMillis = 3 * clients.world.setup.intervalMillis();
+        ask(connections.ownerOf(0), id -> new Request.Sync(id, waitMillis), Reply.AtEpoch.class, at -> pin(at.epoch()));
+    }
+
+    private void pin(long epoch) {
+        List<Server> owners = IntStream.range(0, clients.world.setup.partitions())
+                .mapToObj(connections::ownerOf)
+                .distinct()
+                .toList();
+        for (Server owner : owners) {
+            ask(owner, id -> new Request.Pin(id, scan, epoch, LEASE_MILLIS), Reply.Done.class, _ -> {
+                if (waiting == 0) readAll(epoch, owners);
+            });
+        }
+    }
+
+    private void readAll(long epoch, List<Server> owners) {
+        Runnable done = () -> {
+            if (waiting > 0) return;
+            finished = true;
+            clients.history.scans.add(new History.Scan(epoch, rows, deadLetters, offsets));
+            for (Server owner : owners) connections.call(owner, id -> new Request.Pin(id, scan, epoch, 0), _ -> {});
+        };
+        ask(owners.getFirst(), id -> new Request.ListStreams(id, scan), Reply.Streams.class, streams -> {
+            streams.streams().forEach(stream -> offsets.put(stream.stream(), stream.nextOffset()));
+            done.run();
+        });
+        for (int partition = 0; partition < clients.world.setup.partitions(); partition++)
+            readPage(partition, Ledger.DEAD_LETTERS, 0, done);
+    }
+
+    private void readPage(int partition, int table, int number, Runnable done) {
+        Server owner = connections.ownerOf(partition);
+        ask(owner, id -> new Request.Scan(id, scan, table, partition, number), Reply.Page.class, page -> {
+            take(table, page.rows());
+            if (!page.last()) readPage(partition, table, number + 1, done);
+            else if (table < Ledger.RECEIPTS) readPage(partition, table + 1, 0, done);
+            else done.run();
+        });
+    }
+
+    private void take(int table, byte[] bytes) {
+        for (PackedReader in = new PackedReader(bytes, 0, bytes.length); in.hasMore(); ) {
+            int keyBytes = in.length();
+            var key = new Ledger.Key(table, new String(bytes, in.skip(keyBytes), keyBytes, StandardCharsets.UTF_8));
+            int from = in.skip(in.length());
+            if (table == Ledger.DEAD_LETTERS) deadLetters++;
+            else if (rows.put(key, Ledger.row(bytes, from, in.position())) != null)
+                throw new Violation("P3Whole", "a scan gave " + key + " twice");
+        }
+    }
+
+    private <R extends Reply> void ask(Server server, LongFunction<Request> request, Class<R> kind, Consumer<R> then) {
+        waiting++;
+        connections.call(server, request, answer -> {
+            waiting--;
+            if (finished) return;
+            if (kind.isInstance(answer.reply())) then.accept(kind.cast(answer.reply()));
+            else fail(server + " answered " + Show.of(answer.reply()));
+        });
+    }
+
+    private void fail(String why) {
+        failure = why;
+        finished = true;
+    }
+}

@@ -1,0 +1,106 @@
+package io.tidetable.simulator.client;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+
+import io.tidetable.simulator.job.History;
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.job.Write;
+import io.tidetable.simulator.time.Dice;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/** A client that reads and updates, and keeps the two things of a session token: its highest epoch, and its stamps. */
+final class Session {
+    private final Clients clients;
+    private final Dice dice;
+    private final Connections connections;
+    private final boolean unruly;
+    private final long paceNanos;
+    private final Map<Ledger.Key, Long> stamps = new HashMap<>();
+    private long highestEpoch;
+
+    Session(Clients clients, boolean unruly) {
+        this.clients = clients;
+        this.dice = clients.dice;
+        this.connections = new Connections(clients);
+        this.unruly = unruly;
+        this.paceNanos = dice.spread(25 * MILLI, 120 * MILLI);
+    }
+
+    void start() {
+        if (!clients.active()) return;
+        clients.later(paceNanos, this::start);
+        if (connections.map() == null) return;
+        Ledger.Key key = clients.anyKey();
+        int choice = dice.between(0, 99);
+        if (choice < 35) update(key);
+        else if (choice < 65) read(key, needed(key), false, _ -> {});
+        else if (choice < 85) read(key, 0, false, _ -> {});
+        else if (choice < 93) read(key, needed(key), false, this::readOthersAt);
+        else if (choice < 97) readAgain();
+        else sync();
+    }
+
+    private void update(Ledger.Key key) {
+        Write.Update.Kind kind =
+                dice.chance(0.7) ? Write.Update.Kind.ADD : dice.pick(List.of(Write.Update.Kind.values()));
+        var update = new Write.Update(clients.history, key, clients.world.now(), kind, dice.between(1, 999));
+        new UpdateTries(clients, connections, update, unruly).start(() -> {
+            stamps.merge(key, update.epoch, Math::max);
+            if (dice.chance(0.2)) read(key, needed(key), false, _ -> {});
+        });
+    }
+
+    private long needed(Ledger.Key key) {
+        return Math.max(highestEpoch, stamps.getOrDefault(key, 0L));
+    }
+
+    /** The rest of a read of several keys. */
+    private void readOthersAt(long epoch) {
+        for (int keys = dice.between(1, 3); keys > 0; keys--) read(clients.anyKey(), epoch, true, _ -> {});
+    }
+
+    /** Asks for a recent read's epoch again, which by now may have another owner, or be gone. */
+    private void readAgain() {
+        List<History.Read> reads = clients.history.reads;
+        if (reads.isEmpty()) return;
+        History.Read earlier = reads.get(dice.between(Math.max(0, reads.size() - 40), reads.size() - 1));
+        read(earlier.key(), earlier.epoch(), true, _ -> {});
+    }
+
+    private void read(Ledger.Key key, long epoch, boolean exact, LongConsumer then) {
+        Server server = unruly && dice.chance(0.1) ? clients.anyServer() : connections.ownerOf(key);
+        int waitMillis = 3 * clients.world.setup.intervalMillis();
+        connections.call(
+                server,
+                id -> new Request.Read(id, connections.cluster(), key.table(), key.bytes(), epoch, exact, waitMillis),
+                answer -> {
+                    if (!(answer.reply() instanceof Reply.Row row)) {
+                        connections.refresh();
+                        return;
+                    }
+                    long[] fields = row.found() ? Ledger.row(row.row(), 0, row.row().length) : null;
+                    // A read that names its epoch asks for no freshness: that comes with the read that chose the epoch.
+                    boolean stale = row.stale() || exact;
+                    clients.history.reads.add(new History.Read(key, row.epoch(), fields, stale, answer.sentAt()));
+                    clients.history.sawEpoch(row.epoch());
+                    highestEpoch = Math.max(highestEpoch, row.epoch());
+                    if (row.stale() && dice.chance(0.2)) connections.refresh();
+                    then.accept(row.epoch());
+                });
+    }
+
+    private void sync() {
+        int waitMillis = 3 * clients.world.setup.intervalMillis();
+        connections.call(clients.anyServer(), id -> new Request.Sync(id, waitMillis), answer -> {
+            if (!(answer.reply() instanceof Reply.AtEpoch at)) return;
+            clients.history.syncs.add(new History.Sync(answer.sentAt(), at.epoch()));
+            highestEpoch = Math.max(highestEpoch, at.epoch());
+        });
+    }
+}

@@ -1,0 +1,149 @@
+package io.tidetable.simulator.disk;
+
+import io.tidetable.simulator.time.Dice;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** A machine's disk, which outlives its processes. It keeps just what a real one is bound to keep. */
+public final class Drive {
+    /** Enough to hold whatever a watcher looks for, when that lies across two writes. */
+    private static final int MARGIN = 16;
+
+    /** A change to the folder that a power cut may undo. An empty name stands for none. */
+    private record Move(Inode inode, String from, String to) {
+        void applyTo(Map<String, Inode> folder) {
+            folder.remove(from, inode);
+            if (!to.isEmpty()) folder.put(to, inode);
+        }
+    }
+
+    private final Dice dice;
+    private final int blockBytes;
+    private final Consumer<byte[]> watcher;
+    private final List<Move> unsyncedMoves = new ArrayList<>();
+    private final Map<Inode, List<byte[]>> syncedButUnnamed = new LinkedHashMap<>();
+    private Map<String, Inode> folder = new TreeMap<>();
+    private Map<String, Inode> durableFolder = new TreeMap<>();
+    private boolean full;
+    private int syncsToFail;
+
+    /** @param watcher sees bytes at the moment from which no power cut can take them */
+    public Drive(Dice dice, int blockBytes, Consumer<byte[]> watcher) {
+        this.dice = dice;
+        this.blockBytes = blockBytes;
+        this.watcher = watcher;
+    }
+
+    public Mount mount() {
+        return new Mount(this, blockBytes);
+    }
+
+    public long bytes() {
+        return folder.values().stream().mapToLong(Inode::size).sum();
+    }
+
+    public void setFull(boolean full) {
+        this.full = full;
+    }
+
+    public void failSyncs(int count) {
+        syncsToFail = count;
+    }
+
+    public void cutPower() {
+        for (Move move : unsyncedMoves) if (dice.chance(0.5)) move.applyTo(durableFolder);
+        durableFolder.values().forEach(inode -> inode.tear(dice, blockBytes));
+        folder = new TreeMap<>(durableFolder);
+        syncFolder();
+    }
+
+    /** What a backup taken now would hold. */
+    public Drive copy() {
+        Drive copy = new Drive(dice, blockBytes, watcher);
+        durableFolder.forEach((name, inode) -> copy.folder.put(name, inode.durableCopy()));
+        copy.syncFolder();
+        return copy;
+    }
+
+    public Drive blank() {
+        return new Drive(dice, blockBytes, watcher);
+    }
+
+    /** Flips a bit in one file, cuts it short or removes it. The power must be off. */
+    public String damage() {
+        if (folder.isEmpty()) return "nothing";
+        var file = dice.pick(List.copyOf(folder.entrySet()));
+        String name = file.getKey();
+        return switch (dice.between(0, 3)) {
+            case 0 -> {
+                folder.remove(name);
+                syncFolder();
+                yield "removed " + name;
+            }
+            case 1 -> {
+                file.getValue().cut(dice);
+                yield "cut " + name;
+            }
+            default -> {
+                file.getValue().flip(dice);
+                yield "flipped a bit in " + name;
+            }
+        };
+    }
+
+    public void rot() {
+        if (!folder.isEmpty()) dice.pick(List.copyOf(folder.values())).flip(dice);
+    }
+
+    List<String> names() {
+        return List.copyOf(folder.keySet());
+    }
+
+    Inode open(String name) {
+        if (!folder.containsKey(name)) move(new Move(new Inode(), "", name));
+        return Objects.requireNonNull(folder.get(name));
+    }
+
+    /** @return false if there is no such file */
+    boolean rename(String from, String to) {
+        Inode inode = folder.get(from);
+        if (inode != null) move(new Move(inode, from, to));
+        return inode != null;
+    }
+
+    boolean full() {
+        return full;
+    }
+
+    /** @return false if it failed, which loses some of what was to be synced */
+    boolean sync(Inode inode) {
+        if (syncsToFail > 0) {
+            syncsToFail--;
+            inode.tear(dice, blockBytes);
+            return false;
+        }
+        List<byte[]> stretches = inode.sync(MARGIN);
+        if (durableFolder.containsValue(inode)) stretches.forEach(watcher);
+        else syncedButUnnamed.computeIfAbsent(inode, _ -> new ArrayList<>()).addAll(stretches);
+        return true;
+    }
+
+    void syncFolder() {
+        unsyncedMoves.clear();
+        durableFolder = new TreeMap<>(folder);
+        syncedButUnnamed.forEach((inode, stretches) -> {
+            if (durableFolder.containsValue(inode)) stretches.forEach(watcher);
+        });
+        syncedButUnnamed.clear();
+    }
+
+    private void move(Move move) {
+        move.applyTo(folder);
+        unsyncedMoves.add(move);
+    }
+}

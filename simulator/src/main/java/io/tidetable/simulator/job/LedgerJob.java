@@ -1,0 +1,141 @@
+package io.tidetable.simulator.job;
+
+import io.tidetable.api.Context;
+import io.tidetable.api.Flow;
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.Job;
+import io.tidetable.api.JobBuilder;
+import io.tidetable.api.MutableTuple;
+import io.tidetable.api.Row;
+import io.tidetable.api.Schema;
+import io.tidetable.api.Source;
+import io.tidetable.api.StringField;
+import io.tidetable.api.Table;
+import io.tidetable.api.Tuple;
+import io.tidetable.wire.JobSpec;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The job that the simulator runs. Each row holds a chain, a running hash of all that reached it, so a record that is
+ * lost, doubled or out of order shows for good. Each event also leaves a receipt, which names the epoch and the version
+ * that took it. Even versions have a field more.
+ */
+public final class LedgerJob implements Job {
+    /** Keeps chains far from the limit at which an update's addition stops. */
+    static final long CHAIN_MASK = (1L << 40) - 1;
+
+    private static final int HANGING_VERSION = 3;
+
+    private final LongSupplier noise;
+
+    /** @param noise goes into a field that nothing depends on; unless it is constant, the job is not deterministic */
+    public LedgerJob(LongSupplier noise) {
+        this.noise = noise;
+    }
+
+    public static JobSpec version(int version) {
+        return new JobSpec(new byte[0], List.of(new JobSpec.Parameter("version", Integer.toString(version))));
+    }
+
+    /** The simulator never lets an epoch of such a version finish, as if its code were in an endless loop. */
+    public static boolean hangs(JobSpec spec) {
+        return spec.equals(version(HANGING_VERSION));
+    }
+
+    @Override
+    public void define(JobBuilder job) {
+        int version = job.intParameter("version", 1);
+        Moves moves = new Moves(job.source("moves"));
+        Transfers transfers = new Transfers(job.schema("transfers"));
+        Accounts accounts = new Accounts(job.table("accounts"), version, moves, transfers);
+        Flow sent =
+                moves.source.keyBy(moves.account).fold("by_account", accounts.table, transfers.schema, accounts::fold);
+
+        Table targets = job.table("targets");
+        IntegerField chain = targets.integer("chain");
+        IntegerField count = targets.integer("count");
+        sent.keyBy(transfers.target).combine(transfers::merge).fold("by_target", targets, (transfer, row, _) -> {
+            row.set(chain, (row.get(chain) * 31 + transfer.get(transfers.value)) & CHAIN_MASK);
+            row.add(count, transfer.get(transfers.count));
+        });
+
+        Table receipts = job.table("receipts");
+        IntegerField times = receipts.integer("times");
+        IntegerField epoch = receipts.integer("epoch");
+        IntegerField takenBy = receipts.integer("version");
+        sent.keyBy(transfers.id).fold("by_id", receipts, (_, row, context) -> {
+            row.add(times, 1);
+            row.set(epoch, context.epoch());
+            row.set(takenBy, version);
+        });
+    }
+
+    private record Moves(Source source, StringField id, StringField account, StringField target, IntegerField amount) {
+        Moves(Source source) {
+            this(source, source.key("id"), source.key("account"), source.key("target"), source.integer("amount"));
+        }
+    }
+
+    private record Transfers(
+            Schema schema, StringField id, StringField target, IntegerField value, IntegerField count) {
+        Transfers(Schema schema) {
+            this(
+                    schema,
+                    schema.string("id"),
+                    schema.string("target"),
+                    schema.integer("value"),
+                    schema.integer("count"));
+        }
+
+        void merge(MutableTuple into, Tuple from) {
+            into.add(value, from.get(value));
+            into.add(count, from.get(count));
+        }
+    }
+
+    private final class Accounts {
+        final Table table;
+        final int version;
+        final Moves moves;
+        final Transfers transfers;
+        final IntegerField chain;
+        final IntegerField count;
+        final IntegerField salt;
+        final @Nullable IntegerField extra;
+
+        Accounts(Table table, int version, Moves moves, Transfers transfers) {
+            this.table = table;
+            this.version = version;
+            this.moves = moves;
+            this.transfers = transfers;
+            chain = table.integer("chain");
+            count = table.integer("count");
+            salt = table.integer("salt");
+            extra = version % 2 == 0 ? table.integer("extra") : null;
+        }
+
+        void fold(Tuple move, Row row, Context context) {
+            long amount = move.get(moves.amount);
+            row.set(chain, (row.get(chain) * 31 + amount * version) & CHAIN_MASK);
+            row.add(count, 1);
+            row.set(salt, context.timeMillis() + context.random().nextInt(1000) + noise.getAsLong());
+            if (extra != null) row.add(extra, amount);
+            MutableTuple transfer = context.blank();
+            transfer.set(transfers.id, move, moves.id);
+            transfer.set(transfers.target, move, moves.target);
+            transfer.set(transfers.value, row.get(chain));
+            transfer.set(transfers.count, 1);
+            context.emit(transfer);
+            if (amount == Ledger.CLOSES_ACCOUNT) row.delete();
+            if (amount == Ledger.THROWS) throw new Poison();
+        }
+    }
+
+    private static final class Poison extends RuntimeException {
+        Poison() {
+            super("poison", null, false, false);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package io.tidetable.simulator.job;
+
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.RowUpdate;
+import java.util.List;
+
+/** An update or an event, and what its sender has learned of its fate. */
+public abstract sealed class Write {
+    public static final long NEVER = Long.MAX_VALUE;
+
+    public final int token;
+    public final Ledger.Key key;
+    public final long sentAt;
+    /** An epoch that had committed before this was first sent, and so cannot hold it. */
+    public final long after;
+
+    /** When it arrived at the node that then acknowledged it. */
+    public long arrivedAt = NEVER;
+
+    public long acknowledgedAt = NEVER;
+    /** Every try was refused, and the sender has given up. */
+    public boolean refused;
+    /** An update's stamp or an event's epoch; 0 while unknown. */
+    public long epoch;
+
+    private Write(History history, Ledger.Key key, long now) {
+        this.token = history.add(this);
+        this.key = key;
+        this.sentAt = now;
+        this.after = history.highestEpoch;
+    }
+
+    public boolean acknowledged() {
+        return acknowledgedAt != NEVER;
+    }
+
+    public void acknowledge(long arrived, long now) {
+        arrivedAt = Math.min(arrivedAt, arrived);
+        acknowledgedAt = Math.min(acknowledgedAt, now);
+    }
+
+    @Override
+    public String toString() {
+        return getClass().getSimpleName() + " " + Tokens.text(token) + " to " + key + " (epoch " + epoch + ")";
+    }
+
+    /** A change to a row's chain. */
+    public static final class Update extends Write {
+        public enum Kind {
+            SET,
+            ADD,
+            DELETE
+        }
+
+        public final Kind kind;
+        public final long value;
+        public long position;
+
+        public Update(History history, Ledger.Key key, long now, Kind kind, long value) {
+            super(history, key, now);
+            this.kind = kind;
+            this.value = value;
+        }
+
+        public byte[] body() {
+            var edit = new RowUpdate.Edit(Ledger.CHAIN, kind == Kind.ADD, Ledger.varint(Packed.zigzag(value)));
+            boolean delete = kind == Kind.DELETE;
+            return RowUpdate.CODEC.encode(
+                    new RowUpdate(key.table(), key.bytes(), delete, delete ? List.of() : List.of(edit)));
+        }
+    }
+
+    /** A move of an amount from the account that is its key. */
+    public static final class Event extends Write {
+        public record Place(String stream, long offset) {}
+
+        public final Place place;
+        public final Ledger.Key target;
+        public final long amount;
+        public int tries;
+
+        public Event(History history, Ledger.Key account, long now, Place place, Ledger.Key target, long amount) {
+            super(history, account, now);
+            this.place = place;
+            this.target = target;
+            this.amount = amount;
+        }
+
+        public Ledger.Key receipt() {
+            return new Ledger.Key(Ledger.RECEIPTS, Tokens.text(token));
+        }
+
+        public byte[] packed() {
+            return Ledger.event(Tokens.text(token), key, target, amount);
+        }
+    }
+}

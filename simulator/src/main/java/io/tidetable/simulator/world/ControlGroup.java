@@ -1,0 +1,138 @@
+package io.tidetable.simulator.world;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+
+import io.tidetable.core.Node;
+import io.tidetable.core.port.ControlLog;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A model of the control log: one true sequence of records, applied to the real {@link ControlLog.Machine}. It commits
+ * only through a leader with a connected majority, and takes every liberty that the port's contract leaves it. It never
+ * loses a committed record, whatever happens to disks.
+ */
+public final class ControlGroup {
+    private static final long TICK_NANOS = 100 * MILLI;
+
+    final Seats seats;
+    private final World world;
+    private final Deque<byte[]> proposals = new ArrayDeque<>();
+    private ControlLog.Machine machine = Node.newMachine();
+    private @Nullable ControlMember leader;
+    private long electionAt;
+    private boolean commitDue;
+    private long stalledUntil;
+
+    ControlGroup(World world) {
+        this.world = world;
+        this.seats = new Seats(world);
+        world.timeline.every(TICK_NANOS, this::tick);
+    }
+
+    public Optional<Server> leader() {
+        return Optional.ofNullable(leader).map(member -> member.server);
+    }
+
+    public List<Server> voters() {
+        return seats.voters();
+    }
+
+    /** Taking one also moves the log to a machine restored from it, so that whatever a snapshot leaves out is missed. */
+    public byte[] snapshot() {
+        byte[] snapshot = machine.snapshot();
+        machine = Node.newMachine();
+        machine.restore(snapshot);
+        return snapshot;
+    }
+
+    public void stall(long nanos) {
+        stalledUntil = world.now() + nanos;
+    }
+
+    /** The leader gives up on its open proposals and leads on. Each may still commit, after newer ones too. */
+    public void confuse() {
+        if (leader == null || !seats.hasQuorum(leader)) return;
+        strand();
+        leader.lead(snapshot());
+    }
+
+    /** The old leader hears of it later, maybe after the next one has started. */
+    public void depose() {
+        ControlMember deposed = leader;
+        if (deposed == null) return;
+        world.trace.note(deposed.server + " no longer leads");
+        leader = null;
+        for (int kept = world.dice.between(0, proposals.size()); kept > 0; kept--) apply(proposals.remove());
+        strand();
+        electionAt = world.now() + world.dice.spread(MILLI, 300 * MILLI);
+        world.timeline.after(world.dice.spread(MILLI, 2000 * MILLI), () -> {
+            if (!leads(deposed)) deposed.follow();
+        });
+    }
+
+    boolean leads(ControlMember member) {
+        return member.equals(leader);
+    }
+
+    void propose(ControlMember proposer, byte[] record) {
+        if (!leads(proposer)) return;
+        proposals.add(record);
+        scheduleCommit();
+    }
+
+    private void tick() {
+        if (leader != null && seats.hasQuorum(leader)) {
+            electionAt = world.now() + world.dice.between(300, 600) * MILLI;
+            seats.tend(leader.server);
+            scheduleCommit();
+        } else if (world.now() >= electionAt) {
+            if (leader != null) depose();
+            else elect();
+        }
+    }
+
+    private void elect() {
+        seats.reformIfLost();
+        List<ControlMember> electable = seats.electable();
+        if (electable.isEmpty()) return;
+        leader = world.dice.pick(electable);
+        world.trace.note(leader.server + " leads");
+        world.trace.count("elections", 1);
+        leader.lead(snapshot());
+    }
+
+    private void scheduleCommit() {
+        if (commitDue || proposals.isEmpty()) return;
+        commitDue = true;
+        world.timeline.after(world.dice.around(world.setup.delays().controlNanos()), () -> {
+            commitDue = false;
+            if (leader == null || !seats.hasQuorum(leader) || world.now() < stalledUntil) return;
+            while (!proposals.isEmpty()) {
+                byte[] record = proposals.remove();
+                apply(record);
+                leader.committed(record);
+            }
+        });
+    }
+
+    private void strand() {
+        for (byte[] record : proposals) {
+            if (world.dice.chance(0.5)) continue;
+            world.timeline.after(world.dice.spread(MILLI, 1500 * MILLI), () -> {
+                if (leader == null) return;
+                world.trace.count("late proposals", 1);
+                propose(leader, record);
+            });
+        }
+        proposals.clear();
+    }
+
+    private void apply(byte[] record) {
+        machine.apply(record);
+        for (Watcher watcher : world.watchers) watcher.committed(record);
+    }
+}

@@ -1,0 +1,92 @@
+package io.tidetable.simulator.world;
+
+import io.tidetable.core.port.ControlLog;
+import io.tidetable.core.port.Peer;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One process's view of the {@link ControlGroup}. It may believe that it leads when it no longer does. */
+final class ControlMember implements ControlLog {
+    final Server server;
+    final long startedAt;
+    private @Nullable Listener listener;
+    private Executor executor = Runnable::run;
+    private boolean believesItLeads;
+
+    ControlMember(Server server) {
+        this.server = server;
+        this.startedAt = server.world.now();
+    }
+
+    @Override
+    public void listen(Listener listener, Executor executor) {
+        this.listener = listener;
+        this.executor = executor;
+        believesItLeads = false;
+        if (group().leads(this)) lead(group().snapshot());
+    }
+
+    @Override
+    public void propose(byte[] record) {
+        group().propose(this, record);
+    }
+
+    @Override
+    public void resign() {
+        if (group().leads(this)) group().depose();
+    }
+
+    @Override
+    public void candidates(List<Peer> nodes) {
+        if (group().leads(this))
+            group().seats
+                    .nominate(nodes.stream()
+                            .map(node -> server.world.serverAt(node.address()))
+                            .toList());
+    }
+
+    @Override
+    public List<String> voters() {
+        return group().voters().stream().map(voter -> voter.name).toList();
+    }
+
+    @Override
+    public void retire(String node) {
+        group().seats.retire(server.world.serverAt(node));
+    }
+
+    @Override
+    public String problem() {
+        return group().seats.problem();
+    }
+
+    boolean alive() {
+        return equals(server.member());
+    }
+
+    void lead(byte[] snapshot) {
+        follow();
+        believesItLeads = true;
+        tell(to -> to.leading(snapshot));
+    }
+
+    void follow() {
+        if (believesItLeads) tell(Listener::following);
+        believesItLeads = false;
+    }
+
+    void committed(byte[] record) {
+        tell(to -> to.committed(record));
+    }
+
+    private void tell(Consumer<Listener> news) {
+        Listener current = listener;
+        if (current != null) executor.execute(() -> news.accept(current));
+    }
+
+    private ControlGroup group() {
+        return server.world.control;
+    }
+}

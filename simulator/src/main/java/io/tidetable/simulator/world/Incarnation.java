@@ -1,0 +1,118 @@
+package io.tidetable.simulator.world;
+
+import io.tidetable.core.Node;
+import io.tidetable.core.NodeConfig;
+import io.tidetable.core.message.Envelope;
+import io.tidetable.core.port.ControlLog;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.PieceStore;
+import io.tidetable.core.port.Ports;
+import io.tidetable.simulator.disk.Mount;
+import io.tidetable.simulator.time.Show;
+import io.tidetable.storage.Storage;
+import io.tidetable.storage.Threads;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Executor;
+
+/** The real {@link Node}, engine and storage, on the simulator's ports. Their exceptions end the run. */
+public final class Incarnation {
+    private static final long MEMORY_LIMIT_BYTES = 1L << 32;
+
+    final Server server;
+    final Peer peer;
+    final ProtocolThread protocol;
+    private final SideThreads side;
+    private final Mount mount;
+    private final Storage storage;
+    private final SteadyEngine engine;
+    private final Node node;
+
+    Incarnation(Server server, ControlLog controlLog) {
+        World world = server.world;
+        this.server = server;
+        this.peer = new Peer(server.name, world.dice.anyLong(), server.name);
+        this.protocol = new ProtocolThread(server);
+        this.side = new SideThreads(server, protocol);
+        this.mount = server.drive().mount();
+        this.storage = open(world, mount, protocol, side);
+        this.engine =
+                new SteadyEngine(world.software.code(), () -> server.handicaps.memoryFull ? MEMORY_LIMIT_BYTES : 0);
+        world.trace.note(peer + " starts");
+        this.node = new Node(
+                config(world, peer, server.index),
+                new Ports(
+                        protocol,
+                        side,
+                        new PeerLinks(server, peer, protocol),
+                        controlLog,
+                        storage.journal(),
+                        storage.pieces(),
+                        storage.mark(),
+                        engine));
+        protocol.execute(node::start);
+    }
+
+    public boolean alive() {
+        return !protocol.ended();
+    }
+
+    public Node node() {
+        return node;
+    }
+
+    public PieceStore pieces() {
+        return storage.pieces();
+    }
+
+    public void holdUp(long nanos) {
+        protocol.holdUp(nanos);
+    }
+
+    void deliver(Peer from, Envelope envelope) {
+        protocol.execute(() -> {
+            server.world.trace.note(
+                    from.incarnation() ^ envelope.message().getClass().getName().hashCode(),
+                    () -> from + " > " + peer + " g" + envelope.generation() + " " + Show.of(envelope.message()));
+            node.receive(from, envelope);
+        });
+    }
+
+    void wake() {
+        protocol.wake();
+    }
+
+    void end() {
+        protocol.end();
+        side.interrupt(mount);
+        engine.close();
+    }
+
+    private static NodeConfig config(World world, Peer peer, int index) {
+        Setup setup = world.setup;
+        return new NodeConfig(
+                peer,
+                world.servers.stream()
+                        .limit(setup.seeds())
+                        .map(server -> server.name)
+                        .toList(),
+                1,
+                "rack" + index % Math.max(3, setup.nodes() - setup.partitions() % 4),
+                MEMORY_LIMIT_BYTES,
+                new NodeConfig.Founding(setup.partitions(), setup.intervalMillis(), world.software.founding()),
+                setup.tuning());
+    }
+
+    private static Storage open(World world, Mount mount, ProtocolThread protocol, SideThreads side) {
+        Executor disk = side::onDisk;
+        Threads threads = new Threads(protocol::execute, disk, disk, disk, disk, Runnable::run, failure -> {
+            if (!Mount.injected(failure)) throw new IllegalStateException("storage failed by itself", failure);
+            protocol.restart("its disk failed");
+        });
+        try {
+            return Storage.open(mount, world.setup.sizes(), threads, world.dice.anyLong());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.tidetable.simulator.world;
+
+import io.tidetable.core.message.Envelope;
+import io.tidetable.core.port.Lane;
+import io.tidetable.simulator.time.Timeline;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Which machine's packets reach which. */
+public final class Network {
+    private final World world;
+    private final int[][] cuts;
+    private final Set<Channel> blocked = new LinkedHashSet<>();
+    private long mendedAt;
+    private int cutCount;
+
+    Network(World world) {
+        this.world = world;
+        this.cuts = new int[world.setup.nodes()][world.setup.nodes()];
+    }
+
+    public boolean open(Server from, Server to) {
+        return cuts[from.index][to.index] == 0;
+    }
+
+    public boolean connected(Server one, Server other) {
+        return open(one, other) && open(other, one);
+    }
+
+    /** Cuts overlap: a direction is open again once each has been mended. */
+    public void cut(Server from, Server to) {
+        cuts[from.index][to.index]++;
+        cutCount++;
+    }
+
+    public void mend(Server from, Server to) {
+        cuts[from.index][to.index]--;
+        cutCount--;
+        mendedAt = world.now();
+        retry();
+    }
+
+    /** Whether something is cut, and nothing has been mended since then. */
+    public boolean cutSince(long nanos) {
+        return cutCount > 0 && mendedAt < nanos;
+    }
+
+    long latency(Lane lane) {
+        return world.dice.around(world.setup.delays().networkNanos() << lane.ordinal());
+    }
+
+    /** What the receiver gets. */
+    Envelope launch(Server from, Server to, Envelope envelope) {
+        for (Watcher watcher : world.watchers) watcher.sent(from, to, envelope.message());
+        if (from.equals(to)) return envelope;
+        return world.setup.encoded() ? Envelope.CODEC.decode(Envelope.CODEC.encode(envelope)) : envelope;
+    }
+
+    void block(Channel channel) {
+        blocked.add(channel);
+    }
+
+    /** Channels that were held up try again, each after a time of its own, as TCP's retransmissions do. */
+    void retry() {
+        for (Channel channel : blocked) channel.pumpAfter(world.dice.spread(Timeline.MICRO, 200 * Timeline.MILLI));
+        blocked.clear();
+    }
+}

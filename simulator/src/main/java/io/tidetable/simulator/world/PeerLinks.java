@@ -1,0 +1,84 @@
+package io.tidetable.simulator.world;
+
+import io.tidetable.core.message.Envelope;
+import io.tidetable.core.port.Lane;
+import io.tidetable.core.port.Links;
+import io.tidetable.core.port.Peer;
+import io.tidetable.simulator.time.Timeline;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** One incarnation's {@link Links}. */
+final class PeerLinks implements Links {
+    private static final int LANES = Lane.values().length;
+
+    final Server server;
+    final Peer self;
+    private final World world;
+    private final ProtocolThread protocol;
+    private final Map<Peer, Channel[]> channels = new HashMap<>();
+    private final Set<Peer> forgotten = new HashSet<>();
+
+    PeerLinks(Server server, Peer self, ProtocolThread protocol) {
+        this.server = server;
+        this.self = self;
+        this.world = server.world;
+        this.protocol = protocol;
+    }
+
+    @Override
+    public void send(Peer to, Lane lane, Envelope message) {
+        if (ended() || forgotten.contains(to)) return;
+        Channel[] lanes = channels.computeIfAbsent(to, _ -> new Channel[LANES]);
+        if (lanes[lane.ordinal()] == null) lanes[lane.ordinal()] = new Channel(this, to, lane);
+        lanes[lane.ordinal()].send(message);
+    }
+
+    @Override
+    public void hail(String address, Envelope message) {
+        if (ended()) return;
+        Server target = world.serverAt(address);
+        Envelope sent = world.network.launch(server, target, message);
+        int copies = world.dice.chance(0.9) ? 1 : 2 * world.dice.between(0, 1);
+        for (int copy = 0; copy < copies; copy++) {
+            long detour = world.dice.chance(0.03) ? world.dice.spread(Timeline.MILLI, 4 * Timeline.SECOND) : 0;
+            world.timeline.after(world.network.latency(Lane.PROMPT) + detour, () -> {
+                Incarnation receiver = target.incarnation();
+                if (receiver != null && world.network.open(server, target)) receiver.deliver(self, sent);
+            });
+        }
+    }
+
+    @Override
+    public long stalledNanos(Peer peer) {
+        Channel[] lanes = channels.get(peer);
+        long longest = 0;
+        if (lanes != null) {
+            for (Channel channel : lanes) if (channel != null) longest = Math.max(longest, channel.stalledNanos());
+        }
+        return longest;
+    }
+
+    @Override
+    public boolean gone(Peer peer) {
+        Server target = world.serverAt(peer.address());
+        Incarnation there = target.incarnation();
+        return (there == null || !there.peer.equals(peer) || target.handicaps.slandered)
+                && channels.containsKey(peer)
+                && target.powered()
+                && world.network.connected(server, target);
+    }
+
+    @Override
+    public void forget(Peer peer) {
+        forgotten.add(peer);
+        Channel[] lanes = channels.remove(peer);
+        if (lanes != null) for (Channel channel : lanes) if (channel != null) channel.abandon();
+    }
+
+    boolean ended() {
+        return protocol.ended();
+    }
+}

@@ -1,0 +1,119 @@
+package io.tidetable.simulator.world;
+
+import static io.tidetable.simulator.time.Timeline.MICRO;
+import static io.tidetable.simulator.time.Timeline.MILLI;
+
+import io.tidetable.core.port.Host;
+import io.tidetable.simulator.disk.Mount;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+
+/** An incarnation's {@link Host}. Tasks wait in a mailbox while the process is paused or the thread is held up. */
+final class ProtocolThread implements Host {
+    private static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
+
+    private final Server server;
+    private final World world;
+    private final Deque<Runnable> mailbox = new ArrayDeque<>();
+    private boolean drainDue;
+    private boolean ended;
+    private long heldUntil;
+
+    ProtocolThread(Server server) {
+        this.server = server;
+        this.world = server.world;
+    }
+
+    @Override
+    public long nanos() {
+        return world.now() + server.clockOffsetNanos;
+    }
+
+    @Override
+    public long wallMillis() {
+        return WALL_ORIGIN_MILLIS + world.now() / MILLI + server.handicaps.wallStepMillis;
+    }
+
+    @Override
+    public long randomLong() {
+        return world.dice.anyLong();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (ended) return;
+        mailbox.add(task);
+        drainAfter(world.dice.around(20 * MICRO));
+    }
+
+    @Override
+    public void after(long delayNanos, Runnable task) {
+        world.timeline.after(delayNanos, () -> {
+            mailbox.add(task);
+            if (!drainDue) drain();
+        });
+    }
+
+    @Override
+    public void restart(String reason) {
+        stopThen(() -> server.restart(reason));
+    }
+
+    @Override
+    public void halt(String reason) {
+        stopThen(() -> server.halt(reason));
+    }
+
+    boolean ended() {
+        return ended;
+    }
+
+    void end() {
+        ended = true;
+        mailbox.clear();
+    }
+
+    /** Reads go on meanwhile, as they do on a real node's network threads. */
+    void holdUp(long nanos) {
+        heldUntil = world.now() + nanos;
+    }
+
+    void wake() {
+        drainAfter(world.dice.around(world.setup.delays().networkNanos()));
+    }
+
+    /** The task under way runs to its end first, with its rows and files still there. */
+    private void stopThen(Runnable next) {
+        if (ended) return;
+        end();
+        Incarnation stopping = server.incarnation();
+        world.timeline.after(0, () -> {
+            if (Objects.equals(stopping, server.incarnation())) next.run();
+        });
+    }
+
+    private void drainAfter(long nanos) {
+        if (drainDue) return;
+        drainDue = true;
+        world.timeline.after(nanos, () -> {
+            drainDue = false;
+            drain();
+        });
+    }
+
+    private void drain() {
+        if (ended || !server.awake()) return;
+        if (world.now() < heldUntil) {
+            drainAfter(heldUntil - world.now());
+            return;
+        }
+        try {
+            for (int due = mailbox.size(); due > 0 && !ended; due--)
+                mailbox.remove().run();
+        } catch (java.io.UncheckedIOException e) {
+            if (!Mount.injected(e)) throw e;
+            restart("its disk failed");
+        }
+    }
+}

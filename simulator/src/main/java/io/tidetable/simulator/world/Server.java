@@ -1,0 +1,169 @@
+package io.tidetable.simulator.world;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+
+import io.tidetable.core.port.Lane;
+import io.tidetable.simulator.disk.Drive;
+import io.tidetable.simulator.disk.Mount;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A machine, and the process on it. The process runs one {@link Incarnation} at a time, and one {@link ControlMember}. */
+public final class Server {
+    /** The name under which a run counts them. */
+    public static final String RESTARTS = "restarts in process";
+
+    public final int index;
+    /** Its address too. */
+    public final String name;
+
+    public final Handicaps handicaps = new Handicaps();
+    final World world;
+    final long clockOffsetNanos;
+    private final List<Runnable> sleepers = new ArrayList<>();
+    private Drive drive;
+    private @Nullable ControlMember member;
+    private @Nullable Incarnation incarnation;
+    private boolean powered = true;
+    private boolean paused;
+    private String haltedFor = "";
+
+    /** What faults have done to the machine, short of stopping it. */
+    public static final class Handicaps {
+        public int diskSlowdown = 1;
+        public int workSlowdown = 1;
+        public long wallStepMillis;
+        public boolean memoryFull;
+        /** Added to all that it sends in one lane, so that the other lanes overtake it. */
+        public final long[] laneDelayNanos = new long[Lane.values().length];
+        /** Others are told that it is gone, though it is not. */
+        public boolean slandered;
+    }
+
+    Server(World world, int index) {
+        this.world = world;
+        this.index = index;
+        this.name = "n" + index;
+        // Monotonic clocks have no common origin, and may be negative.
+        this.clockOffsetNanos = world.dice.anyLong() >> 8;
+        this.drive = new Drive(
+                world.dice, world.setup.blockBytes(), bytes -> world.watchers.forEach(w -> w.synced(this, bytes)));
+    }
+
+    public boolean running() {
+        return member != null;
+    }
+
+    public boolean awake() {
+        return running() && !paused;
+    }
+
+    public @Nullable Incarnation incarnation() {
+        return incarnation;
+    }
+
+    public Drive drive() {
+        return drive;
+    }
+
+    /** Why the node stopped itself for an operator; empty if it has not. */
+    public String haltedFor() {
+        return haltedFor;
+    }
+
+    public void start() {
+        if (running()) return;
+        powered = true;
+        haltedFor = "";
+        member = new ControlMember(this);
+        reincarnate(member);
+    }
+
+    /** Ends the process. What it wrote stays in the page cache. */
+    public void kill() {
+        endIncarnation();
+        member = null;
+        if (paused) setPaused(false);
+    }
+
+    public void cutPower() {
+        kill();
+        powered = false;
+        drive.cutPower();
+    }
+
+    public void swapDrive(Drive other) {
+        cutPower();
+        drive = other;
+    }
+
+    public void setPaused(boolean paused) {
+        this.paused = paused && running();
+        if (!paused) wake();
+    }
+
+    /** Runs once the pause is over, by whatever means. */
+    public void onWake(Runnable action) {
+        sleepers.add(action);
+    }
+
+    public boolean ready() {
+        return incarnation != null && incarnation.alive() && incarnation.node().ready();
+    }
+
+    boolean powered() {
+        return powered;
+    }
+
+    @Nullable
+    ControlMember member() {
+        return member;
+    }
+
+    void restart(String reason) {
+        world.trace.note(name + " restarts: " + reason);
+        world.trace.count(RESTARTS, 1);
+        endIncarnation();
+        ControlMember process = Objects.requireNonNull(member);
+        world.timeline.after(world.dice.spread(5 * MILLI, 500 * MILLI), () -> reincarnate(process));
+    }
+
+    void halt(String reason) {
+        world.trace.note(name + " halts: " + reason);
+        kill();
+        haltedFor = reason;
+    }
+
+    private void wake() {
+        if (incarnation != null) incarnation.wake();
+        world.network.retry();
+        sleepers.forEach(Runnable::run);
+        sleepers.clear();
+    }
+
+    private void reincarnate(ControlMember process) {
+        if (!process.equals(member)) return;
+        if (paused) {
+            onWake(() -> world.timeline.after(0, () -> reincarnate(process)));
+            return;
+        }
+        try {
+            incarnation = new Incarnation(this, process);
+        } catch (java.io.UncheckedIOException e) {
+            if (!Mount.injected(e)) throw e;
+            restart("its disk did not open");
+        }
+    }
+
+    private void endIncarnation() {
+        if (incarnation != null) incarnation.end();
+        incarnation = null;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

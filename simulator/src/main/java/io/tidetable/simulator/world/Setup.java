@@ -1,0 +1,75 @@
+package io.tidetable.simulator.world;
+
+import static io.tidetable.simulator.time.Timeline.MICRO;
+import static io.tidetable.simulator.time.Timeline.MILLI;
+
+import io.tidetable.core.Tuning;
+import io.tidetable.simulator.time.Dice;
+import io.tidetable.storage.Sizes;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A cluster's shape, limits and speeds. Limits are drawn small, so that rare paths are common.
+ *
+ * @param seeds how many of the nodes are seeds, and found the cluster; the others join it
+ * @param encoded whether messages pass through their binary form; if not, nodes share them, which shows any change to one
+ */
+public record Setup(
+        int nodes,
+        int seeds,
+        int partitions,
+        int intervalMillis,
+        Tuning tuning,
+        Sizes sizes,
+        int blockBytes,
+        Delays delays,
+        boolean encoded) {
+
+    /** The typical time of each kind of step. */
+    public record Delays(long networkNanos, long diskNanos, long workNanos, long controlNanos) {}
+
+    public long intervalNanos() {
+        return intervalMillis * MILLI;
+    }
+
+    /** @param ample whether limits and speeds must leave the load within capacity, as P6 assumes */
+    public static Setup draw(Dice dice, boolean ample) {
+        int nodes = dice.chance(0.85) ? dice.between(5, 7) : dice.between(8, 15);
+        long slowest = ample ? MILLI : 8 * MILLI;
+        long leastBytes = ample ? 1 << 16 : 256;
+        Tuning tuning = new Tuning(
+                Duration.ofMillis(dice.between(1200, 2000)),
+                Duration.ofMillis(dice.between(1500, 3000)),
+                Duration.ofNanos(dice.spread(10 * MICRO, 20 * MILLI)),
+                (int) dice.spread(32, 1 << 14),
+                dice.spread(leastBytes, 1 << 20),
+                dice.spread(2 * leastBytes, 1 << 20),
+                dice.spread(2 * leastBytes, 1 << 20),
+                dice.between(2, 4),
+                Duration.ofNanos(dice.spread(MILLI, 4000 * MILLI)),
+                Duration.ofMillis(dice.spread(1000, 12_000)),
+                dice.spread(512, 1 << 18),
+                (int) dice.spread(128, 1 << 13),
+                dice.spread(1 << 15, 1 << 24),
+                dice.between(2, 12),
+                dice.chance(0.7));
+        Sizes sizes = new Sizes(
+                (int) dice.spread(512, 1 << 14), (int) dice.spread(1 << 11, 1 << 15), 512 << dice.between(0, 3));
+        Delays delays = new Delays(
+                dice.spread(50 * MICRO, slowest),
+                dice.spread(50 * MICRO, slowest),
+                dice.spread(50 * MICRO, slowest),
+                dice.spread(500 * MICRO, 3 * slowest));
+        return new Setup(
+                nodes,
+                ample ? nodes : dice.between(5, nodes),
+                dice.between(2, 12),
+                dice.pick(ample ? List.of(250, 500) : List.of(100, 250, 500, 500)),
+                tuning,
+                sizes,
+                8 << dice.between(0, 6),
+                delays,
+                dice.chance(0.25));
+    }
+}

@@ -1,0 +1,73 @@
+package io.tidetable.simulator.world;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+
+import io.tidetable.core.port.Workers;
+import io.tidetable.simulator.disk.Mount;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** An incarnation's workers and disk threads. Each task takes a time of its own, so they finish in any order. */
+final class SideThreads implements Workers {
+    private final Server server;
+    private final World world;
+    private final ProtocolThread protocol;
+    private final int count;
+    private final Set<Runnable> diskTasks = new LinkedHashSet<>();
+
+    SideThreads(Server server, ProtocolThread protocol) {
+        this.server = server;
+        this.world = server.world;
+        this.protocol = protocol;
+        this.count = world.dice.between(1, 3);
+    }
+
+    @Override
+    public int count() {
+        return count;
+    }
+
+    @Override
+    public <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then) {
+        long typical = world.setup.delays().workNanos() * server.handicaps.workSlowdown;
+        // Background work often outlasts an epoch, so that checkpoints and warm-ups overlap everything else.
+        if (urgency == Urgency.BACKGROUND && world.dice.chance(0.1)) typical += world.setup.intervalNanos() / 2;
+        long half = typical / 2;
+        later(world.dice.around(half), () -> {
+            T result = work.get();
+            later(world.dice.around(half), () -> protocol.execute(() -> then.accept(result)));
+        });
+    }
+
+    void onDisk(Runnable task) {
+        // Storage may hand over one object twice, and each time counts.
+        Runnable once = new Runnable() {
+            @Override
+            public void run() {
+                diskTasks.remove(this);
+                task.run();
+            }
+        };
+        diskTasks.add(once);
+        later(world.dice.around(world.setup.delays().diskNanos() * server.handicaps.diskSlowdown), once);
+    }
+
+    /** The disk tasks that a crash finds under way get a few calls further. */
+    void interrupt(Mount mount) {
+        for (Runnable task : world.dice.shuffled(diskTasks)) {
+            mount.endAfter(world.dice.between(0, 4));
+            task.run();
+        }
+        mount.close();
+    }
+
+    private void later(long nanos, Runnable task) {
+        world.timeline.after(nanos, () -> {
+            if (protocol.ended()) return;
+            if (server.awake()) task.run();
+            else server.onWake(() -> later(world.dice.around(MILLI), task));
+        });
+    }
+}

@@ -1,0 +1,118 @@
+package io.tidetable.simulator.world;
+
+import io.tidetable.api.Job;
+import io.tidetable.core.port.Engine;
+import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.Program;
+import io.tidetable.core.port.Routing;
+import io.tidetable.core.port.Rows;
+import io.tidetable.core.port.Workers;
+import io.tidetable.engine.OffHeapEngine;
+import io.tidetable.simulator.Outcome;
+import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The real engine, less what it takes from the real clock: its measured times and its watch for code that hangs. */
+final class SteadyEngine implements Engine {
+    private static final long NANOS_PER_RECORD = 100_000;
+    private static final int FOLD_TWICE_EVERY = 7;
+
+    private final OffHeapEngine real;
+    private final LongSupplier otherMemoryBytes;
+
+    SteadyEngine(Job job, LongSupplier otherMemoryBytes) {
+        this.real = new OffHeapEngine(_ -> job, FOLD_TWICE_EVERY);
+        this.otherMemoryBytes = otherMemoryBytes;
+    }
+
+    @Override
+    public Catalog describe(JobSpec job, @Nullable Catalog previous) {
+        return real.describe(job, previous);
+    }
+
+    @Override
+    public Program load(JobSpec job, Catalog catalog, int partitions) {
+        return new SteadyProgram(real.load(job, catalog, partitions), LedgerJob.hangs(job));
+    }
+
+    @Override
+    public Rows create(int partition) {
+        return real.create(partition);
+    }
+
+    @Override
+    public long memoryBytes() {
+        return real.memoryBytes() + otherMemoryBytes.getAsLong();
+    }
+
+    @Override
+    public List<String> problems() {
+        return List.of();
+    }
+
+    void close() {
+        real.close();
+    }
+
+    private static final class StuckWorkers implements Workers {
+        @Override
+        public int count() {
+            return 1;
+        }
+
+        @Override
+        public <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then) {}
+    }
+
+    private record SteadyProgram(Program real, boolean hangs) implements Program {
+        @Override
+        public int rounds() {
+            return real.rounds();
+        }
+
+        @Override
+        public List<byte[]> route(Input input, Routing routing) {
+            return real.route(input, routing);
+        }
+
+        @Override
+        public EpochRun begin(long epoch, long timeMillis, List<Task> tasks, Routing routing, Workers workers) {
+            return new SteadyRun(real.begin(epoch, timeMillis, tasks, routing, hangs ? new StuckWorkers() : workers));
+        }
+
+        @Override
+        public List<Long> replay(long epoch, long timeMillis, Task task, List<byte[]> inputs) {
+            return real.replay(epoch, timeMillis, task, inputs);
+        }
+    }
+
+    private record SteadyRun(EpochRun real) implements EpochRun {
+        @Override
+        public void round(List<byte[]> blocks, Consumer<List<byte[]>> then) {
+            real.round(blocks, then);
+        }
+
+        @Override
+        public Result result() {
+            Result result = real.result();
+            return new Result(
+                    result.outcomes().stream().map(SteadyRun::steady).toList(), result.deadLetters(), result.hotKeys());
+        }
+
+        @Override
+        public void abort(Runnable done) {
+            real.abort(done);
+        }
+
+        private static Outcome steady(Outcome real) {
+            long busyNanos = (1 + real.records()) * NANOS_PER_RECORD;
+            return new Outcome(real.partition(), real.inputs(), real.digests(), real.records(), busyNanos);
+        }
+    }
+}

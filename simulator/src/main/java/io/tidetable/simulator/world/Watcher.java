@@ -1,0 +1,13 @@
+package io.tidetable.simulator.world;
+
+import io.tidetable.core.message.Message;
+
+/** Sees what no client can. Invariants use it to judge, and faults to aim. */
+public interface Watcher {
+    default void sent(Server from, Server to, Message message) {}
+
+    default void committed(byte[] controlRecord) {}
+
+    /** These bytes would now survive a power cut. */
+    default void synced(Server server, byte[] bytes) {}
+}
