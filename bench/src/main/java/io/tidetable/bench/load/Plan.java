@@ -34,7 +34,7 @@ public record Plan(
     /** Per second. */
     public record Rates(double events, double reads, double updates) {
         public Rates {
-            require(events >= 0 && reads >= 0 && updates >= 0, "a rate cannot be negative");
+            require(events >= 0 && reads >= 0 && updates >= 0, "a rate must be 0 or more");
             require(events + reads + updates < 1e9, "the rates must come to under a billion a second");
         }
 
