@@ -36,6 +36,7 @@ final class Feed implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
     private static final Duration PROBE = Duration.ofMillis(250);
+    private static final Duration RETRY = Duration.ofSeconds(1);
     private static final int PROBES_PER_DESCRIBE = 4;
     private static final int MAX_PROBLEMS = 8;
 
@@ -104,7 +105,7 @@ final class Feed implements AutoCloseable {
                     watch(cluster, brokers);
                 } catch (RuntimeException e) {
                     report("cannot start", e);
-                    Thread.sleep(PROBE.multipliedBy(PROBES_PER_DESCRIBE));
+                    Thread.sleep(RETRY);
                 }
             }
         } catch (InterruptedException e) {
@@ -123,7 +124,7 @@ final class Feed implements AutoCloseable {
                 } catch (ExecutionException | RuntimeException e) {
                     report("cannot follow topic " + settings.topic(), e);
                 }
-                Thread.sleep(PROBE);
+                Thread.sleep(trouble == null ? PROBE : RETRY);
             }
         } finally {
             stopReading();

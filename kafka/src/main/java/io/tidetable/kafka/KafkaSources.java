@@ -8,8 +8,10 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
@@ -27,6 +29,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
     private final ClientOptions clientOptions;
     private final MeterRegistry meters;
     private final Map<String, Feed> feeds = new ConcurrentHashMap<>();
+    private final Set<String> metered = new HashSet<>();
     private boolean closed;
 
     /** Starts no thread and opens no connection until a plan names a topic. */
@@ -64,7 +67,8 @@ public final class KafkaSources implements Sources, AutoCloseable {
             feed.close();
         });
         tasks.forEach((source, task) -> {
-            feeds.computeIfAbsent(source, absent -> new Feed(task, clientOptions));
+            feeds.computeIfAbsent(source, _ -> new Feed(task, clientOptions));
+            if (!metered.add(source)) return;
             gauge(
                     "tidetable.kafka.lag.offsets",
                     "Offsets that Kafka holds and no epoch has committed",
@@ -78,7 +82,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
         });
     }
 
-    /** Registering a gauge again changes nothing, so it looks its feed up each time. */
+    /** A gauge outlives feeds, so it looks its feed up each time. */
     private void gauge(String name, String description, String source, ToDoubleFunction<Feed> value) {
         Gauge.builder(
                         name,

@@ -8,12 +8,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * One source's job parameters, {@code kafka.SOURCE.NAME}. A name with a dot in it is Kafka's own, and is passed on.
@@ -33,6 +35,7 @@ record SourceSettings(
     private static final List<String> OWN = List.of("topic", "start", "expired", "readers");
     private static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
     private static final Pattern WORD = Pattern.compile("[^\\s\"'=;]{3,}");
+    private static final Set<String> LOGIN_KEYWORDS = Set.of("username", "password", "required");
 
     /** Offsets are the epoch's business, and records reach the job as bytes. */
     private static final Map<String, String> FIXED = Map.of(
@@ -131,13 +134,17 @@ record SourceSettings(
     String explain(Throwable failure) {
         Throwable root = failure;
         while (root.getCause() != null) root = root.getCause();
+        if (root instanceof TimeoutException)
+            return "no broker answers at " + passedOn.get(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)
+                    + ", or a partition has no leader";
         String text = Objects.requireNonNullElse(root.getMessage(), root.toString());
         Map<String, ConfigDef.ConfigKey> known = ConsumerConfig.configDef().configKeys();
         for (var setting : passedOn.entrySet()) {
             ConfigDef.ConfigKey key = known.get(setting.getKey());
             if (key != null && key.type != ConfigDef.Type.PASSWORD) continue;
-            for (Matcher word = WORD.matcher(setting.getValue()); word.find(); )
-                text = text.replace(word.group(), "***");
+            for (Matcher word = WORD.matcher(setting.getValue()); word.find(); ) {
+                if (!LOGIN_KEYWORDS.contains(word.group())) text = text.replace(word.group(), "***");
+            }
         }
         return text;
     }

@@ -22,8 +22,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -203,6 +205,7 @@ class KafkaSourceTest {
         awaitEvents(1, LongStream.rangeClosed(1, 3));
         awaitEvents(0, LongStream.rangeClosed(1, 5));
         awaitStale(true);
+        assertThat(client.status().join().problems()).anyMatch(problem -> problem.contains("15 offsets and"));
 
         deploy("expired", "skip");
         awaitEvents(0, LongStream.rangeClosed(1, 20).filter(number -> number <= 5 || number > 12));
@@ -288,6 +291,7 @@ class KafkaSourceTest {
                 Map.of("transactional.id", topic, "max.block.ms", 120_000, "transaction.timeout.ms", 300_000))) {
             transactional.initTransactions();
             for (; !finish.get(); rounds.incrementAndGet()) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
                 for (boolean commit : List.of(false, true)) {
                     transactional.beginTransaction();
                     for (int i = 0; i < 50 * partitions; i++) {
