@@ -44,7 +44,7 @@ public final class SharedSettings {
             names = "--worker-priority",
             paramLabel = "normal|low|idle",
             description = "How far workers yield to reads and updates.")
-    WorkerPriority workerPriority = WorkerPriority.IDLE;
+    WorkerPriority workerPriority = WorkerPriority.LOW;
 
     @Option(
             names = "--network-threads",
