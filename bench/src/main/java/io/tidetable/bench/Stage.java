@@ -1,6 +1,7 @@
 package io.tidetable.bench;
 
 import io.tidetable.bench.drive.Run;
+import io.tidetable.bench.load.Workload;
 import io.tidetable.bench.measure.Report;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Status;
@@ -28,6 +29,10 @@ public final class Stage {
 
     public Tidetable client() {
         return client;
+    }
+
+    public Workload workload() {
+        return run.workload();
     }
 
     public double second() {

@@ -46,6 +46,10 @@ public final class Run {
         positions = new long[stamps.length];
     }
 
+    public Workload workload() {
+        return workload;
+    }
+
     public Plan plan() {
         return workload.plan();
     }

@@ -45,6 +45,8 @@ final class Scenarios {
                     "Two of seven nodes die at once with their disks.",
                     status -> Faults.ordinaryNodes(status, 2)),
             WideNode.SCENARIO,
+            GatewayScenario.RESP,
+            GatewayScenario.HTTP,
             Scenario.of("checkpoints", "Every partition is checkpointed every 15 seconds.")
                     .withSetting("checkpoint-age", "15s"),
             Scenario.of("export", "The viewers table is exported over and over.")

@@ -1,0 +1,130 @@
+package io.tidetable.bench.gateway;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.tidetable.bench.load.Target;
+import io.tidetable.bench.measure.Meter;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.HdrHistogram.AtomicHistogram;
+import org.HdrHistogram.Histogram;
+
+/**
+ * An open loop of reads through the nodes' gateways, each timed from when it was due. An error, a missing row or a stale
+ * one counts as slow. The rows' values are not checked.
+ */
+public final class GatewayLoad {
+    private static final int THREADS = 2;
+    private static final int TICK_MICROS = 500;
+    private static final int WINDOW_SECONDS = 10;
+    private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(15);
+    private static final long MOST_MICROS = TimeUnit.HOURS.toMicros(3);
+
+    /** The connections are spread evenly over the addresses. */
+    public record Shape(Dialect dialect, int perSecond, int connections, int warmupSeconds, int seconds) {}
+
+    private final Shape shape;
+    private final LongFunction<Target> targets;
+    private final long firstMeasured;
+    private final long total;
+    private final List<Histogram> windows;
+    private final LongAdder failed = new LongAdder();
+    private volatile long startNanos;
+
+    /** @param targets gives the row for each read's number */
+    public GatewayLoad(Shape shape, LongFunction<Target> targets) {
+        this.shape = shape;
+        this.targets = targets;
+        firstMeasured = (long) shape.perSecond * shape.warmupSeconds;
+        total = firstMeasured + (long) shape.perSecond * shape.seconds;
+        windows = Stream.<Histogram>generate(() -> new AtomicHistogram(MOST_MICROS, 2))
+                .limit(Math.ceilDiv(shape.seconds, WINDOW_SECONDS))
+                .toList();
+    }
+
+    /** Call once. Returns the figures as a line of text. */
+    public String run(List<InetSocketAddress> gateways) throws InterruptedException {
+        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(THREADS, NioIoHandler.newFactory());
+        try {
+            Map<EventLoop, Map<GatewayReader, Channel>> byLoop = new HashMap<>();
+            for (int i = 0; i < shape.connections; i++) {
+                GatewayReader reader = new GatewayReader(shape.dialect, i, shape.connections, this::record);
+                Channel channel = new Bootstrap()
+                        .group(loops)
+                        .channel(NioSocketChannel.class)
+                        .handler(reader)
+                        .connect(gateways.get(i % gateways.size()))
+                        .sync()
+                        .channel();
+                byLoop.computeIfAbsent(channel.eventLoop(), _ -> new LinkedHashMap<>())
+                        .put(reader, channel);
+            }
+            startNanos = System.nanoTime();
+            CountDownLatch running = new CountDownLatch(byLoop.size());
+            byLoop.forEach((loop, readers) -> loop.execute(() -> tick(loop, readers, running)));
+            running.await();
+            return summary();
+        } finally {
+            loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
+    }
+
+    private void tick(EventLoop loop, Map<GatewayReader, Channel> readers, CountDownLatch running) {
+        long now = System.nanoTime() - startNanos;
+        long due = Math.min(total, (long) ((double) now * shape.perSecond / 1e9));
+        readers.forEach((reader, channel) -> reader.sendBefore(due, targets, channel));
+        if (now > dueNanos(total) + GRACE_NANOS) readers.keySet().forEach(reader -> reader.giveUp(total));
+        if (readers.keySet().stream().allMatch(reader -> reader.hasSettled(total))) {
+            running.countDown();
+        } else {
+            var _ = loop.schedule(() -> tick(loop, readers, running), TICK_MICROS, TimeUnit.MICROSECONDS);
+        }
+    }
+
+    private long dueNanos(long number) {
+        return (long) ((double) number * 1e9 / shape.perSecond);
+    }
+
+    private void record(long number, boolean served) {
+        if (number < firstMeasured || number >= total) return;
+        long nanos = System.nanoTime() - startNanos - dueNanos(number);
+        if (!served) failed.increment();
+        windows.get((int) ((number - firstMeasured) / shape.perSecond / WINDOW_SECONDS))
+                .recordValue((served ? nanos : Math.max(nanos, Meter.SLOW_NANOS)) / 1000);
+    }
+
+    private String summary() {
+        Histogram all = new Histogram(MOST_MICROS, 2);
+        windows.forEach(all::add);
+        return String.format(
+                Locale.ROOT,
+                "%s: %,d reads/s on %d connections; p50 %.1f ms, p99 %.1f ms (worst %d s: %.1f ms), p99.9 %.1f ms; %,d failed or stale",
+                shape.dialect,
+                shape.perSecond,
+                shape.connections,
+                millis(all, 50),
+                millis(all, 99),
+                WINDOW_SECONDS,
+                windows.stream().mapToDouble(window -> millis(window, 99)).max().orElseThrow(),
+                millis(all, 99.9),
+                failed.sum());
+    }
+
+    private static double millis(Histogram micros, double percentile) {
+        return (double) micros.getValueAtPercentile(percentile) / 1000;
+    }
+}

@@ -1,0 +1,61 @@
+package io.tidetable.bench.gateway;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.tidetable.bench.load.Target;
+import java.util.List;
+import java.util.function.LongFunction;
+
+/** One connection. It sends each of its reads when that is due, behind any that are still unanswered. */
+final class GatewayReader extends ByteToMessageDecoder {
+    /** Takes each read's outcome, on the connection's thread. */
+    interface Outcomes {
+        void settled(long number, boolean served);
+    }
+
+    private final Dialect dialect;
+    private final int stride;
+    private final Outcomes outcomes;
+    private long nextToSend;
+    private long nextToSettle;
+
+    /** It sends the reads numbered {@code first}, {@code first + stride} and so on. */
+    GatewayReader(Dialect dialect, int first, int stride, Outcomes outcomes) {
+        this.dialect = dialect;
+        this.stride = stride;
+        this.outcomes = outcomes;
+        nextToSend = first;
+        nextToSettle = first;
+    }
+
+    void sendBefore(long end, LongFunction<Target> targets, Channel channel) {
+        if (nextToSend >= end || !channel.isWritable()) return;
+        ByteBuf requests = channel.alloc().ioBuffer();
+        for (; nextToSend < end; nextToSend += stride)
+            ByteBufUtil.writeAscii(requests, dialect.request(targets.apply(nextToSend)));
+        var _ = channel.writeAndFlush(requests);
+    }
+
+    boolean hasSettled(long end) {
+        return nextToSettle >= end;
+    }
+
+    /** Counts what is still unanswered as failed. */
+    void giveUp(long end) {
+        while (nextToSettle < end) settle(false);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+        int end = dialect.endOfReply(in, in.readerIndex());
+        if (end >= 0) settle(dialect.isFreshRow(in.readSlice(end - in.readerIndex())));
+    }
+
+    private void settle(boolean served) {
+        outcomes.settled(nextToSettle, served);
+        nextToSettle += stride;
+    }
+}
