@@ -118,7 +118,7 @@ final class Exchange implements Call {
     /** The caller's session, whose token the answer will carry. */
     Session openSession(Tidetable client) {
         String tokens = tokens();
-        Session opened = client.session();
+        Session opened = client.session().withTimeout(GatewayLimits.DEADLINE);
         session = opened;
         if (!tokens.isEmpty()) opened.merge(tokens);
         return opened;

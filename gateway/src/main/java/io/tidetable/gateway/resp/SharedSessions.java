@@ -1,9 +1,12 @@
 package io.tidetable.gateway.resp;
 
 import io.netty.channel.EventLoop;
+import io.tidetable.client.Futures;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.gateway.serve.Clients;
+import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.GatewayLimits;
 import io.tidetable.gateway.serve.Login;
 import java.util.HashMap;
 import java.util.Map;
@@ -42,8 +45,17 @@ final class SharedSessions {
     }
 
     private synchronized Open open(Shared shared, Tidetable client) {
-        if (shared.open == null) shared.open = new Open(client, client.session());
+        if (shared.open == null) shared.open = new Open(client, client.session().withTimeout(GatewayLimits.DEADLINE));
         return shared.open;
+    }
+
+    private static CompletableFuture<Open> catchUp(Open open) {
+        return open.session().syncAsync().handle((_, error) -> {
+            if (error == null) return open;
+            throw Failure.Kind.UNAVAILABLE.because(
+                    "a new connection's first read waits for the newest epoch, and none came: "
+                            + Futures.cause(error).getMessage());
+        });
     }
 
     private synchronized void leave(Name name, Shared shared) {
@@ -79,8 +91,7 @@ final class SharedSessions {
         /** The caller may have read and updated through another node before it came here, so this first catches up. */
         CompletableFuture<Open> forReads() {
             if (caughtUp == null || caughtUp.isCompletedExceptionally())
-                caughtUp = forUpdates()
-                        .thenCompose(open -> open.session().syncAsync().thenApply(_ -> open));
+                caughtUp = forUpdates().thenCompose(SharedSessions::catchUp);
             return caughtUp;
         }
 

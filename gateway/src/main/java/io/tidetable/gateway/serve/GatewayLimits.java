@@ -34,6 +34,9 @@ public final class GatewayLimits {
     /** How long a client may take to send a large request, to authenticate, or to make room for replies. */
     public static final Duration PATIENCE = Duration.ofSeconds(30);
 
+    /** For a read or an update: long enough for a failover, and short enough that most callers still wait for the answer. */
+    public static final Duration DEADLINE = Duration.ofSeconds(5);
+
     public static final Duration HTTP_IDLE = Duration.ofMinutes(5);
 
     private GatewayLimits() {}

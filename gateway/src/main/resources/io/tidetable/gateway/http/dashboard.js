@@ -3,6 +3,7 @@
 const POLL_MILLIS = 500;
 const WINDOW_MILLIS = 60_000;
 const RATE_MILLIS = 5_000;
+const NEW_OWNER_MILLIS = 15_000;
 
 const byId = id => document.getElementById(id);
 const whole = new Intl.NumberFormat('en', { maximumFractionDigits: 0 }).format;
@@ -10,8 +11,17 @@ const compact = new Intl.NumberFormat('en', { notation: 'compact', maximumSignif
 const duration = millis => millis < 1000 ? `${whole(millis)} ms` : `${(millis / 1000).toFixed(1)} s`;
 const size = bytes => bytes < 2 ** 30 ? `${whole(bytes / 2 ** 20)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`;
 const isUp = node => node !== undefined && node.state !== 'down' && node.state !== 'retired';
-// Golden-ratio steps keep neighbours apart. Reds are left for trouble.
-const nodeColour = index => `hsl(${45 + (160 + index * 161) % 260} 50% 55%)`;
+const byName = (a, b) => a.id.localeCompare(b.id, 'en', { numeric: true });
+
+/** Each node keeps its colour while the page is open. Reds and oranges are left for trouble. */
+const colours = new Map();
+function nodeColour(node) {
+  if (!colours.has(node.id)) colours.set(node.id, `hsl(${90 + (120 + colours.size * 87) % 225} 45% 58%)`);
+  return colours.get(node.id);
+}
+
+/** For each partition, its owner's id and when this page saw that change. */
+const ownership = [];
 
 /** Epochs by number and spells of lag, on this browser's clock, since status holds only the latest epochs. */
 const epochs = new Map();
@@ -83,10 +93,10 @@ function showFigures(status, now) {
   const expected = status.nodes.filter(node => node.state !== 'retired').length;
   const { recovering, short_of_copies: short, recovery_millis: recovery } = status.partitions;
   byId('figures').replaceChildren(...[
-    ['Committed epoch', whole(status.epoch)],
+    ['Epoch', whole(status.epoch)],
     ['Lag', duration(status.lag_millis), status.lag_millis > 2 * status.interval_millis],
-    ['Events a second', rate('events')],
-    ['Updates a second', rate('updates')],
+    ['Events/s', rate('events')],
+    ['Updates/s', rate('updates')],
     ['Nodes up', `${up} of ${expected}`, up < expected],
     ['Recovering', whole(recovering), recovering > 0],
     ['Short of copies', whole(short), short > 0],
@@ -114,20 +124,20 @@ function showTimeline(status, now) {
     const title = `Epoch ${epoch.epoch}: ${whole(epoch.events)} events, ${whole(epoch.updates)} updates, ${duration(sum)}`;
     return shape('g', {}, shape('title', {}, title), ...phases);
   };
+  byId('interval').textContent = `dashed line: the interval, ${duration(status.interval_millis)}`;
   const interval = y(status.interval_millis);
   svg.replaceChildren(
     ...stalls.map(({ from, to }) => shape('rect', { class: 'bad', x: x(from), y: 0, width: x(to) - x(from), height: floor })),
     ...[...epochs.values()].map(bar),
     shape('line', { x1: 0, x2: width, y1: interval, y2: interval }),
-    shape('text', { x: 0, y: interval - 5 }, `interval, ${duration(status.interval_millis)}`),
     ...[50, 40, 30, 20, 10].map(seconds =>
       shape('text', { x: x(now - seconds * 1000), y: height - 3, 'text-anchor': 'middle' }, `${seconds} s ago`)));
 }
 
 function showNodes(status) {
-  byId('nodes').replaceChildren(...status.nodes.map((node, index) => {
+  byId('nodes').replaceChildren(...status.nodes.toSorted(byName).map(node => {
     const swatch = element('i', '');
-    swatch.style.background = nodeColour(index);
+    swatch.style.background = nodeColour(node);
     const name = element('span', '', swatch, node.id);
     name.title = `${node.address}, domain ${node.domain}, weight ${node.weight}`;
     const tone = { up: 'good', down: 'bad', retired: '' }[node.state] ?? 'warn';
@@ -139,19 +149,30 @@ function showNodes(status) {
   }));
 }
 
-function showPartitions(status) {
+function showPartitions(status, now) {
   const { total, moving } = status.partitions;
   byId('partition-note').textContent = `${whole(total)} in all, ${whole(moving)} moving`;
   const canvas = byId('partitions');
-  const columns = Math.max(1, Math.ceil(Math.sqrt(3 * status.owners.length)));
-  const cell = Math.max(2, Math.floor(canvas.clientWidth / columns));
-  canvas.width = Math.max(canvas.clientWidth, columns * cell);
-  canvas.height = Math.ceil(status.owners.length / columns) * cell;
+  const style = getComputedStyle(canvas);
+  const places = new Map(status.nodes.toSorted(byName).map((node, place) => [node, place]));
+  const cells = status.owners.map((owner, partition) => {
+    const node = status.nodes[owner];
+    if (!isUp(node)) return { place: places.size, colour: style.getPropertyValue('--bad') };
+    const seen = ownership[partition] ??= { id: node.id, since: -Infinity };
+    if (seen.id !== node.id) Object.assign(seen, { id: node.id, since: now });
+    return now - seen.since < NEW_OWNER_MILLIS
+      ? { place: places.get(node) + 0.5, colour: style.getPropertyValue('--moved') }
+      : { place: places.get(node), colour: nodeColour(node) };
+  }).sort((a, b) => a.place - b.place);
+  const size = Math.max(2, Math.floor(canvas.clientWidth / Math.sqrt(3 * Math.max(100, cells.length))));
+  const columns = Math.floor(canvas.clientWidth / size);
+  const rows = Math.ceil(cells.length / columns);
+  canvas.width = canvas.clientWidth;
+  canvas.height = rows * size;
   const pen = canvas.getContext('2d');
-  const trouble = getComputedStyle(canvas).getPropertyValue('--bad');
-  status.owners.forEach((owner, partition) => {
-    pen.fillStyle = isUp(status.nodes[owner]) ? nodeColour(owner) : trouble;
-    pen.fillRect(partition % columns * cell, Math.floor(partition / columns) * cell, cell - 1, cell - 1);
+  cells.forEach(({ colour }, index) => {
+    pen.fillStyle = colour;
+    pen.fillRect(Math.floor(index / rows) * size, index % rows * size, size - 1, size - 1);
   });
 }
 
@@ -180,7 +201,7 @@ async function refresh() {
     const late = status.lag_millis > 2 * status.interval_millis && status.barrier.length > 0;
     const problems = [...status.problems, ...late ? [`The open epoch waits for ${status.barrier.join(', ')}.`] : []];
     if (status.healthy) showHealth('Healthy', 'good', problems);
-    else showHealth(status.serving ? 'Degraded' : 'Not serving', status.serving ? 'warn' : 'bad', problems);
+    else showHealth(status.serving ? 'Degraded' : 'Not fully serving', status.serving ? 'warn' : 'bad', problems);
     byId('identity').textContent =
       `cluster ${status.cluster} · controller ${status.controller || 'unknown'} · job version ${status.job_version}`;
     for (const show of [showFigures, showTimeline, showNodes, showPartitions, showHotKeys]) show(status, now);
