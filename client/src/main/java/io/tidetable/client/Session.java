@@ -53,4 +53,10 @@ public interface Session {
      * a result says so, and is not a pure epoch. Updates known only from a token are still waited for.
      */
     Session withOverlay();
+
+    /**
+     * The same session, whose calls through this object use another client of the same cluster. A server with a client on
+     * each of its threads can so share one session between them.
+     */
+    Session through(Tidetable client);
 }

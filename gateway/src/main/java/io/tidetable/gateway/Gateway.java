@@ -2,7 +2,6 @@ package io.tidetable.gateway;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.gateway.http.HttpProtocol;
@@ -22,18 +21,20 @@ public final class Gateway implements AutoCloseable {
     /** A quarter of the cores, so that a flood of requests leaves the rest to the epochs. */
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
 
-    private final EventLoopGroup loops =
-            new MultiThreadIoEventLoopGroup(THREADS, new DefaultThreadFactory("gateway"), NioIoHandler.newFactory());
+    private final EventLoopGroup loops;
     private final HeavyWork work = new HeavyWork(THREADS);
     private final Clients clients;
     private final InetSocketAddress httpAddress;
     private final InetSocketAddress respAddress;
 
     private Gateway(GatewayConfig config) throws IOException {
+        loops = new MultiThreadIoEventLoopGroup(
+                THREADS, new DefaultThreadFactory("gateway"), config.sockets().io());
         ClientOptions plain = ClientOptions.of(List.of(config.nodeAddress())).withGather(Duration.ZERO);
         clients =
-                new Clients(config.tls().map(tls -> plain.withTls(tls.client())).orElse(plain));
-        Listener listener = new Listener(loops, config.tls().map(GatewayConfig.Tls::server), config.registry());
+                new Clients(config.tls().map(tls -> plain.withTls(tls.client())).orElse(plain), config.sockets());
+        Listener listener =
+                new Listener(loops, config.sockets(), config.tls().map(GatewayConfig.Tls::server), config.registry());
         NodeView node = new NodeView(config.nodeAddress(), config.ready(), config.registry());
         try {
             httpAddress = listener.listen(config.http(), new HttpProtocol(config.accounts(), clients, work, node));

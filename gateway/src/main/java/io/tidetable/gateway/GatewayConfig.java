@@ -3,6 +3,7 @@ package io.tidetable.gateway;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
 import io.tidetable.gateway.access.Accounts;
+import io.tidetable.gateway.serve.Sockets;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -21,7 +22,8 @@ public record GatewayConfig(
         BooleanSupplier ready,
         PrometheusMeterRegistry registry,
         Optional<Tls> tls,
-        Accounts accounts) {
+        Accounts accounts,
+        Sockets sockets) {
 
     /**
      * @param server for the gateway's two ports; it should not demand client certificates

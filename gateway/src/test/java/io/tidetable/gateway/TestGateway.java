@@ -3,6 +3,7 @@ package io.tidetable.gateway;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidetable.gateway.access.Accounts;
+import io.tidetable.gateway.serve.Sockets;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -44,8 +45,8 @@ public final class TestGateway implements AutoCloseable {
 
     public TestGateway(Accounts accounts) throws IOException {
         InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        gateway = Gateway.start(
-                new GatewayConfig(any, any, node.address(), () -> ready, registry, Optional.empty(), accounts));
+        gateway = Gateway.start(new GatewayConfig(
+                any, any, node.address(), () -> ready, registry, Optional.empty(), accounts, Sockets.NIO));
     }
 
     public int httpPort() {

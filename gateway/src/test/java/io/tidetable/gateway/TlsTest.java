@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.tidetable.gateway.access.Accounts;
+import io.tidetable.gateway.serve.Sockets;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -37,7 +38,14 @@ class TlsTest {
 
         try (FakeNode node = new FakeNode();
                 Gateway gateway = Gateway.start(new GatewayConfig(
-                        any, any, node.address(), () -> true, registry, Optional.of(tls), Accounts.openOnLoopback()))) {
+                        any,
+                        any,
+                        node.address(),
+                        () -> true,
+                        registry,
+                        Optional.of(tls),
+                        Accounts.openOnLoopback(),
+                        Sockets.NIO))) {
             assertThat(talk(caller, gateway.respAddress(), "PING\r\nQUIT\r\n")).isEqualTo("+PONG\r\n+OK\r\n");
             assertThat(talk(caller, gateway.httpAddress(), "GET /readyz HTTP/1.0\r\n\r\n"))
                     .startsWith("HTTP/1.1 200");

@@ -14,6 +14,7 @@ import io.tidetable.node.client.ClientPolicy;
 import io.tidetable.node.client.RequestMeters;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.net.Address;
+import io.tidetable.node.net.Transport;
 import io.tidetable.node.security.PrivateFiles;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.SourcesAccount;
@@ -117,6 +118,7 @@ public final class Server {
                 () -> current().filter(Incarnation::ready).isPresent(),
                 registry,
                 policy.tls().map(tls -> new GatewayConfig.Tls(tls.server(), tls.client())),
-                policy.accounts());
+                policy.accounts(),
+                Transport.SOCKETS);
     }
 }

@@ -7,7 +7,9 @@ import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Saved;
 import io.tidetable.client.Session;
+import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
@@ -122,6 +124,14 @@ final class ClientSession implements Session {
     @Override
     public Session withOverlay() {
         return new ClientSession(dispatcher, state, callsUnderWay, timeout, true);
+    }
+
+    @Override
+    public Session through(Tidetable client) {
+        Dispatcher other = ((ClientSession) client.session()).dispatcher;
+        if (client.map().cluster() != dispatcher.view().topology().cluster())
+            throw new RefusedException(Refusal.OTHER_CLUSTER, "the session belongs to another cluster");
+        return new ClientSession(other, state, callsUnderWay, timeout, overlay);
     }
 
     /** Counts a call in, and says whether it may be held: only if its caller shows that it does not wait for each answer. */

@@ -17,6 +17,7 @@ import io.tidetable.gateway.serve.Budget;
 import io.tidetable.gateway.serve.Call;
 import io.tidetable.gateway.serve.Failure;
 import io.tidetable.gateway.serve.Footprint;
+import io.tidetable.gateway.serve.GatewayLimits;
 import io.tidetable.gateway.serve.Login;
 import io.tidetable.gateway.serve.Operation;
 import io.tidetable.gateway.serve.Upload;

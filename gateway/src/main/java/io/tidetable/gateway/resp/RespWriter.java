@@ -39,11 +39,11 @@ final class RespWriter implements Answer {
     }
 
     RespWriter integer(long value) {
-        return line(':', Long.toString(value));
+        return line(':', value);
     }
 
     RespWriter bulk(byte[] value) {
-        return line('$', Integer.toString(value.length)).append(value).endLine();
+        return line('$', value.length).append(value).endLine();
     }
 
     RespWriter bulk(String text) {
@@ -55,11 +55,11 @@ final class RespWriter implements Answer {
     }
 
     RespWriter array(int length) {
-        return line('*', Integer.toString(length));
+        return line('*', length);
     }
 
     RespWriter map(int pairs) {
-        return resp3 ? line('%', Integer.toString(pairs)) : array(2 * pairs);
+        return resp3 ? line('%', pairs) : array(2 * pairs);
     }
 
     /** A hash's values are strings in both protocols, as stock clients expect. */
@@ -97,6 +97,16 @@ final class RespWriter implements Answer {
         reserve(1);
         bytes[size++] = (byte) type;
         return append(text.getBytes(StandardCharsets.UTF_8)).endLine();
+    }
+
+    /** A row has some thirty lengths, nearly all of one or two digits, which need no string. */
+    private RespWriter line(char type, long number) {
+        if (number < 0 || number > 99) return line(type, Long.toString(number));
+        reserve(3);
+        bytes[size++] = (byte) type;
+        if (number > 9) bytes[size++] = (byte) ('0' + number / 10);
+        bytes[size++] = (byte) ('0' + number % 10);
+        return endLine();
     }
 
     private RespWriter endLine() {

@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class SharedSessions {
     private record Name(String account, String clientName) {}
 
-    /** A session, and the client that it runs on. */
+    /** The session, as it runs on the client of one connection's thread. */
     record Open(Tidetable client, Session session) {}
 
     private static final class Shared {
         int connections;
 
         @Nullable
-        Open open;
+        Session session;
     }
 
     private final Clients clients;
@@ -45,8 +45,8 @@ final class SharedSessions {
     }
 
     private synchronized Open open(Shared shared, Tidetable client) {
-        if (shared.open == null) shared.open = new Open(client, client.session().withTimeout(GatewayLimits.DEADLINE));
-        return shared.open;
+        if (shared.session == null) shared.session = client.session().withTimeout(GatewayLimits.DEADLINE);
+        return new Open(client, shared.session.through(client));
     }
 
     private static CompletableFuture<Open> catchUp(Open open) {

@@ -15,9 +15,11 @@ public final class Clients {
     private record Key(EventLoop loop, Credentials credentials) {}
 
     private final ClientOptions options;
+    private final Sockets sockets;
     private final Map<Key, CompletableFuture<Tidetable>> clients = new ConcurrentHashMap<>();
 
-    public Clients(ClientOptions options) {
+    public Clients(ClientOptions options, Sockets sockets) {
+        this.sockets = sockets;
         this.options = options;
     }
 
@@ -28,7 +30,7 @@ public final class Clients {
         CompletableFuture<Tidetable> client = clients.get(key);
         if (client == null || client.isCompletedExceptionally()) {
             client = Tidetable.connectAsync(options.withCredentials(credentials.account(), credentials.secret())
-                    .withEventLoops(loop));
+                    .withEventLoops(loop, sockets.client()));
             clients.put(key, client);
         }
         return client;

@@ -12,7 +12,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -25,14 +24,16 @@ public final class Listener {
     private static final int ANSWERS_PER_FLUSH = 256;
 
     private final EventLoopGroup loops;
+    private final Sockets sockets;
     private final Optional<SslContext> tls;
     private final MeterRegistry registry;
     private final Budget inFlight = new Budget(GatewayLimits.IN_FLIGHT);
     private final Budget uploads = new Budget(GatewayLimits.UPLOAD_BYTES);
     private final Budget unread = new Budget(GatewayLimits.UNREAD_BYTES);
 
-    public Listener(EventLoopGroup loops, Optional<SslContext> tls, MeterRegistry registry) {
+    public Listener(EventLoopGroup loops, Sockets sockets, Optional<SslContext> tls, MeterRegistry registry) {
         this.loops = loops;
+        this.sockets = sockets;
         this.tls = tls;
         this.registry = registry;
         gauge("requests.in.flight", "Requests being run; a read counts once for each key", inFlight);
@@ -47,7 +48,7 @@ public final class Listener {
         RequestMeters meters = new RequestMeters(registry, protocol.name());
         ChannelFuture bound = new ServerBootstrap()
                 .group(loops)
-                .channel(NioServerSocketChannel.class)
+                .channel(sockets.server())
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 2048, READ_BYTES))

@@ -8,34 +8,31 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
+import io.tidetable.gateway.serve.Sockets;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /** Netty's transport for this platform: epoll on Linux, NIO elsewhere. */
 public final class Transport {
-    private static final boolean EPOLL = Epoll.isAvailable();
+    public static final Sockets SOCKETS = Epoll.isAvailable()
+            ? new Sockets(EpollIoHandler.newFactory(), EpollServerSocketChannel.class, EpollSocketChannel.class)
+            : Sockets.NIO;
 
     private Transport() {}
 
     public static EventLoopGroup loops(String name, int threads) {
-        return new MultiThreadIoEventLoopGroup(
-                threads,
-                new DefaultThreadFactory(name, true),
-                EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), SOCKETS.io());
     }
 
     public static Class<? extends Channel> socket() {
-        return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+        return SOCKETS.client();
     }
 
     public static Class<? extends ServerChannel> serverSocket() {
-        return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+        return SOCKETS.server();
     }
 
     /** Closes the loops' connections, and waits a little for their threads to end. */
