@@ -4,6 +4,8 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Packed;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -52,7 +54,7 @@ final class PackedWriter {
     }
 
     void putDefault(Catalog.Field field) {
-        if (field.type() == FieldType.DOUBLE) littleEndian(0, Double.BYTES);
+        if (field.type() == FieldType.DOUBLE) putDouble(field, 0);
         else varint(0);
     }
 
@@ -64,7 +66,9 @@ final class PackedWriter {
 
     void putDouble(Catalog.Field field, double value) {
         if (field.type() != FieldType.DOUBLE) throw Values.wrongType(field, Double.toString(value));
-        littleEndian(Double.doubleToRawLongBits(value), Double.BYTES);
+        reserve(Double.BYTES);
+        long bits = Double.doubleToRawLongBits(value);
+        for (int i = 0; i < Double.BYTES; i++) bytes[size++] = (byte) (bits >>> (Byte.SIZE * i));
     }
 
     void putBoolean(Catalog.Field field, boolean value) {
@@ -87,7 +91,13 @@ final class PackedWriter {
         if (field.type() != FieldType.FLOATS || values.length != field.size())
             throw Values.wrongType(field, "a list of " + values.length);
         varint(values.length);
-        for (float value : values) littleEndian(Float.floatToRawIntBits(value), Float.BYTES);
+        reserve(values.length * Float.BYTES);
+        ByteBuffer.wrap(bytes)
+                .position(size)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asFloatBuffer()
+                .put(values);
+        size += values.length * Float.BYTES;
     }
 
     /** A string, a choice's name, or bytes in Base64. */
@@ -155,11 +165,6 @@ final class PackedWriter {
             throw RefusedException.invalid(
                     "field '" + field.name() + "' holds at most " + field.size() + " bytes, not " + length);
         varint(length);
-    }
-
-    private void littleEndian(long bits, int count) {
-        reserve(count);
-        for (int i = 0; i < count; i++) bytes[size++] = (byte) (bits >>> (8 * i));
     }
 
     private void reserve(int more) {

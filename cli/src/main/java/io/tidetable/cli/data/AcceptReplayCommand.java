@@ -10,6 +10,8 @@ public final class AcceptReplayCommand extends DataCommand {
     @Override
     void run(Tidetable client) {
         client.admin().acceptReplay();
-        report("the replayed state is accepted, and appears under a new epoch", object().put("accepted", true));
+        report(
+                "accepted; any partition whose replay differed is served again from the next epoch",
+                object().put("accepted", true));
     }
 }

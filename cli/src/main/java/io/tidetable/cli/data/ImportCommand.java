@@ -28,8 +28,8 @@ public final class ImportCommand extends DataCommand {
         ExportJson lines = new ExportJson(client.table(table), options.json(remarks));
         try (Spool spool = new Spool(client.source(Catalog.IMPORT_PREFIX + table))) {
             options.read(file, input -> new JsonLinesReader(lines::add, spool, remarks).read(input.text()));
-            // A fresh stream, since importing a file again must put its rows back.
-            spool.send(client, "import-" + UUID.randomUUID(), 0);
+            // Fresh streams, since importing a file again must put its rows back.
+            spool.sendRows(client, "import-" + UUID.randomUUID());
             report(
                     "imported " + spool.records() + " rows into " + table
                             + (remarks.skipped() == 0 ? "" : "; skipped " + remarks.skipped() + " bad lines"),

@@ -63,7 +63,7 @@ public final class IngestCommand extends DataCommand {
     private void send(Tidetable client, Spool spool, String stream, long committed) throws IOException {
         try {
             // A name that the user chose says nothing of the content, so all is sent for the cluster to compare.
-            spool.send(client, stream, streamName != null ? 0 : committed);
+            spool.sendEvents(client, stream, streamName != null ? 0 : committed);
         } catch (ConflictException e) {
             throw new IOException(
                     "stream '" + stream + "' holds other events (its next offset is " + e.nextOffset() + "): "
@@ -99,7 +99,9 @@ public final class IngestCommand extends DataCommand {
 
     private static String onlySource(Catalog catalog) {
         List<String> names = catalog.sources().stream()
-                .filter(source -> source.live() && !source.name().contains(":"))
+                .filter(source -> source.live()
+                        && !source.name().startsWith(Catalog.IMPORT_PREFIX)
+                        && !source.name().startsWith(Catalog.RETRY_PREFIX))
                 .map(Catalog.Source::name)
                 .toList();
         if (names.size() != 1)

@@ -12,7 +12,7 @@ final class Progress implements AutoCloseable {
     private final @Nullable ProgressBar bar;
 
     @SuppressWarnings("SystemConsoleNull") // it can be null again since JDK 25
- private Progress(String task, long total, String unit, long unitSize) {
+    private Progress(String task, long total, String unit, long unitSize) {
         var console = System.console();
         bar = console == null || !console.isTerminal()
                 ? null

@@ -49,11 +49,7 @@ public final class RestoreCommand extends DataCommand {
         try {
             for (int i = 0; i < manifest.tables().size(); i++)
                 check(client, manifest.tables().get(i), BackupManifest.tableFile(folder, i), spools);
-            for (Spool spool : spools)
-                spool.send(
-                        client,
-                        stream,
-                        Futures.await(client.position(spool.source().name(), stream)));
+            for (Spool spool : spools) spool.sendRows(client, stream);
         } finally {
             for (Spool spool : spools) spool.close();
         }
@@ -69,7 +65,7 @@ public final class RestoreCommand extends DataCommand {
             for (Reply.StreamOffset stream : snapshot.streams()) {
                 String source =
                         snapshot.catalog().sources().get(stream.source()).name();
-                if (stream.stream().equals(ownStream)) begun = true;
+                if (stream.stream().startsWith(ownStream)) begun = true;
                 else if (!restored.contains(new BackupManifest.Offset(source, stream.stream(), stream.nextOffset())))
                     throw notEmpty("it has taken events from stream '" + printable(stream.stream()) + "'");
             }

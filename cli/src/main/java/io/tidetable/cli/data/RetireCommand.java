@@ -1,7 +1,11 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Status;
+import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -12,8 +16,21 @@ public final class RetireCommand extends DataCommand {
     @Parameters(paramLabel = "NODE", description = "Its id, as status shows it.")
     private String node = "";
 
+    @Option(
+            names = "--force",
+            description = "Retire it even if status does not list it, as may be so without a quorum.")
+    private boolean force;
+
     @Override
     void run(Tidetable client) {
+        if (!force) {
+            List<String> known = Futures.await(client.status()).nodes().stream()
+                    .map(Status.NodeStatus::id)
+                    .toList();
+            if (!known.contains(node))
+                throw new IllegalArgumentException("status lists no node '" + printable(node) + "', only "
+                        + String.join(", ", known) + "; if the id is right, add --force");
+        }
         client.admin().retire(node);
         report(
                 "node " + printable(node) + " is retired",

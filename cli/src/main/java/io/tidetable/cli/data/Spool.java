@@ -1,11 +1,12 @@
 package io.tidetable.cli.data;
 
 import io.tidetable.client.EventBatch;
-import io.tidetable.client.Producer;
+import io.tidetable.client.Futures;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Partitioning;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -13,6 +14,9 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Packed records in a temporary file. A whole input is checked into one before any of it is sent, so a bad line changes
@@ -21,6 +25,9 @@ import java.nio.file.StandardOpenOption;
 final class Spool implements AutoCloseable {
     /** The size at which a batch is full. */
     static final int BATCH_BYTES = 256 << 10;
+
+    private static final int ROW_STREAMS = 4;
+    private static final int ROW_STREAM_BYTES = 32 << 20;
 
     private final Schema source;
     private final FileChannel file;
@@ -58,26 +65,63 @@ final class Spool implements AutoCloseable {
         records += batch.count();
     }
 
-    /** Sends the records from that one on as a stream with the same offsets, and returns once all are committed. */
-    void send(Tidetable client, String stream, long from) throws IOException {
+    /** Sends the records from that one on, as one stream with the same offsets, and returns once all are committed. */
+    void sendEvents(Tidetable client, String stream, long from) throws IOException {
+        send(client, List.of(ProducerOptions.of(source.name()).withStream(stream, from)));
+    }
+
+    /**
+     * Sends the rows of an import, as several streams through different nodes, each going on from its position. A key
+     * keeps to one stream, so its last line wins.
+     */
+    void sendRows(Tidetable client, String streamPrefix) throws IOException {
+        List<String> streams = IntStream.range(0, ROW_STREAMS)
+                .mapToObj(i -> streamPrefix + "-" + i)
+                .toList();
+        var positions = streams.stream()
+                .map(stream -> client.position(source.name(), stream))
+                .toList();
+        send(
+                client,
+                IntStream.range(0, ROW_STREAMS)
+                        .mapToObj(i -> ProducerOptions.of(source.name())
+                                .withStream(streams.get(i), Futures.await(positions.get(i)))
+                                .withPendingBytes(ROW_STREAM_BYTES))
+                        .toList());
+    }
+
+    private void send(Tidetable client, List<ProducerOptions> streams) throws IOException {
         DataInputStream in = new DataInputStream(Channels.newInputStream(file.position(0)));
-        try (Progress progress = Progress.ofRecords("Sending", records - from);
-                Producer producer = client.producer(ProducerOptions.of(source.name())
-                        .withStream(stream, from)
-                        .withOnCommit(mark -> progress.add(mark.to() - mark.from())))) {
-            EventBatch batch = producer.newBatch();
-            for (long offset = 0; offset < records; batch.clear()) {
+        List<Lane> lanes = new ArrayList<>();
+        try (Progress progress = Progress.ofRecords(
+                "Sending",
+                records
+                        - streams.stream()
+                                .mapToLong(ProducerOptions::firstOffset)
+                                .sum())) {
+            for (ProducerOptions stream : streams)
+                lanes.add(new Lane(client, stream.withOnCommit(mark -> progress.add(mark.to() - mark.from()))));
+            for (long read = 0; read < records; ) {
                 byte[] bytes = new byte[in.readInt()];
                 in.readFully(bytes);
-                for (PackedReader record = new PackedReader(bytes, 0, bytes.length); record.hasMore(); offset++) {
-                    int length = record.length();
-                    int start = record.skip(length);
-                    if (offset >= from) batch.addPacked(bytes, start, length);
+                for (PackedReader batch = new PackedReader(bytes, 0, bytes.length); batch.hasMore(); read++) {
+                    int length = batch.length();
+                    int start = batch.skip(length);
+                    lanes.get(lanes.size() == 1 ? 0 : laneOfKey(bytes, start, lanes.size()))
+                            .add(bytes, start, length);
                 }
-                if (batch.count() > 0 && producer.send(batch).isCompletedExceptionally()) break;
             }
-            producer.flush();
+            lanes.forEach(Lane::send);
+            lanes.forEach(Lane::awaitCommitted);
+        } finally {
+            lanes.forEach(Lane::close);
         }
+    }
+
+    private static int laneOfKey(byte[] bytes, int recordStart, int lanes) {
+        PackedReader record = new PackedReader(bytes, recordStart, bytes.length);
+        int length = record.length();
+        return Math.floorMod(Partitioning.hash(bytes, record.position(), length), lanes);
     }
 
     @Override

@@ -2,6 +2,8 @@ package io.tidetable.client.json;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -12,21 +14,29 @@ import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /** What this package's readers and writers share. */
 final class Json {
     static final JsonFactory FACTORY = JsonFactory.builder()
             .streamReadConstraints(
                     StreamReadConstraints.builder().maxNestingDepth(64).build())
+            .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
             .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
             .rootValueSeparator("")
+            // There is a parser for each record, and threads would fight over a shared pool of buffers.
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
             .build();
+
+    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
     private Json() {}
 
     static JsonParser parser(byte[] bytes, int from, int to) {
-        return FACTORY.createParser(ObjectReadContext.empty(), bytes, from, to - from);
+        int markEnd = Math.min(from + BYTE_ORDER_MARK.length, to);
+        int start = Arrays.equals(bytes, from, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length) ? markEnd : from;
+        return FACTORY.createParser(ObjectReadContext.empty(), bytes, start, to - start);
     }
 
     static void expectObject(@Nullable JsonToken token, String what) {

@@ -10,9 +10,12 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.io.SerializedString;
 
 /** Rows as JSON objects. Bytes are Base64, and numbers that JSON lacks are the strings "NaN" and "Infinity". */
 public final class RowJson {
+    private static final SerializedString ZERO = new SerializedString("0.0");
+
     private RowJson() {}
 
     public static String toText(Row row) {
@@ -51,7 +54,11 @@ public final class RowJson {
         else if (value instanceof byte[] bytes) out.writeBinary(bytes);
         else {
             out.writeStartArray();
-            for (float element : (float[]) value) out.writeNumber(element);
+            for (float element : (float[]) value) {
+                // Vectors are mostly zeros, and formatting a float is slow.
+                if (Float.floatToRawIntBits(element) == 0) out.writeRawValue(ZERO);
+                else out.writeNumber(element);
+            }
             out.writeEndArray();
         }
     }
