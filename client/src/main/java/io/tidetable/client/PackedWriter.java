@@ -164,6 +164,8 @@ final class PackedWriter {
         if (length > field.size())
             throw RefusedException.invalid(
                     "field '" + field.name() + "' holds at most " + field.size() + " bytes, not " + length);
+        if (length == 0 && field.required())
+            throw RefusedException.invalid("field '" + field.name() + "' cannot be empty");
         varint(length);
     }
 

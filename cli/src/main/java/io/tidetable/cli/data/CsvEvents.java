@@ -15,6 +15,8 @@ import java.io.InputStreamReader;
 import java.io.SequenceInputStream;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Packs the rows of a CSV file as events. An empty cell counts as a field left out. */
 final class CsvEvents {
@@ -27,6 +29,7 @@ final class CsvEvents {
     private final CsvHeader header;
     private final boolean spaced;
     private final EventBatch batch;
+    private final Set<String> emptied = new HashSet<>();
 
     private CsvEvents(Spool spool, Remarks remarks, CsvHeader header) {
         this.spool = spool;
@@ -105,7 +108,19 @@ final class CsvEvents {
         if (cell.contains(UNDECODABLE))
             throw RefusedException.invalid("field '" + field.name() + "' is not UTF-8; name the file's --encoding");
         String text = spaced || field.type() != FieldType.STRING ? cell.strip() : cell;
-        if (!text.isEmpty()) batch.set(number, Values.parse(field, text));
+        if (!text.isEmpty()) batch.set(number, Values.parse(field, plain(field, text)));
+        else if (field.type() != FieldType.STRING && !field.required() && emptied.add(field.name()))
+            remarks.say("empty cells of '" + field.name() + "' have its default");
+    }
+
+    /** Undoes what data frames and spreadsheets do to values. 1.500 and 1.79E+12 stay errors: digits may have been lost. */
+    private static String plain(Catalog.Field field, String text) {
+        if (field.type() == FieldType.INTEGER && text.endsWith(".0")) return text.substring(0, text.length() - 2);
+        if (field.type() != FieldType.CHOICE || field.choices().contains(text)) return text;
+        return field.choices().stream()
+                .filter(text::equalsIgnoreCase)
+                .findFirst()
+                .orElse(text);
     }
 
     private static boolean isBlank(CsvRecord row, int fromColumn) {

@@ -5,6 +5,7 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
+import io.tidetable.client.json.EventJson;
 import io.tidetable.wire.Catalog;
 import java.io.IOException;
 import java.util.List;
@@ -42,12 +43,7 @@ public final class IngestCommand extends DataCommand {
                 sourceName != null ? sourceName : onlySource(client.map().catalog()));
         Remarks remarks = options.remarks(this::remark);
         try (Spool spool = new Spool(source)) {
-            String hash = options.read(file, input -> {
-                String start = input.peek(SNIFFED_BYTES).strip();
-                if (start.isEmpty() || start.startsWith("{") || start.startsWith("["))
-                    new JsonLinesReader(options.json(remarks)::add, spool, remarks).read(input.text());
-                else CsvEvents.read(input, spool, remarks);
-            });
+            String hash = options.read(file, input -> read(input, options.json(remarks), spool, remarks));
             String stream = streamName != null
                     ? streamName
                     : file.equals(Input.STANDARD) ? "stdin-" + UUID.randomUUID() : "file-" + hash;
@@ -58,6 +54,13 @@ public final class IngestCommand extends DataCommand {
                         + " events already; the input's first ones were taken to be those");
             summarize(stream, spool.records(), Math.min(before, spool.records()), remarks.skipped());
         }
+    }
+
+    static void read(Input input, EventJson json, Spool spool, Remarks remarks) throws IOException {
+        String start = input.peek(SNIFFED_BYTES).strip();
+        if (start.isEmpty() || start.startsWith("{") || start.startsWith("["))
+            new JsonLinesReader(json::add, spool, remarks).read(input.text());
+        else CsvEvents.read(input, spool, remarks);
     }
 
     private void send(Tidetable client, Spool spool, String stream, long committed) throws IOException {

@@ -29,6 +29,7 @@ import picocli.CommandLine.Parameters;
         })
 public final class RestoreCommand extends DataCommand {
     private static final int OFFSETS_AT_ONCE = 1000;
+    private static final String KAFKA_PARAMETERS = "kafka.";
 
     @Parameters(paramLabel = "FOLDER")
     private Path folder = Path.of("");
@@ -44,7 +45,14 @@ public final class RestoreCommand extends DataCommand {
         JobSpec job = manifest.job(folder);
         String stream = "restore-" + manifest.id();
         requireEmpty(client, manifest, stream);
-        deploy(client, job);
+        // Kafka must not be read before the rows and offsets are back.
+        deploy(
+                client,
+                new JobSpec(
+                        job.jar(),
+                        job.parameters().stream()
+                                .filter(parameter -> !parameter.name().startsWith(KAFKA_PARAMETERS))
+                                .toList()));
         List<Spool> spools = new ArrayList<>();
         try {
             for (int i = 0; i < manifest.tables().size(); i++)
@@ -54,6 +62,7 @@ public final class RestoreCommand extends DataCommand {
             for (Spool spool : spools) spool.close();
         }
         restoreOffsets(client, manifest.streams());
+        deploy(client, job);
         report("restored " + manifest.summary(), manifest.summaryJson());
     }
 
@@ -85,7 +94,7 @@ public final class RestoreCommand extends DataCommand {
         } catch (RefusedException e) {
             throw new IllegalStateException(
                     "cannot deploy the backup's job: " + e.getMessage()
-                            + ". Start the cluster with its job.jar and the parameters in backup.json.",
+                            + ". Start the cluster with its job.jar and the parameters in backup.json, except Kafka's.",
                     e);
         }
         client.session().sync();

@@ -31,6 +31,10 @@ final class Json {
 
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
+    /** The parts of Jackson's messages that speak to programmers. */
+    private static final String LIBRARY_ADVICE =
+            ": enable `.*| \\((not recognized as one|start marker|for \\w+ starting at).*";
+
     private Json() {}
 
     static JsonParser parser(byte[] bytes, int from, int to) {
@@ -46,7 +50,7 @@ final class Json {
     /** Makes one event of one JSON object, whose members the reader takes. A failure leaves the batch as it was. */
     static void addEvent(byte[] json, int from, int to, EventBatch batch, Consumer<JsonParser> reader) {
         try (JsonParser in = parser(json, from, to)) {
-            expectObject(in.nextToken(), "a record");
+            expectObject(in.nextToken(), "each record, on a line of its own,");
             reader.accept(in);
             expectEnd(in);
             batch.endEvent();
@@ -62,7 +66,8 @@ final class Json {
     }
 
     static RefusedException malformed(JacksonException cause) {
-        return RefusedException.invalid("malformed JSON: " + cause.getOriginalMessage());
+        return RefusedException.invalid(
+                "malformed JSON: " + cause.getOriginalMessage().replaceAll(LIBRARY_ADVICE, ""));
     }
 
     /** The number at the parser, which must not be too large for a double. */

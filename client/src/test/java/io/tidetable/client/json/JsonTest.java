@@ -42,6 +42,7 @@ class JsonTest {
             {"viewer":"a","ms":9223372036854775808} | 'ms' takes a 64-bit integer
             {"viewer":"a","ms":-1}                  | 'ms' is 0 or more
             {"viewer":"a","type":"poke"}            | one of [view, like]
+            {"viewer":""}                           | 'viewer' cannot be empty
             {"ms":1}                                | 'viewer' is missing
             {"viewer":"ééééééééé"}                  | at most 16 bytes
             {"viewer":"a","viewer":"b"}             | 'viewer' is named twice

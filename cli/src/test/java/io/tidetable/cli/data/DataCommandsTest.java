@@ -1,0 +1,260 @@
+package io.tidetable.cli.data;
+
+import static java.nio.charset.StandardCharsets.*;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.cli.Main;
+import io.tidetable.cli.cluster.LocalCluster;
+import io.tidetable.wire.Catalog;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The data commands against five node processes that run {@link LedgerJob}. Each test has users of its own. */
+@Timeout(180)
+class DataCommandsTest {
+    private record Run(int exitCode, String out, String err) {
+        JsonNode json() {
+            assertThat(exitCode).as(err).isZero();
+            return JsonMapper.shared().readTree(out);
+        }
+
+        String error() {
+            assertThat(exitCode).isEqualTo(1);
+            assertThat(out).isEmpty();
+            return err;
+        }
+    }
+
+    @TempDir
+    static Path folder;
+
+    private static LocalCluster cluster;
+    private static Path jar;
+
+    @BeforeAll
+    static void start() throws IOException {
+        jar = LedgerJob.writeJar(folder.resolve("ledger.jar"));
+        cluster = LocalCluster.start(
+                folder.resolve("first"),
+                LocalCluster.Options.DEFAULTS.with("partitions", 16).with("job", jar));
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void aFileIsAppliedOnceAndAChangedOneIsNotSkipped() throws IOException {
+        String lines = payment("once", 1).repeat(60_000);
+        assertThat(run("ingest", file(lines.getBytes(UTF_8)))
+                        .json()
+                        .get("applied")
+                        .asInt())
+                .isEqualTo(60_000);
+        assertThat(run("ingest", file(zipped(lines))).json().get("applied").asInt())
+                .isZero();
+        assertThat(run("ingest", file(lines + payment("once", 5)))
+                        .json()
+                        .get("applied")
+                        .asInt())
+                .isEqualTo(60_001);
+        assertThat(row("once").get("sum").asInt()).isEqualTo(120_005);
+    }
+
+    @Test
+    void aStreamThatWasCutShortGoesOnAndOneThatDiffersIsRefused() throws IOException {
+        run("ingest", file(payment("cut", 1)), "--stream", "named").json();
+        run("ingest", file(payment("cut", 1) + payment("cut", 2)), "--stream", "named")
+                .json();
+        assertThat(run("ingest", file(payment("cut", 7) + payment("cut", 2) + payment("cut", 9)), "--stream", "named")
+                        .error())
+                .contains("holds other events");
+        assertThat(row("cut").get("sum").asInt()).isEqualTo(3);
+    }
+
+    @Test
+    void aBadLineFarIntoAFileChangesNothingUnlessItIsToBeSkipped() throws IOException {
+        Path file = file(payment("bad", 1).repeat(70_000) + "{\"user\": 3}\n" + payment("bad", 1));
+        assertThat(run("ingest", file).error()).contains("line 70001: field 'user' takes a string");
+        assertThat(row("bad").isNull()).isTrue();
+        assertThat(run("ingest", file, "--skip-bad-lines").err()).contains("skipping line 70001");
+        assertThat(row("bad").get("sum").asInt()).isEqualTo(70_001);
+    }
+
+    static Stream<Arguments> csvAsPeopleSaveIt() throws IOException {
+        return Stream.of(
+                Arguments.of(
+                        "c1",
+                        "\uFEFFsep=;\r\nNote;Amount Cents;USER;Remark\r\n\r\n\"é; ok\";12.0;c1;x\r\n;;;\r\n"
+                                .getBytes(UTF_8),
+                        "'Remark'"),
+                Arguments.of("c2", "\uFEFFuser\tamount_cents\tnote\nc2\t12\té; ok".getBytes(UTF_16LE), ""),
+                Arguments.of(
+                        "c3",
+                        zipped("Payments in May\nuser, amountCents, note\nc3, 12, \"é; ok\"\n"),
+                        "ignoring line 1"));
+    }
+
+    @ParameterizedTest
+    @MethodSource
+    void csvAsPeopleSaveIt(String user, byte[] csv, String remark) throws IOException {
+        assertThat(run("ingest", file(csv)).err()).contains(remark);
+        assertThat(row(user).toString()).startsWith("{\"sum\":12,\"note\":\"é; ok\"");
+    }
+
+    static Stream<Arguments> damagedInputIsNamed() throws IOException {
+        byte[] gzip = zipped(payment("damaged", 1));
+        return Stream.of(
+                Arguments.of(
+                        "user,note\ndamaged,\"two\nlines\"\ndamaged,a,b\n".getBytes(UTF_8), "line 4: it has 3 cells"),
+                Arguments.of(
+                        "user,note\ndamaged,\"open\ndamaged,b\n".getBytes(UTF_8), "line 2: a quote is never closed"),
+                Arguments.of("user,note\ndamaged,\"a\"b\n".getBytes(UTF_8), "line 2"),
+                Arguments.of("user,note\ndamaged,café\n".getBytes(ISO_8859_1), "line 2: field 'note' is not UTF-8"),
+                Arguments.of("user,amount_cents\ndamaged,1.500\n".getBytes(UTF_8), "not '1.500'"),
+                Arguments.of("user,User\na,b\n".getBytes(UTF_8), "2 columns for field 'user'"),
+                Arguments.of("damaged,12\n".getBytes(UTF_8), "neither JSON Lines nor CSV"),
+                Arguments.of(Arrays.copyOf(gzip, gzip.length - 3), "cut short"));
+    }
+
+    @ParameterizedTest
+    @MethodSource
+    void damagedInputIsNamed(byte[] content, String cause) throws IOException {
+        assertThat(run("ingest", file(content)).error()).contains(cause, "Nothing was sent");
+        assertThat(row("damaged").isNull()).isTrue();
+    }
+
+    @Test
+    void anUpdateWithAnIdIsAppliedOnceAndAnImportPutsTheRowBack() throws IOException {
+        for (int i = 0; i < 2; i++)
+            run("update", "totals", "edited", "--add", "sum=4", "--set", "vector=1.5,-2", "--id", "case-1")
+                    .json();
+        Path export = folder.resolve("totals.jsonl");
+        run("export", "totals", "-o", export).json();
+        run("update", "totals", "edited", "--delete").json();
+        assertThat(row("edited").isNull()).isTrue();
+        run("import", "totals", export).json();
+        assertThat(row("edited").toString()).isEqualTo("{\"sum\":4,\"note\":\"\",\"vector\":[1.5,-2.0]}");
+    }
+
+    @Test
+    void deadLettersAreListedAndSentAgainOnce() throws IOException {
+        run("ingest", file(payment("refunded", 10) + payment("refunded", -3) + payment("refunded", -4)))
+                .json();
+        JsonNode letters = run("dead-letters", "list").json().get("letters");
+        assertThat(letters).hasSize(2);
+        assertThat(letters.at("/0/cause").asString()).contains("no refunds");
+        assertThat(letters.at("/0/record/amount_cents").asInt()).isEqualTo(-3);
+        Path kept = folder.resolve("letters.jsonl");
+        run("export", Catalog.DEAD_LETTERS, "-o", kept).json();
+
+        run("job", "deploy", jar, "--param", "refunds=1").json();
+        assertThat(run("dead-letters", "resend").json().get("resent").asInt()).isEqualTo(2);
+        // As if that run had ended before it removed them.
+        run("import", Catalog.DEAD_LETTERS, kept).json();
+        run("dead-letters", "resend").json();
+
+        assertThat(row("refunded").get("sum").asInt()).isEqualTo(3);
+        assertThat(run("dead-letters", "list").json().get("total").asInt()).isZero();
+    }
+
+    @Test
+    void aBackupIsRestoredIntoAClusterOfAnotherSizeWithItsJobAndOffsets() throws IOException {
+        Path events = file(
+                IntStream.range(0, 500).mapToObj(i -> payment("kept-" + i, i)).collect(Collectors.joining()));
+        run("ingest", events).json();
+        run("import", "totals", file("{\"key_base64\": \"/wA=\", \"row\": {\"sum\": 1}}"))
+                .json();
+        Path backup = folder.resolve("backup");
+        run("backup", backup).json();
+        assertThat(run("restore", backup).error()).contains("only into an empty cluster");
+
+        try (var second = LocalCluster.start(
+                folder.resolve("second"),
+                LocalCluster.Options.DEFAULTS.withNodes(6).with("partitions", 23))) {
+            runOn(second, "restore", backup).json();
+            runOn(second, "restore", backup).json();
+            assertThat(runOn(second, "ingest", events).json().get("applied").asInt())
+                    .isZero();
+            assertThat(rows(second)).hasSizeGreaterThan(500).isEqualTo(rows(cluster));
+        }
+    }
+
+    @Test
+    void statusListsTheNodesAndAMistypedOneIsNotRetired() {
+        assertThat(run("status").json().get("nodes")).hasSize(5);
+        assertThat(run("retire", "n55").error()).contains("no node 'n55'");
+    }
+
+    private static List<String> rows(LocalCluster of) throws IOException {
+        Path export = Files.createTempFile(folder, "export", "");
+        runOn(of, "export", "totals", "-o", export).json();
+        return Files.readAllLines(export).stream()
+                .map(line -> line.replaceFirst("\"epoch\":\\d+", ""))
+                .sorted()
+                .toList();
+    }
+
+    private static JsonNode row(String user) {
+        return run("get", "totals", user, "--sync").json().at("/rows/0");
+    }
+
+    private static String payment(String user, int cents) {
+        return "{\"user\": \"%s\", \"amount_cents\": %d}\n".formatted(user, cents);
+    }
+
+    private static Path file(String content) throws IOException {
+        return file(content.getBytes(UTF_8));
+    }
+
+    private static Path file(byte[] content) throws IOException {
+        return Files.write(Files.createTempFile(folder, "input", ""), content);
+    }
+
+    private static byte[] zipped(String text) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(bytes)) {
+            out.write(text.getBytes(UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+
+    private static Run run(Object... arguments) {
+        return runOn(cluster, arguments);
+    }
+
+    private static Run runOn(LocalCluster target, Object... arguments) {
+        var out = new StringWriter();
+        var err = new StringWriter();
+        String[] all = Stream.concat(
+                        Arrays.stream(arguments), Stream.of("--dir", target.dir(), "--json", "--timeout", 60))
+                .map(String::valueOf)
+                .toArray(String[]::new);
+        int exitCode = Main.commandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(err))
+                .execute(all);
+        return new Run(exitCode, out.toString(), err.toString());
+    }
+}

@@ -1,0 +1,44 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.api.Job;
+import io.tidetable.api.JobBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+
+/** A job that sums payments by user, and keeps the last note. It throws on a refund unless {@code refunds} is 1. */
+public final class LedgerJob implements Job {
+    @Override
+    public void define(JobBuilder job) {
+        boolean refunds = job.intParameter("refunds", 0) == 1;
+        var payments = job.source("payments");
+        var user = payments.key("user");
+        var amount = payments.integer("amount_cents");
+        var note = payments.string("note");
+        var totals = job.table("totals");
+        var sum = totals.integer("sum");
+        var lastNote = totals.string("note");
+        totals.floats("vector", 2);
+        payments.keyBy(user).fold("add_up", totals, (payment, row, context) -> {
+            if (payment.get(amount) < 0 && !refunds) throw new IllegalArgumentException("no refunds");
+            row.add(sum, payment.get(amount));
+            row.set(lastNote, payment, note);
+        });
+    }
+
+    static Path writeJar(Path file) throws IOException {
+        String path = LedgerJob.class.getName().replace('.', '/') + ".class";
+        try (var jar = new JarOutputStream(Files.newOutputStream(file));
+                InputStream code = LedgerJob.class.getResourceAsStream("/" + path)) {
+            jar.putNextEntry(new JarEntry(path));
+            code.transferTo(jar);
+            jar.putNextEntry(new JarEntry("META-INF/services/" + Job.class.getName()));
+            jar.write(LedgerJob.class.getName().getBytes(StandardCharsets.UTF_8));
+        }
+        return file;
+    }
+}
