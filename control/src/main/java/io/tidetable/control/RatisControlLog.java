@@ -12,6 +12,7 @@ import io.tidetable.core.port.Peer;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -35,14 +36,16 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
                 tls == null ? Sockets.PLAIN : Sockets.mutualTls(tls.authority(), tls.certificate(), tls.key());
         this.onFatal = config.onFatal();
         this.dialer = new PooledDialer(sockets);
+        Semaphore wake = new Semaphore(0);
         Dialer links = network.apply(dialer);
         // The port comes first: a second process for the same node must fail before it touches the folder.
         this.port = new ControlPort(config.bindHost(), config.address(), sockets);
         try {
             this.host = new RatisHost(
                     config.folder(),
-                    new RatisHost.Shared(() -> new GuardedMachine(machines.get(), this::fail), leadership, links));
-            this.seats = new SeatDriver(config, host, links);
+                    new RatisHost.Shared(
+                            () -> new GuardedMachine(machines.get(), this::fail), leadership, links, wake::release));
+            this.seats = new SeatDriver(config, host, links, wake);
         } catch (IOException | RuntimeException e) {
             port.close();
             throw e;

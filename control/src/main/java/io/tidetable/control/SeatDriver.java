@@ -36,7 +36,7 @@ final class SeatDriver {
     private final SeatHost host;
     private final Dialer dialer;
     private final SeatKeeper keeper;
-    private final Semaphore wake = new Semaphore(0);
+    private final Semaphore wake;
     private final Set<String> retired = ConcurrentHashMap.newKeySet();
     private volatile List<Peer> candidates = List.of();
     private volatile List<String> voters;
@@ -45,7 +45,9 @@ final class SeatDriver {
     private long logProblemAtNanos = System.nanoTime() + PROBLEM_LOG_DELAY.toNanos();
     private String loggedProblem = "";
 
-    SeatDriver(ControlConfig config, SeatHost host, Dialer dialer) {
+    /** @param wake a permit ends the pause between two rounds */
+    SeatDriver(ControlConfig config, SeatHost host, Dialer dialer, Semaphore wake) {
+        this.wake = wake;
         this.config = config;
         this.host = host;
         this.dialer = dialer;

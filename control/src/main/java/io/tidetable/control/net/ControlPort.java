@@ -17,7 +17,7 @@ import org.apache.ratis.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The one port of the control log. Each connection has a virtual thread. */
+/** The one port of the control log. Each connection has a thread, and carries one kind of request. */
 public final class ControlPort implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(ControlPort.class);
     private static final int MAX_CONNECTIONS = 4096;
@@ -64,17 +64,34 @@ public final class ControlPort implements Closeable {
     }
 
     private void serve(Socket socket, Handler handler) {
-        try {
+        converse(socket, () -> {
             Connection connection = sockets.wrap(socket, false);
             connection.readTimeout(IDLE_TIMEOUT);
-            while (!listener.isClosed()) connection.write(reply(connection.read(), handler));
+            Connection.Frame first = connection.read();
+            Talk rest = () -> {
+                connection.write(reply(first, handler));
+                while (!listener.isClosed()) connection.write(reply(connection.read(), handler));
+            };
+            // Heartbeats must not queue for a carrier thread, and wake a platform thread at less cost.
+            if (first.kind() != Kind.APPEND.ordinal()) rest.run();
+            else Thread.ofPlatform().daemon().name("control-appends").start(() -> converse(socket, rest));
+        });
+    }
+
+    private interface Talk {
+        void run() throws IOException;
+    }
+
+    private void converse(Socket socket, Talk talk) {
+        try {
+            talk.run();
+            return;
         } catch (ProtocolException | SSLHandshakeException e) {
             LOG.warn("refused a control connection from {}: {}", socket.getRemoteSocketAddress(), e.getMessage());
         } catch (IOException e) {
             LOG.debug("a control connection ended", e);
-        } finally {
-            drop(socket);
         }
+        drop(socket);
     }
 
     private static Connection.Frame reply(Connection.Frame request, Handler handler) {

@@ -30,7 +30,7 @@ final class AppliedLog extends BaseStateMachine {
     private final ControlLog.Machine machine;
     private final Snapshots snapshots;
     private final Leadership leadership;
-    private final Runnable onRoleChange;
+    private final Runnable onChange;
 
     // Only Ratis's applying thread touches these.
     private Fragments fragments = new Fragments();
@@ -42,13 +42,12 @@ final class AppliedLog extends BaseStateMachine {
     private volatile boolean paused;
     private volatile boolean stopped;
 
-    AppliedLog(
-            View group, ControlLog.Machine machine, Snapshots snapshots, Leadership leadership, Runnable onRoleChange) {
+    AppliedLog(View group, ControlLog.Machine machine, Snapshots snapshots, Leadership leadership, Runnable onChange) {
         this.group = group;
         this.machine = machine;
         this.snapshots = snapshots;
         this.leadership = leadership;
-        this.onRoleChange = onRoleChange;
+        this.onChange = onChange;
     }
 
     /** The newest stable configuration that is known here to be committed. */
@@ -103,7 +102,7 @@ final class AppliedLog extends BaseStateMachine {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        onRoleChange.run();
+        onChange.run();
     }
 
     private synchronized void apply(LogEntryProto entry) {
@@ -161,7 +160,7 @@ final class AppliedLog extends BaseStateMachine {
 
     @Override
     public void notifyNotLeader(Collection<TransactionContext> pending) {
-        onRoleChange.run();
+        onChange.run();
     }
 
     @Override

@@ -36,8 +36,13 @@ public final class RatisHost implements SeatHost {
     private static final Codec<View> PROMISE = Codec.of(View.class);
     private static final String SEAT = "seat-";
 
-    /** What outlives each of a process's seats. */
-    public record Shared(Supplier<ControlLog.Machine> machines, Leadership leadership, Dialer dialer) {}
+    /**
+     * What outlives each of a process's seats.
+     *
+     * @param onChange runs when a configuration commits or the server stops leading; it must not block
+     */
+    public record Shared(
+            Supplier<ControlLog.Machine> machines, Leadership leadership, Dialer dialer, Runnable onChange) {}
 
     private final Path folder;
     private final Shared shared;

@@ -46,7 +46,7 @@ final class Voter {
     /** A leader that reaches its followers but applies nothing for this long has a stuck disk. */
     private static final Duration STALL = Duration.ofSeconds(4);
 
-    private static final Duration WATCH_INTERVAL = Duration.ofMillis(100);
+    private static final Duration WATCH_INTERVAL = Duration.ofMillis(250);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
     private static final int MAX_QUEUED = 256;
 
@@ -79,7 +79,10 @@ final class Voter {
         this.leadership = shared.leadership();
         Snapshots snapshots = new Snapshots(folder);
         this.links = new RaftLinks(self, shared.dialer(), snapshots);
-        this.applied = new AppliedLog(group, shared.machines().get(), snapshots, leadership, roleChanged::release);
+        this.applied = new AppliedLog(group, shared.machines().get(), snapshots, leadership, () -> {
+            roleChanged.release();
+            shared.onChange().run();
+        });
         if (image.isPresent()) {
             Snapshots.Snapshot first = new Snapshots.Snapshot(group, View.NONE, image.get());
             snapshots.write(first);
@@ -139,6 +142,7 @@ final class Voter {
         handover = submit(() -> server.transferLeadershipAsync(new TransferLeadershipRequest(
                 clientId, server.getId(), groupId, CallId.getAndIncrement(), heir, SILENCE.toMillis())));
         leadership.end();
+        var _ = handover.thenRun(this::nudge);
     }
 
     /** Looks at once whether the listener should be told that this node leads. */

@@ -110,7 +110,7 @@ public final class SeatKeeper {
 
     public Report answer(Call call) {
         if (call.cluster() == 0 || tenure.cluster() == 0 || call.cluster() == tenure.cluster()) {
-            hurried |= contacts.met(call.from()) && host.standing().leading();
+            hurried |= contacts.met(call.from()) && host.standing().led();
             call.retiring().forEach(this::retireSeatsOf);
             switch (call.request()) {
                 case Call.Probe _ -> {}
@@ -275,7 +275,7 @@ public final class SeatKeeper {
     private long whileLed(Census census) {
         settle();
         SeatHost.Standing before = round.standing();
-        if (!before.leading()) return BUSY_MILLIS;
+        if (!before.leading()) return CALM_MILLIS;
         SeatHost.Standing now = host.standing();
         if (!now.equals(before) || now.changing() || !now.applied().roster().equals(now.roster())) return BUSY_MILLIS;
         if (reseating.review(census, now.applied(), tenure.self(), clockMillis.getAsLong())) return 0;
