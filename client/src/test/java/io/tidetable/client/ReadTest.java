@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ReadTest {
     private static final RowKey A = FakeCluster.keyIn(0);
@@ -104,6 +105,27 @@ class ReadTest {
         cluster.paused.add(0);
         cluster.move(2, 1);
         cluster.script = got -> got.row(10, count(got.node()));
+        assertThat(session.get(A).row().getLong("count")).isEqualTo(2);
+    }
+
+    @Test
+    @Timeout(30)
+    void readsWithShortDeadlinesLeaveAPausedOwnerToo() {
+        cluster.paused.add(0);
+        cluster.move(2, 1);
+        cluster.script = got -> got.row(10, count(got.node()));
+        Session hasty = session.withTimeout(Duration.ofMillis(100));
+        while (catchThrowable(() -> hasty.get(A)) != null)
+            assertThat(Thread.interrupted()).isFalse();
+        assertThat(session.get(A).row().getLong("count")).isEqualTo(2);
+    }
+
+    @Test
+    @Timeout(30)
+    void staleAnswersSendTheClientToLookForANewOwner() {
+        cluster.move(2, 1);
+        cluster.script = got -> got.reply(id -> new Reply.Row(id, 10, got.node() == 0, 1, true, count(got.node())));
+        while (session.get(A).stale()) assertThat(Thread.interrupted()).isFalse();
         assertThat(session.get(A).row().getLong("count")).isEqualTo(2);
     }
 

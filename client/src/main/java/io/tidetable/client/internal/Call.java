@@ -213,8 +213,8 @@ abstract class Call<T> implements Exchange {
             dueNanos =
                     now + Math.min(FIRST_BACKOFF_NANOS << Math.min(failures++, BACKOFF_DOUBLINGS), deadlineNanos - now);
             dispatcher.park(this);
-            if (fetchMap) dispatcher.wantMap(now);
         }
+        if (fetchMap) dispatcher.wantMap(now);
     }
 
     private RefusedException timedOut() {

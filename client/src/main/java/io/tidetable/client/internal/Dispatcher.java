@@ -88,6 +88,11 @@ final class Dispatcher {
         if (!closed) maps.want(now);
     }
 
+    /** As {@link #wantMap}, but less often: for signs that overload gives too. */
+    void doubtMap(long now) {
+        if (!closed && maps.rested(now)) maps.want(now);
+    }
+
     void onMap(Reply.ClusterMap map) {
         long now = System.nanoTime();
         boolean news = view.sawMap(map, now);

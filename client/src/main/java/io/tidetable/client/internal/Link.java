@@ -117,7 +117,8 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         }
         abandoned.forEach(entry -> pending.remove(entry.id));
         abandoned.forEach(entry -> entry.exchange.onLost(ready, address + " did not answer"));
-        if (!anyLate) return false;
+        // Calls with short deadlines end before they are late, and must get a silent node noticed all the same.
+        if (!anyLate && (abandoned.isEmpty() || answered)) return false;
         if (answered) unansweredSince = now;
         answered = false;
         if (now - unansweredSince > SILENCE_NANOS) fail("it is silent");

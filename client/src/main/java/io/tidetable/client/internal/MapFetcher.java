@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class MapFetcher {
     private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Dispatcher dispatcher;
@@ -19,6 +20,10 @@ final class MapFetcher {
 
     MapFetcher(Dispatcher dispatcher) {
         this.dispatcher = dispatcher;
+    }
+
+    boolean rested(long now) {
+        return now - askedNanos > REST_NANOS;
     }
 
     void want(long now) {

@@ -177,7 +177,11 @@ final class Pipeline {
 
     private void onCommitted(Slot slot, Reply.Committed reply) {
         slot.epoch = reply.epoch();
-        marks.onCommitted(reply.marks(), slot.batch.to(), sentTo);
+        try {
+            marks.onCommitted(reply.marks(), slot.batch.to(), sentTo);
+        } catch (RuntimeException e) {
+            stop(RefusedException.invalid("the commit listener threw " + e));
+        }
         while (true) {
             ArrayDeque<Slot> queue = sent.isEmpty() ? unsent : sent;
             Slot oldest = queue.peekFirst();

@@ -52,7 +52,9 @@ class ReadCall extends RowCall<ReadResult> {
     final void onAnswer(Reply reply) {
         Reply.Row answer = (Reply.Row) reply;
         Topology topology = dispatcher.view().topology();
-        if (!answer.stale()) dispatcher.view().sawEpoch(answer.epoch(), System.nanoTime());
+        // An owner that is cut off goes on giving stale answers after its partitions have moved.
+        if (answer.stale()) dispatcher.doubtMap(System.nanoTime());
+        else dispatcher.view().sawEpoch(answer.epoch(), System.nanoTime());
         if (answer.catalogVersion() > topology.map().catalog().version()) retryWithFreshMap();
         else {
             Row found = answer.found() ? new Row(topology.table(row.table()), answer.row()) : null;

@@ -60,6 +60,8 @@ final class StreamProducer implements Producer {
                     + batch.source().name() + "'");
         StreamBatch packed = StreamBatch.of(options.stream(), nextOffset, to, batch);
         int charge = charge(batch);
+        if (dispatcher.loop().inEventLoop() && !hasRoomFor(batch))
+            throw new IllegalStateException("a send on the client's network thread cannot wait for room");
         try {
             room.acquire(charge);
         } catch (InterruptedException e) {
