@@ -7,6 +7,7 @@ import io.tidetable.client.ClientOptions;
 import io.tidetable.gateway.http.HttpProtocol;
 import io.tidetable.gateway.http.NodeView;
 import io.tidetable.gateway.resp.RespProtocol;
+import io.tidetable.gateway.serve.Budgets;
 import io.tidetable.gateway.serve.Clients;
 import io.tidetable.gateway.serve.HeavyWork;
 import io.tidetable.gateway.serve.Listener;
@@ -22,7 +23,8 @@ public final class Gateway implements AutoCloseable {
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
 
     private final EventLoopGroup loops;
-    private final HeavyWork work = new HeavyWork(THREADS);
+    private final Budgets budgets = new Budgets();
+    private final HeavyWork work = new HeavyWork(THREADS, budgets.largeReplies());
     private final Clients clients;
     private final InetSocketAddress httpAddress;
     private final InetSocketAddress respAddress;
@@ -33,8 +35,8 @@ public final class Gateway implements AutoCloseable {
         ClientOptions plain = ClientOptions.of(List.of(config.nodeAddress())).withGather(Duration.ZERO);
         clients =
                 new Clients(config.tls().map(tls -> plain.withTls(tls.client())).orElse(plain), config.sockets());
-        Listener listener =
-                new Listener(loops, config.sockets(), config.tls().map(GatewayConfig.Tls::server), config.registry());
+        Listener listener = new Listener(
+                loops, config.sockets(), config.tls().map(GatewayConfig.Tls::server), budgets, config.registry());
         NodeView node = new NodeView(config.nodeAddress(), config.ready(), config.registry());
         try {
             httpAddress = listener.listen(config.http(), new HttpProtocol(config.accounts(), clients, work, node));

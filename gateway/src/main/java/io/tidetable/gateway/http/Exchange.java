@@ -2,6 +2,7 @@ package io.tidetable.gateway.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -136,6 +137,8 @@ final class Exchange implements Call {
 
     @Override
     public Footprint footprint() {
+        if (route instanceof Route.ReadRows)
+            return new Footprint(Footprint.Kind.READ, List.of(), KeysJson.mostKeysIn(upload.size()));
         return head.method().equals(HttpMethod.POST) ? Footprint.EVERYTHING : Footprint.NOTHING;
     }
 
@@ -169,20 +172,31 @@ final class Exchange implements Call {
     }
 
     private Answer answer(Response response) {
-        return context -> {
-            FullHttpResponse message = response.toMessage(head.method().equals(HttpMethod.HEAD));
-            HttpHeaders headers = message.headers();
-            // A failure adds nothing to what the caller has seen, so its own tokens stay good.
-            String token =
-                    session == null || (response.isFailure() && !tokens().isEmpty()) ? tokens() : session.token();
-            if (!token.isEmpty()) headers.set(SESSION, token);
-            if (madeUpKey != null) headers.set(IDEMPOTENCY_KEY, madeUpKey);
-            if (response.status() == Failure.Kind.METHOD_NOT_ALLOWED.status())
-                headers.set(HttpHeaderNames.ALLOW, Router.allowed(head.uri()));
-            if (!keepAlive) headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-            else if (!head.protocolVersion().isKeepAliveDefault())
-                headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
-            var _ = context.write(message);
+        return new Answer() {
+            @Override
+            public void write(ChannelHandlerContext context) {
+                var _ = context.write(message(response));
+            }
+
+            @Override
+            public int sizeBytes() {
+                return response.body().length;
+            }
         };
+    }
+
+    private FullHttpResponse message(Response response) {
+        FullHttpResponse message = response.toMessage(head.method().equals(HttpMethod.HEAD));
+        HttpHeaders headers = message.headers();
+        // A failure adds nothing to what the caller has seen, so its own tokens stay good.
+        String token = session == null || (response.isFailure() && !tokens().isEmpty()) ? tokens() : session.token();
+        if (!token.isEmpty()) headers.set(SESSION, token);
+        if (madeUpKey != null) headers.set(IDEMPOTENCY_KEY, madeUpKey);
+        if (response.status() == Failure.Kind.METHOD_NOT_ALLOWED.status())
+            headers.set(HttpHeaderNames.ALLOW, Router.allowed(head.uri()));
+        if (!keepAlive) headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        else if (!head.protocolVersion().isKeepAliveDefault())
+            headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+        return message;
     }
 }

@@ -12,7 +12,14 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Reads {@code {"keys": [{"table": …, "key": …}]}}, and stops at the first token that does not belong. */
 final class KeysJson {
+    private static final int LEAST_BYTES_PER_KEY = "{'table':'t','key':'k'},".length();
+
     private KeysJson() {}
+
+    /** A read is admitted before it is parsed. */
+    static int mostKeysIn(long bodyBytes) {
+        return Math.clamp(bodyBytes / LEAST_BYTES_PER_KEY, 1, GatewayLimits.KEYS_PER_READ);
+    }
 
     /** @throws Failure or {@link RefusedException}, naming what is wrong */
     static List<RowKey> parse(byte[] json) {

@@ -89,6 +89,11 @@ final class RespWriter implements Answer {
     }
 
     @Override
+    public int sizeBytes() {
+        return size;
+    }
+
+    @Override
     public void write(ChannelHandlerContext context) {
         var _ = context.write(context.alloc().ioBuffer(size).writeBytes(bytes, 0, size));
     }

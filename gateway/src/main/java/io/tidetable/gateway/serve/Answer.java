@@ -8,11 +8,21 @@ public interface Answer {
     /** Writes without flushing, on the connection's thread. */
     void write(ChannelHandlerContext context);
 
+    /** May be left at 0 by an answer that is always small. */
+    default int sizeBytes() {
+        return 0;
+    }
+
     /** An answer that must not follow one of a later epoch on its connection. */
     record AtEpoch(long epoch, Answer answer) implements Answer {
         @Override
         public void write(ChannelHandlerContext context) {
             answer.write(context);
+        }
+
+        @Override
+        public int sizeBytes() {
+            return answer.sizeBytes();
         }
     }
 }

@@ -8,8 +8,9 @@ import java.util.List;
  * What a request touches, which decides whether it may run beside earlier ones from its connection.
  *
  * @param rows empty if it needs no order among reads and updates
+ * @param weight what it counts against the limits on requests in flight
  */
-public record Footprint(Kind kind, List<RowKey> rows) {
+public record Footprint(Kind kind, List<RowKey> rows, int weight) {
     public static final Footprint NOTHING = new Footprint(Kind.READ, List.of());
     public static final Footprint EVERYTHING = new Footprint(Kind.ALONE, List.of());
 
@@ -20,12 +21,12 @@ public record Footprint(Kind kind, List<RowKey> rows) {
         ALONE
     }
 
+    public Footprint(Kind kind, List<RowKey> rows) {
+        this(kind, rows, Math.max(1, rows.size()));
+    }
+
     boolean conflictsWith(Footprint other) {
         if (kind == Kind.ALONE || other.kind == Kind.ALONE) return true;
         return (kind == Kind.WRITE || other.kind == Kind.WRITE) && !Collections.disjoint(rows, other.rows);
-    }
-
-    int weight() {
-        return Math.max(1, rows.size());
     }
 }

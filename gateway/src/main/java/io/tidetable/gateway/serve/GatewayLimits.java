@@ -28,6 +28,12 @@ public final class GatewayLimits {
     /** For all large requests together, from their first byte until their answer. */
     public static final long UPLOAD_BYTES = 64L << 20;
 
+    /** Up to this size rows are formatted on a network thread, and do not count against {@link #LARGE_REPLY_BYTES}. */
+    public static final int SMALL_REPLY_BYTES = 16 << 10;
+
+    /** For all large replies together, from the arrival of their rows until they are sent. */
+    public static final long LARGE_REPLY_BYTES = 256L << 20;
+
     /** For all replies together that their clients are not reading. */
     public static final long UNREAD_BYTES = 64L << 20;
 

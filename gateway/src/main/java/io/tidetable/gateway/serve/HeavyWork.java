@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps long parsing and formatting off the network threads. The limit on requests in flight bounds its queue. */
 public final class HeavyWork {
-    private static final int LIGHT_ROWS_BYTES = 16 << 10;
-
+    private final Budget largeReplies;
     private final ExecutorService threads;
 
-    public HeavyWork(int threadCount) {
+    public HeavyWork(int threadCount, Budget largeReplies) {
+        this.largeReplies = largeReplies;
         threads = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("gateway-work", true));
     }
 
@@ -30,14 +30,17 @@ public final class HeavyWork {
         return heavy ? run(work) : CompletableFuture.completedFuture(work.get());
     }
 
-    /** @throws Failure if the rows are over {@link GatewayLimits#ROWS_BYTES} */
+    /** @throws Failure if the rows are over {@link GatewayLimits#ROWS_BYTES}, or there is no room for them */
     public <T> CompletableFuture<T> format(List<@Nullable Row> rows, Supplier<T> work) {
         long bytes = 0;
         for (Row row : rows) if (row != null) bytes += sizeOf(row);
         if (bytes > GatewayLimits.ROWS_BYTES && rows.size() > 1)
             throw Failure.Kind.TOO_LARGE.because(
                     "these rows are over " + GatewayLimits.ROWS_BYTES + " bytes together: ask for fewer at a time");
-        return runIf(bytes > LIGHT_ROWS_BYTES, work);
+        if (bytes <= GatewayLimits.SMALL_REPLY_BYTES) return CompletableFuture.completedFuture(work.get());
+        long held = bytes;
+        if (!largeReplies.tryTake(held)) throw Budgets.tooManyReplies();
+        return run(work).whenComplete((_, _) -> largeReplies.giveBack(held));
     }
 
     public void close() {

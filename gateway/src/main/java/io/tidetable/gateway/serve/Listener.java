@@ -27,18 +27,19 @@ public final class Listener {
     private final Sockets sockets;
     private final Optional<SslContext> tls;
     private final MeterRegistry registry;
-    private final Budget inFlight = new Budget(GatewayLimits.IN_FLIGHT);
-    private final Budget uploads = new Budget(GatewayLimits.UPLOAD_BYTES);
-    private final Budget unread = new Budget(GatewayLimits.UNREAD_BYTES);
+    private final Budgets budgets;
 
-    public Listener(EventLoopGroup loops, Sockets sockets, Optional<SslContext> tls, MeterRegistry registry) {
+    public Listener(
+            EventLoopGroup loops, Sockets sockets, Optional<SslContext> tls, Budgets budgets, MeterRegistry registry) {
+        this.budgets = budgets;
         this.loops = loops;
         this.sockets = sockets;
         this.tls = tls;
         this.registry = registry;
-        gauge("requests.in.flight", "Requests being run; a read counts once for each key", inFlight);
-        gauge("upload.bytes", "Memory held by large requests", uploads);
-        gauge("unread.bytes", "Memory held by replies that clients are not reading", unread);
+        gauge("requests.in.flight", "Requests being run; a read counts once for each key", budgets.inFlight());
+        gauge("upload.bytes", "Memory held by large requests", budgets.uploads());
+        gauge("reply.bytes", "Memory held by large replies", budgets.largeReplies());
+        gauge("unread.bytes", "Memory held by replies that clients are not reading", budgets.unread());
     }
 
     /** Returns the address that was bound. The port closes with the threads. */
@@ -78,9 +79,10 @@ public final class Listener {
         ChannelPipeline handlers = channel.pipeline();
         Intake intake = new Intake();
         tls.ifPresent(context -> handlers.addLast(context.newHandler(channel.alloc())));
-        handlers.addLast(new FlushConsolidationHandler(ANSWERS_PER_FLUSH, true), new UnreadReplies(unread), intake);
-        protocol.handlers(channel, uploads).forEach(handlers::addLast);
-        handlers.addLast(new Pipeline(intake, inFlight, meters));
+        handlers.addLast(
+                new FlushConsolidationHandler(ANSWERS_PER_FLUSH, true), new UnreadReplies(budgets.unread()), intake);
+        protocol.handlers(channel, budgets.uploads()).forEach(handlers::addLast);
+        handlers.addLast(new Pipeline(intake, budgets, meters));
     }
 
     /** Under TLS there is no message, since a handshake is the cost that the limit is there to spare. */

@@ -22,7 +22,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Pipeline.class);
 
     private final Intake intake;
-    private final Budget inFlight;
+    private final Budgets budgets;
     private final RequestMeters meters;
     private final ArrayDeque<Slot> waiting = new ArrayDeque<>();
     private final ArrayDeque<Slot> started = new ArrayDeque<>();
@@ -42,6 +42,9 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         @Nullable
         Answer answer;
 
+        /** What its answer holds of the budget for large replies. */
+        int charged;
+
         Slot(Call call) {
             this.call = call;
             this.footprint = call.footprint();
@@ -52,9 +55,9 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         }
     }
 
-    Pipeline(Intake intake, Budget inFlight, RequestMeters meters) {
+    Pipeline(Intake intake, Budgets budgets, RequestMeters meters) {
         this.intake = intake;
-        this.inFlight = inFlight;
+        this.budgets = budgets;
         this.meters = meters;
     }
 
@@ -125,15 +128,17 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
 
     private void run(ChannelHandlerContext context, Slot slot) {
         slot.answer = null;
+        if (slot.charged > 0) budgets.largeReplies().giveBack(slot.charged);
+        slot.charged = 0;
         int weight = slot.footprint.weight();
-        if (!inFlight.tryTake(weight)) {
+        if (!budgets.inFlight().tryTake(weight)) {
             slot.answer = refuse(slot, Failure.Kind.BUSY.because("too many requests are in flight on this node"));
             return;
         }
         var _ = start(slot.call).whenComplete((answer, error) -> {
-            inFlight.giveBack(weight);
+            budgets.inFlight().giveBack(weight);
             Runnable finish = () -> {
-                slot.answer = error == null ? answer : refuse(slot, error);
+                slot.answer = error == null ? admit(slot, answer) : refuse(slot, error);
                 advance(context);
             };
             if (context.executor().inEventLoop()) finish.run();
@@ -147,6 +152,14 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    /** A write's answer is small, so no write is refused after the fact. */
+    private Answer admit(Slot slot, Answer answer) {
+        if (answer.sizeBytes() <= GatewayLimits.SMALL_REPLY_BYTES) return answer;
+        if (!budgets.largeReplies().tryTake(answer.sizeBytes())) return refuse(slot, Budgets.tooManyReplies());
+        slot.charged = answer.sizeBytes();
+        return answer;
     }
 
     private Answer refuse(Slot slot, Throwable error) {
@@ -170,13 +183,20 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
             startedWeight -= slot.footprint.weight();
             startedWrites -= slot.writes();
             slot.call.release();
-            if (closing) continue;
-            Objects.requireNonNull(slot.answer).write(context);
-            if (slot.answer instanceof Answer.AtEpoch read) newestEpoch = read.epoch();
-            meters.answered(slot.call.operation(), System.nanoTime() - slot.arrivalNanos);
+            if (!closing) write(context, slot);
+            int charged = slot.charged;
+            if (charged > 0)
+                context.write(Unpooled.EMPTY_BUFFER)
+                        .addListener(_ -> budgets.largeReplies().giveBack(charged));
             wrote = true;
         }
         if (wrote) context.flush();
+    }
+
+    private void write(ChannelHandlerContext context, Slot slot) {
+        Objects.requireNonNull(slot.answer).write(context);
+        if (slot.answer instanceof Answer.AtEpoch read) newestEpoch = read.epoch();
+        meters.answered(slot.call.operation(), System.nanoTime() - slot.arrivalNanos);
     }
 
     /** Reads that run side by side reach different owners, so a later one can come back with an earlier epoch. */

@@ -36,8 +36,9 @@ class LimitsTest {
     void everyBudgetIsGivenBack() throws IOException {
         for (Socket socket : sockets) socket.close();
         await().atMost(LONG)
-                .untilAsserted(() -> assertThat(Stream.of("upload.bytes", "unread.bytes", "requests.in.flight"))
-                        .allMatch(budget -> gateway.gauge(budget) == 0));
+                .untilAsserted(
+                        () -> assertThat(Stream.of("upload.bytes", "reply.bytes", "unread.bytes", "requests.in.flight"))
+                                .allMatch(budget -> gateway.gauge(budget) == 0));
     }
 
     @Test
@@ -73,14 +74,11 @@ class LimitsTest {
 
     @Test
     void headersNestingAndKeysHaveLimits() throws IOException {
-        String keys = String.join(",", Collections.nCopies(1001, "{\"table\":\"viewers\",\"key\":\"a\"}"));
-
         assertThat(gateway.get("/healthz", "X", "x".repeat(20_000)).status()).isEqualTo(413);
         assertThat(gateway.post(ROW, "{\"set\": {\"model\": " + "[".repeat(100_000))
                         .body())
                 .contains("nesting");
-        assertThat(gateway.post("/v1/read", "{\"keys\": [" + keys + "]}").body())
-                .contains("at most 1000 keys");
+        assertThat(gateway.post("/v1/read", keys(1001)).body()).contains("at most 1000 keys");
         assertThat(TestGateway.talk(gateway.respPort(), "*99999\r\n")).contains("at most 4096 arguments");
         assertThat(TestGateway.talk(gateway.respPort(), "*1\r\n$99999999\r\n")).contains("at most 2097152 bytes");
     }
@@ -112,6 +110,23 @@ class LimitsTest {
         await().atMost(LONG).until(() -> gateway.gauge("requests.in.flight") == admitted * 1000);
 
         assertThat(TestGateway.talk(gateway.respPort(), wide)).startsWith("-OVERLOADED");
+        assertThat(gateway.post("/v1/read", keys(1000)).status()).isEqualTo(503);
+        released.complete(null);
+    }
+
+    @Test
+    void largeRepliesThatWaitTheirTurnFillTheirBudgetWithoutStoppingSmallOnes() throws IOException {
+        gateway.post(ROW, "{\"set\": {\"note\": \"" + "x".repeat(499_000) + "\"}}");
+        CompletableFuture<Reply> released = new CompletableFuture<>();
+        gateway.node.interceptor =
+                request -> request instanceof Request.Read read && read.key()[0] == 'b' ? released.join() : null;
+
+        for (int i = 0; i < 5; i++)
+            send(gateway.respPort(), "EXISTS viewers:b\r\n" + "HGETALL viewers:a\r\n".repeat(127));
+        await().atMost(LONG)
+                .until(() -> gateway.get("/v1/tables/viewers/rows/a").status() == 503);
+
+        assertThat(gateway.get("/v1/tables/viewers/rows/c").status()).isEqualTo(404);
         released.complete(null);
     }
 
@@ -145,6 +160,11 @@ class LimitsTest {
         for (int i = 0; i < 4; i++) send(gateway.respPort(), "HGETALL viewers:a\r\n".repeat(200));
 
         await().atMost(LONG).until(() -> gateway.gauge("unread.bytes") > 0 && gateway.gauge("connections") < 1 + 4);
+    }
+
+    private static String keys(int count) {
+        return "{\"keys\": [" + String.join(",", Collections.nCopies(count, "{\"table\":\"viewers\",\"key\":\"a\"}"))
+                + "]}";
     }
 
     private Socket send(int port, String text) throws IOException {

@@ -1,0 +1,16 @@
+package io.tidetable.gateway.serve;
+
+/** What all of a node's gateway connections share; see {@link GatewayLimits}. */
+public record Budgets(Budget inFlight, Budget uploads, Budget largeReplies, Budget unread) {
+    public Budgets() {
+        this(
+                new Budget(GatewayLimits.IN_FLIGHT),
+                new Budget(GatewayLimits.UPLOAD_BYTES),
+                new Budget(GatewayLimits.LARGE_REPLY_BYTES),
+                new Budget(GatewayLimits.UNREAD_BYTES));
+    }
+
+    static Failure tooManyReplies() {
+        return Failure.Kind.BUSY.because("this node holds too many large replies");
+    }
+}
