@@ -26,7 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
  * cluster.conf       the settings that all nodes share
  * job.jar            the job that it was made with, unless that was the default
  * secrets/
- * n1/  n1.conf  n1.options  n1.log
+ * n1/  n1.own.conf  n1.conf  n1.options  n1.log
  * </pre>
  */
 public record ClusterFolder(Path dir) {

@@ -9,9 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /**
  * A cluster on this machine, one process a node. All its state is in its folder, so the nodes outlive this object and
@@ -137,24 +139,26 @@ public final class LocalCluster implements AutoCloseable {
     private void serve(Duration timeout) throws IOException {
         Readiness readiness = new Readiness(folder);
         Map<String, Process> started = new HashMap<>();
-        if (Await.until(timeout, () -> startMissing(started) && readiness.serves(nodes()))) return;
-        throw new IOException("the cluster did not serve within " + timeout.toSeconds() + " s: "
-                + readiness.problems(nodes()) + ". The nodes' logs are in " + dir());
-    }
-
-    /** Looks again each time, since a node that was killed a moment ago may at first seem to run. */
-    private boolean startMissing(Map<String, Process> started) throws IOException {
-        boolean allRun = true;
-        for (LocalNode node : nodes()) {
-            Process process = started.get(node.id());
-            if (process != null && !process.isAlive())
-                throw new IOException("node " + node.id() + " stopped. " + node.log() + " ends:\n" + node.lastWords());
-            if (process == null && node.process().isEmpty()) {
-                started.put(node.id(), spawn(node));
-                allRun = false;
+        Set<String> retired = new HashSet<>();
+        Await.Condition serving = () -> {
+            List<LocalNode> wanted = nodes().stream()
+                    .filter(node -> !retired.contains(node.id()))
+                    .toList();
+            for (LocalNode node : wanted) {
+                Process process = started.get(node.id());
+                // This looks again each time, since a node that was killed a moment ago may at first seem to run.
+                if (process == null && node.process().isEmpty()) started.put(node.id(), spawn(node));
+                if (process == null || process.isAlive()) continue;
+                if (!readiness.isRetired(node))
+                    throw new IOException(
+                            "node " + node.id() + " stopped. " + node.log() + " ends:\n" + node.lastWords());
+                retired.add(node.id());
             }
-        }
-        return allRun;
+            return readiness.serves(wanted);
+        };
+        if (!Await.until(timeout, serving))
+            throw new IOException("the cluster did not serve within " + timeout.toSeconds() + " s: "
+                    + readiness.problems(nodes()) + ". The nodes' logs are in " + dir());
     }
 
     private Process spawn(LocalNode node) throws IOException {

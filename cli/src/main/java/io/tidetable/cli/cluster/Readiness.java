@@ -43,6 +43,13 @@ final class Readiness {
                 && status().filter(Status::serving).isPresent();
     }
 
+    boolean isRetired(LocalNode node) {
+        return status().stream()
+                .flatMap(status -> status.nodes().stream())
+                .anyMatch(member ->
+                        member.id().equals(node.id()) && member.state().equals("retired"));
+    }
+
     String problems(List<LocalNode> nodes) {
         Stream<String> unready = nodes.stream().filter(node -> !isReady(node)).map(node -> node.id() + " is not ready");
         List<String> reported = status().map(Status::problems).orElse(List.of("no node gives the status"));

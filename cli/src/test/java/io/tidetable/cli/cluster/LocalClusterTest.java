@@ -63,12 +63,16 @@ class LocalClusterTest {
             assertThat(client.session().get("viewers", "ann").row().getLong("strikes"))
                     .isEqualTo(3);
 
-            client.admin().drain("n1", false);
+            await().atMost(Duration.ofMinutes(1))
+                    .ignoreExceptions()
+                    .untilAsserted(() -> client.admin().retire("n3"));
+            cluster.revive();
+            assertThat(cluster.node("n3").process()).isEmpty();
             String secret = cluster.clientOptions().credentials().secret();
             String logs = "";
             for (LocalNode node : cluster.nodes()) logs += Files.readString(node.log());
             assertThat(logs)
-                    .containsPattern("account 'admin' from .*: undrain n1")
+                    .containsPattern("account 'admin' from .*: retire n3")
                     .doesNotContain(secret);
         }
         assertThat(LocalCluster.open(dir).nodes())
