@@ -62,6 +62,10 @@ final class Scale implements Caller {
 
     void measure(PrintStream out) {
         world.servers.forEach(Server::start);
+        // All ask to join while the first admission is held up, so all found the cluster and none needs partitions
+        // moved to it.
+        await(() -> state.cluster() != 0);
+        world.control.stall(SECOND);
         int owners = Math.min(world.servers.size(), world.setup.partitions());
         await(() -> state.layout().settled() && state.layout().owners().size() == owners);
         world.timeline.runFor(2 * SECOND);

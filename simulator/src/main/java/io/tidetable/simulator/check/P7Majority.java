@@ -2,6 +2,8 @@ package io.tidetable.simulator.check;
 
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
+import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToLog;
 import io.tidetable.simulator.job.Tokens;
 import io.tidetable.simulator.time.Show;
 import io.tidetable.simulator.world.Server;
@@ -23,6 +25,7 @@ public final class P7Majority implements Invariant {
     private final long[] cutOffNanos;
     private final BitSet seenTokens = new BitSet();
     private final Set<Long> mustRefuse = new HashSet<>();
+    private final Set<Long> mustNotLog = new HashSet<>();
 
     public P7Majority(World world) {
         this.world = world;
@@ -35,11 +38,24 @@ public final class P7Majority implements Invariant {
         List<Integer> tokens = Tokens.of(request);
         boolean allNew = !tokens.isEmpty() && tokens.stream().noneMatch(seenTokens::get);
         tokens.forEach(seenTokens::set);
-        if (allNew && leaseOver(server)) mustRefuse.add(request.id());
+        if (!allNew || !leaseOver(server)) return;
+        mustRefuse.add(request.id());
+        if (request instanceof Request.Update update) mustNotLog.add(update.requestHigh());
+    }
+
+    /** An update that is logged can never be refused, even if it is never answered either. */
+    @Override
+    public void sent(Server from, Server to, Message message) {
+        if (mustNotLog.isEmpty() || !(message instanceof ToLog.Append append)) return;
+        for (ToLog.Appended appended : append.entries()) {
+            boolean forbidden = mustNotLog.remove(appended.entry().requestHigh()) && leaseOver(from);
+            require(!forbidden, () -> from + " is cut off, but logged a new update");
+        }
     }
 
     @Override
     public void answered(Server server, Request request, Reply reply) {
+        if (request instanceof Request.Update update) mustNotLog.remove(update.requestHigh());
         // A node whose thread was held up may get to the request only after the cut has been mended.
         if (!mustRefuse.remove(request.id()) || !leaseOver(server)) return;
         world.trace.count("writes to a minority", 1);

@@ -29,7 +29,7 @@ final class Session {
         this.dice = clients.dice;
         this.connections = new Connections(clients);
         this.unruly = unruly;
-        this.paceNanos = dice.spread(25 * MILLI, 120 * MILLI);
+        this.paceNanos = dice.spread(12 * MILLI, 120 * MILLI);
     }
 
     void start() {

@@ -4,6 +4,8 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
 import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToMember;
+import io.tidetable.core.state.Decision;
 import io.tidetable.simulator.client.Clients;
 import io.tidetable.simulator.client.Operator;
 import io.tidetable.simulator.time.Dice;
@@ -22,17 +24,27 @@ import java.util.stream.Stream;
 
 /**
  * Decides which faults strike, whom and when. A seed uses a few kinds only, so that they meet each other often. Most
- * faults lie in wait for one kind of message and hit its sender or receiver, which aims them at every phase of the protocol.
+ * faults lie in wait for one kind of message or decision and hit its sender or receiver, which aims them at every phase of the protocol.
  */
 public final class Nemesis implements Watcher {
     private static final Set<String> DECEIVING = Set.of(
-            "pause", "protocol thread held up", "isolate", "deaf", "congested lane", "false refusal of connections");
+            "pause",
+            "protocol thread held up",
+            "isolate",
+            "minority",
+            "deaf",
+            "no news from the controller",
+            "congested lane",
+            "false refusal of connections");
 
     private final World world;
     private final Dice dice;
     private final Losses losses;
+    private final Fault drain;
     private final List<Fault> faults = new ArrayList<>();
-    private final List<Class<?>> messageKinds = leaves(Message.class).toList();
+    private final List<Class<?>> messageKinds = Stream.concat(leaves(Message.class), leaves(Decision.class))
+            .distinct()
+            .toList();
     private final Map<Class<?>, Fault> ambushes = new HashMap<>();
     private final Set<Runnable> active = new LinkedHashSet<>();
     private boolean healed;
@@ -45,10 +57,7 @@ public final class Nemesis implements Watcher {
         List<Fault> kinds = new ArrayList<>(new MachineFaults(world, losses).all());
         kinds.addAll(new NetworkFaults(world).all());
         kinds.addAll(disks.evident());
-        kinds.add(new Fault("drain", (victim, _) -> {
-            operator.drain(victim, true);
-            return () -> operator.drain(victim, false);
-        }));
+        drain = new Fault("drain", (victim, _) -> Fault.toggle(on -> operator.drain(victim, on)));
         if (beyondPromise) {
             faults.addAll(Collections.nCopies(2, disks.beyondPromise()));
         } else {
@@ -66,11 +75,15 @@ public final class Nemesis implements Watcher {
                     .filter(kind -> DECEIVING.contains(kind.name()))
                     .toList()));
         clients.setLossRate(dice.pick(List.of(0.0, 0.02, 0.1)));
+        world.network.setHiccupRate(dice.pick(List.of(0.0, 0.0, 0.005, 0.03, 0.1)));
         world.watch(this);
     }
 
     /** Spreads faults over that much time, in bursts, so that one often strikes during the recovery from another. */
     public void plan(long nanos) {
+        // Drains keep partitions moving between nodes that are all alive, while the faults strike.
+        for (long next = dice.chance(0.3) ? SECOND : nanos; next < nanos; next += dice.around(SECOND))
+            world.timeline.after(next, () -> strike(drain, anyVictim()));
         long at = 0;
         for (int count = dice.chance(0.25) ? dice.between(10, 30) : dice.between(2, 10); count > 0; count--) {
             at = dice.chance(0.5) ? at + dice.spread(MILLI, 2 * SECOND) : dice.between(0, 1000) * (nanos / 1000);
@@ -84,10 +97,17 @@ public final class Nemesis implements Watcher {
 
     @Override
     public void sent(Server from, Server to, Message message) {
-        Fault fault = ambushes.isEmpty() ? null : ambushes.get(message.getClass());
-        if (fault == null || dice.chance(0.5)) return;
+        if (ambushes.isEmpty()) return;
+        spring(message.getClass(), from, to);
+        if (message instanceof ToMember.Decided decided)
+            decided.proposal().decisions().forEach(decision -> spring(decision.getClass(), from, to));
+    }
+
+    private void spring(Class<?> kind, Server from, Server to) {
+        Fault fault = ambushes.get(kind);
+        if (fault == null || dice.chance(0.6)) return;
         ambushes.values().removeIf(fault::equals);
-        world.trace.count("struck at " + message.getClass().getSimpleName(), 1);
+        world.trace.count("struck at " + kind.getSimpleName(), 1);
         Server victim = dice.chance(0.2) ? anyVictim() : dice.chance(0.5) ? from : to;
         world.timeline.after(dice.chance(0.5) ? 0 : dice.spread(10_000, 20 * MILLI), () -> strike(fault, victim));
     }
@@ -95,6 +115,7 @@ public final class Nemesis implements Watcher {
     /** Ends every fault. Machines lost for good stay so. */
     public void heal() {
         healed = true;
+        world.network.setHiccupRate(0);
         world.trace.note("healing");
         List.copyOf(active).forEach(this::end);
     }

@@ -24,6 +24,7 @@ final class NetworkFaults {
                 new Fault("deaf", (victim, _) -> cut(others(List.of(victim)), List.of(victim))),
                 new Fault("one link", (victim, _) -> sever(List.of(victim), oneOther(victim))),
                 new Fault("one link one way", (victim, _) -> cut(List.of(victim), oneOther(victim))),
+                new Fault("no news from the controller", (victim, _) -> cutFromLeader(victim)),
                 new Fault("flapping", this::flap),
                 new Fault("congested lane", this::congest),
                 new Fault(
@@ -39,6 +40,13 @@ final class NetworkFaults {
             at += downNanos + world.dice.spread(5 * MILLI, 700 * MILLI);
         }
         return Fault.NOTHING_TO_UNDO;
+    }
+
+    private Runnable cutFromLeader(Server victim) {
+        return cut(
+                world.control.leader().filter(leader -> !leader.equals(victim)).stream()
+                        .toList(),
+                List.of(victim));
     }
 
     private Runnable congest(Server victim, long forNanos) {

@@ -13,6 +13,7 @@ public final class Network {
     private final Set<Channel> blocked = new LinkedHashSet<>();
     private long mendedAt;
     private int cutCount;
+    private double hiccupRate;
 
     Network(World world) {
         this.world = world;
@@ -45,7 +46,14 @@ public final class Network {
         return cutCount > 0 && mendedAt < nanos;
     }
 
+    /** How often a message, and so all behind it in its lane, waits for retransmissions. */
+    public void setHiccupRate(double hiccupRate) {
+        this.hiccupRate = hiccupRate;
+    }
+
     long latency(Lane lane) {
+        if (hiccupRate > 0 && world.dice.chance(hiccupRate))
+            return world.dice.spread(20 * Timeline.MILLI, 600 * Timeline.MILLI);
         return world.dice.around(world.setup.delays().networkNanos() << lane.ordinal());
     }
 
