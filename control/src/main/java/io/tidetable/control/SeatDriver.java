@@ -42,8 +42,8 @@ final class SeatDriver {
     private volatile List<String> voters;
     private volatile String problem;
     private volatile boolean stopped;
-    private long logProblemAtNanos = System.nanoTime() + PROBLEM_LOG_DELAY.toNanos();
-    private String loggedProblem = "";
+    private long problemSinceNanos = System.nanoTime();
+    private boolean problemLogged;
 
     /** @param wake a permit ends the pause between two rounds */
     SeatDriver(ControlConfig config, SeatHost host, Dialer dialer, Semaphore wake) {
@@ -111,8 +111,7 @@ final class SeatDriver {
         if (stopped) return 0;
         long pauseMillis = keeper.conclude(answers);
         voters = keeper.voters();
-        problem = keeper.problem();
-        logProblem();
+        publish(keeper.problem());
         return pauseMillis;
     }
 
@@ -123,16 +122,18 @@ final class SeatDriver {
         return report;
     }
 
-    /** An election's moment without a leader is not worth a line. */
-    private void logProblem() {
-        long now = System.nanoTime();
-        if (problem.isEmpty()) loggedProblem = "";
-        else if (now - logProblemAtNanos < 0 || problem.equals(loggedProblem)) return;
-        else {
+    /** Only a problem that lasts is logged, since every election and regroup passes through several. */
+    private void publish(String latest) {
+        if (!latest.equals(problem)) {
+            problem = latest;
+            problemSinceNanos = System.nanoTime();
+            problemLogged = false;
+        } else if (!problemLogged
+                && !problem.isEmpty()
+                && System.nanoTime() - problemSinceNanos > PROBLEM_LOG_DELAY.toNanos()) {
             LOG.warn("{}: {}", config.node(), problem);
-            loggedProblem = problem;
+            problemLogged = true;
         }
-        logProblemAtNanos = now + PROBLEM_LOG_DELAY.toNanos();
     }
 
     private Map<String, Report> callAll(Map<String, Call> calls) throws InterruptedException {

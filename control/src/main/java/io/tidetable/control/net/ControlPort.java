@@ -1,6 +1,7 @@
 package io.tidetable.control.net;
 
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ProtocolException;
@@ -17,7 +18,7 @@ import org.apache.ratis.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The one port of the control log. Each connection has a thread, and carries one kind of request. */
+/** The one port of the control log. Each connection has a thread. */
 public final class ControlPort implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(ControlPort.class);
     private static final int MAX_CONNECTIONS = 4096;
@@ -64,33 +65,37 @@ public final class ControlPort implements Closeable {
     }
 
     private void serve(Socket socket, Handler handler) {
-        converse(socket, () -> {
+        try {
             Connection connection = sockets.wrap(socket, false);
             connection.readTimeout(IDLE_TIMEOUT);
-            Connection.Frame first = connection.read();
-            Talk rest = () -> {
-                connection.write(reply(first, handler));
-                while (!listener.isClosed()) connection.write(reply(connection.read(), handler));
-            };
-            // Heartbeats must not queue for a carrier thread, and wake a platform thread at less cost.
-            if (first.kind() != Kind.APPEND.ordinal()) rest.run();
-            else Thread.ofPlatform().daemon().name("control-appends").start(() -> converse(socket, rest));
-        });
-    }
-
-    private interface Talk {
-        void run() throws IOException;
-    }
-
-    private void converse(Socket socket, Talk talk) {
-        try {
-            talk.run();
-            return;
-        } catch (ProtocolException | SSLHandshakeException e) {
-            LOG.warn("refused a control connection from {}: {}", socket.getRemoteSocketAddress(), e.getMessage());
+            Connection.Frame request = connection.read();
+            for (; request.kind() != Kind.APPEND.ordinal(); request = connection.read())
+                connection.write(reply(request, handler));
+            Connection.Frame firstAppend = request;
+            Thread.ofPlatform()
+                    .daemon()
+                    .name("control-appends")
+                    .start(() -> serveLeader(socket, connection, firstAppend, handler));
         } catch (IOException e) {
-            LOG.debug("a control connection ended", e);
+            end(socket, e);
         }
+    }
+
+    /** Heartbeats must not queue for a carrier thread, and a platform thread also wakes at less cost. */
+    private void serveLeader(Socket socket, Connection connection, Connection.Frame first, Handler handler) {
+        try {
+            for (Connection.Frame request = first; ; request = connection.read())
+                connection.write(reply(request, handler));
+        } catch (IOException e) {
+            end(socket, e);
+        }
+    }
+
+    private void end(Socket socket, IOException why) {
+        // A peer that hangs up within the handshake has only given up its call.
+        if (why instanceof ProtocolException
+                || (why instanceof SSLHandshakeException && !(why.getCause() instanceof EOFException)))
+            LOG.warn("refused a control connection from {}: {}", socket.getRemoteSocketAddress(), why.getMessage());
         drop(socket);
     }
 
