@@ -8,6 +8,9 @@ import java.util.Arrays;
 
 /** A growable run of bytes on the heap, and little-endian access to arrays. */
 public final class Bytes {
+    /** The bits of eight bytes of a varint that hold its value. */
+    public static final long VARINT_DIGITS = 0x7f7f7f7f7f7f7f7fL;
+
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int LONGEST_VARINT = 10;
@@ -35,6 +38,17 @@ public final class Bytes {
         INTS.set(bytes, at, value);
     }
 
+    public static boolean equal(byte[] a, int aAt, byte[] b, int bAt, int length) {
+        if (!isTwoWords(length)) return Arrays.equals(a, aAt, aAt + length, b, bAt, bAt + length);
+        int last = length - Long.BYTES;
+        return ((getLong(a, aAt) ^ getLong(b, bAt)) | (getLong(a, aAt + last) ^ getLong(b, bAt + last))) == 0;
+    }
+
+    /** Most keys fit two words, which may overlap. Those take no call, and no branch that depends on the length. */
+    static boolean isTwoWords(int length) {
+        return length >= Long.BYTES && length <= 2 * Long.BYTES;
+    }
+
     /** Valid until the next addition. */
     public byte[] array() {
         return array;
@@ -57,7 +71,12 @@ public final class Bytes {
 
     public void add(byte[] bytes, int from, int length) {
         int at = extend(length);
-        System.arraycopy(bytes, from, array, at, length);
+        if (isTwoWords(length)) {
+            LONGS.set(array, at, getLong(bytes, from));
+            LONGS.set(array, at + length - Long.BYTES, getLong(bytes, from + length - Long.BYTES));
+        } else {
+            System.arraycopy(bytes, from, array, at, length);
+        }
     }
 
     public void addMemory(long address, int length) {
@@ -72,7 +91,17 @@ public final class Bytes {
 
     public void addVarint(long value) {
         reserve(LONGEST_VARINT);
-        size = Packed.putVarint(array, size, value);
+        if (value >>> 56 != 0) {
+            size = Packed.putVarint(array, size, value);
+            return;
+        }
+        // Without a loop, whose end the processor would mispredict.
+        int length = Packed.varintSize(value);
+        LONGS.set(
+                array,
+                size,
+                Long.expand(value, VARINT_DIGITS) | (~VARINT_DIGITS & ((1L << (Byte.SIZE * (length - 1))) - 1)));
+        size += length;
     }
 
     /** Adds the bytes behind their length. */

@@ -30,6 +30,13 @@ public final class Longs {
         array[size++] = value;
     }
 
+    /** Adds both or, if the stack overflows, neither. */
+    public void addPair(long first, long second) {
+        if (array.length - size < 2) grow(2);
+        array[size++] = first;
+        array[size++] = second;
+    }
+
     /** Adds that many values, of any content, and returns where they start. */
     public int extend(int count) {
         if (array.length - size < count) grow(count);

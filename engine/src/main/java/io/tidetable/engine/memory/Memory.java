@@ -41,12 +41,22 @@ public final class Memory {
         MemorySegment.copy(ALL, JAVA_BYTE, from, ALL, JAVA_BYTE, to, length);
     }
 
+    /** Copies between two slots, rounding the length up to their common unit of 16 bytes. */
+    public static void copySlot(long from, long to, int length) {
+        MemorySegment.copy(ALL, JAVA_BYTE, from, ALL, JAVA_BYTE, to, length + 15 & -16);
+    }
+
     public static void read(long from, byte[] to, int at, int length) {
         MemorySegment.copy(ALL, JAVA_BYTE, from, to, at, length);
     }
 
     public static void write(byte[] from, int at, long to, int length) {
-        MemorySegment.copy(from, at, ALL, JAVA_BYTE, to, length);
+        if (Bytes.isTwoWords(length)) {
+            putLong(to, Bytes.getLong(from, at));
+            putLong(to + length - Long.BYTES, Bytes.getLong(from, at + length - Long.BYTES));
+        } else {
+            MemorySegment.copy(from, at, ALL, JAVA_BYTE, to, length);
+        }
     }
 
     public static void zero(long at, int length) {
@@ -68,6 +78,10 @@ public final class Memory {
             return true;
         }
         int last = length - Long.BYTES;
+        if (Bytes.isTwoWords(length))
+            return ((getLong(address) ^ Bytes.getLong(bytes, at))
+                            | (getLong(address + last) ^ Bytes.getLong(bytes, at + last)))
+                    == 0;
         for (int i = 0; i < last; i += Long.BYTES)
             if (getLong(address + i) != Bytes.getLong(bytes, at + i)) return false;
         return getLong(address + last) == Bytes.getLong(bytes, at + last);

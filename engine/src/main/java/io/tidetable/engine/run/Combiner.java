@@ -2,6 +2,7 @@ package io.tidetable.engine.run;
 
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.tuple.RecordStore;
 import io.tidetable.engine.tuple.Slots;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ final class Combiner {
     private final KeyedFlow.Merge merge;
     private final Activity activity;
     private final long[] backup;
+    private final int[] guesses = new int[ProbeBatch.SIZE];
 
     /** Each entry is a hash's low half, and an index into {@link #merged} plus one. */
     private long[] index = new long[64];
@@ -50,8 +52,12 @@ final class Combiner {
     }
 
     void mergeStaged(Rejects rejects) {
-        warm();
-        for (int i = 0; i < staged.size(); i++) add(staged.get(i), staged.hash(i), staged.weight(i), rejects);
+        for (int from = 0; from < staged.size(); from += ProbeBatch.SIZE) {
+            int to = Math.min(staged.size(), from + ProbeBatch.SIZE);
+            activity.progress();
+            warm(from, to);
+            for (int i = from; i < to; i++) add(staged.get(i), staged.hash(i), staged.weight(i), rejects);
+        }
         staged.truncate(0);
     }
 
@@ -79,13 +85,13 @@ final class Combiner {
         merged.truncate(0);
     }
 
-    private void warm() {
+    private void warm(int from, int to) {
+        if (merged.size() == 0) return;
         long sum = 0;
-        for (int i = 0; i < staged.size(); i++) sum += index[(int) staged.hash(i) & index.length - 1];
-        for (int i = 0; i < staged.size(); i++) {
-            int found = (int) index[(int) staged.hash(i) & index.length - 1];
-            if (found != 0) sum += merged.touch(found - 1);
-        }
+        for (int i = from; i < to; i++)
+            guesses[i - from] = Math.max(0, (int) index[(int) staged.hash(i) & index.length - 1] - 1);
+        for (int i = 0; i < to - from; i++) sum += merged.touch(guesses[i]);
+        for (int i = 0; i < to - from; i++) sum += merged.touchRun(guesses[i], stage.key());
         sink += sum;
     }
 

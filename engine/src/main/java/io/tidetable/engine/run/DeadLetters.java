@@ -9,10 +9,12 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 
 /** Makes the dead letter for a record that failed (R5). Each call reuses the one that it returns. */
 final class DeadLetters {
     private static final int MOST_CAUSE_CHARS = Catalogs.CAUSE_BYTES / 3;
+    private static final Pattern ENGINE_CLASS = Pattern.compile("io\\.tidetable\\.engine\\.[a-z]");
 
     private final Slots letter;
     private final Bytes packed = new Bytes();
@@ -33,7 +35,9 @@ final class DeadLetters {
             return cause
                     + Arrays.stream(cause.getStackTrace())
                             .filter(frame -> frame.getModuleName() == null
-                                    && !frame.getClassName().startsWith("io.tidetable.engine."))
+                                    && !ENGINE_CLASS
+                                            .matcher(frame.getClassName())
+                                            .lookingAt())
                             .findFirst()
                             .map(frame -> " at " + frame.getFileName() + ":" + frame.getLineNumber())
                             .orElse("");

@@ -39,8 +39,7 @@ final class Inbox {
         }
 
         private void add(int block, int from, int end) {
-            entries.add(block);
-            entries.add((long) from << 32 | end);
+            entries.addPair(block, (long) from << 32 | end);
             bytes = Math.addExact(bytes, end - from);
         }
     }

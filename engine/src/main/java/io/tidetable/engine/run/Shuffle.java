@@ -15,6 +15,9 @@ final class Shuffle {
     /** Past this a combiner would spill out of the caches, and its partial results are sent. */
     private static final long MOST_COMBINED_BYTES = 8 << 20;
 
+    /** Merging in bursts keeps the hot keys' results in the cache, from which the rows being folded would push them. */
+    private static final long STAGED_BYTES = Integer.getInteger("staged", 256 << 10);
+
     final Outbox outbox;
 
     private final Plan plan;
@@ -75,19 +78,22 @@ final class Shuffle {
     /** Between records, every few dozen. */
     void combine() {
         for (Combiner combiner : combiners) {
-            combiner.mergeStaged(rejects);
+            if (combiner.staged.bytes() > STAGED_BYTES) combiner.mergeStaged(rejects);
             if (combiner.merged.bytes() > MOST_COMBINED_BYTES) flush(combiner);
         }
     }
 
     List<byte[]> seal(Routing routing) {
-        combine();
-        for (Combiner combiner : combiners) if (combiner.merged.size() > 0) flush(combiner);
+        for (Combiner combiner : combiners) {
+            combiner.mergeStaged(rejects);
+            flush(combiner);
+        }
         return outbox.seal(plan.version(), routing);
     }
 
     private void flush(Combiner combiner) {
         RecordStore merged = combiner.merged;
+        if (merged.size() == 0) return;
         for (int i = 0; i < merged.size(); i++)
             outbox.addPartial(
                     Partitioning.ofHash(merged.hash(i), partitions),

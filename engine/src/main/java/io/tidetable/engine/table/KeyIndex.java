@@ -28,6 +28,7 @@ final class KeyIndex {
         final int mask;
         final int depth;
         int occupied;
+        int removed;
 
         Segment(long address, int slots, int depth) {
             this.address = address;
@@ -111,7 +112,9 @@ final class KeyIndex {
             if (found == 0) throw new InternalError("a row is missing from its index");
         VarHandle.releaseFence();
         Memory.putLong(segment.slot(probe), to == 0 ? REMOVED : entry(hash, to));
-        if (to == 0) size--;
+        if (to != 0) return;
+        segment.removed++;
+        size--;
     }
 
     /**
@@ -132,9 +135,7 @@ final class KeyIndex {
     /** Rebuilds the segment that holds this hash, if removals have left it nearly empty. */
     void tidy(int hash) {
         Segment segment = segmentOf(hash);
-        int share = size >> segment.depth;
-        if (segment.mask >= LEAST_SLOTS && share < segment.mask / 8 && segment.occupied > segment.mask / 4)
-            rebuild(hash);
+        if (segment.mask >= LEAST_SLOTS && segment.occupied - segment.removed < segment.mask / 8) rebuild(hash);
     }
 
     void close() {

@@ -50,7 +50,11 @@ public final class ProbeBatch {
         long sum = 0;
         for (int i = 0; i < count; i++) {
             long address = addresses[i];
-            for (int at = 0; at < last; at += LINE) sum += Memory.getByte(address + at);
+            sum += Memory.getByte(address);
+            if (last >= LINE) sum += Memory.getByte(address + LINE);
+            if (last >= 2 * LINE) sum += Memory.getByte(address + 2 * LINE);
+            if (last >= 3 * LINE) sum += Memory.getByte(address + 3 * LINE);
+            if (last >= 4 * LINE) sum += Memory.getByte(address + 4 * LINE);
             sum += Memory.getByte(address + last);
         }
         sink += sum;

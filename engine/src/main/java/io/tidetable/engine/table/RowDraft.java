@@ -171,7 +171,7 @@ final class RowDraft {
         int tailBytes = layout.tailBytesBefore(oldFields, oldFixed);
         if (Version.form(oldRow) == newForm()) {
             allocate(Math.max(tailBytes, tailRoom));
-            Memory.copy(oldRow, row, (int) (fields - row) + fixedBytes + tailBytes);
+            Memory.copySlot(oldRow, row, (int) (fields - row) + fixedBytes + tailBytes);
             setDeadline();
         } else {
             startBlank(Math.max(tailBytes, tailRoom));
@@ -221,10 +221,6 @@ final class RowDraft {
 
     /** Logs whole aligned words, which never reach outside the slot. */
     private void log(long from, int length) {
-        for (long at = from & -Long.BYTES; at < from + length; at += Long.BYTES) {
-            int entry = undo.extend(2);
-            undo.set(entry, at);
-            undo.set(entry + 1, Memory.getLong(at));
-        }
+        for (long at = from & -Long.BYTES; at < from + length; at += Long.BYTES) undo.addPair(at, Memory.getLong(at));
     }
 }

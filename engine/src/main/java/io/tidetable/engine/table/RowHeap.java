@@ -17,6 +17,8 @@ import java.util.TreeMap;
  */
 final class RowHeap {
     private static final int SLOT_BITS = 11;
+    private static final int DRAINING = Integer.MIN_VALUE;
+    private static final int STACK_FRAMES = 256;
     private static final int FULL_PAGE_BYTES = 64 << 10;
 
     private static final class SizeClass {
@@ -35,8 +37,6 @@ final class RowHeap {
         final int number;
         final int bytes;
         final SizeClass size;
-        int used;
-        boolean draining;
 
         Page(int number, int bytes, SizeClass size) {
             this.number = number;
@@ -54,6 +54,10 @@ final class RowHeap {
     private final Longs spareNumbers = new Longs();
     private SizeClass recent = new SizeClass(0);
     private Page[] pages = new Page[4];
+
+    /** For each page its slots in use, plus {@link #DRAINING}. Not in the page, which would cost a cache miss a row. */
+    private int[] used = new int[4];
+
     private int nextNumber = 1;
     private int drainingPages;
 
@@ -77,20 +81,19 @@ final class RowHeap {
         // Steps of 16 bytes up to 512, and of a sixteenth from there.
         int step = Math.max(16, Integer.highestOneBit(bytes) >> 4);
         int slotBytes = bytes + step - 1 & -step;
-        if (recent.slotBytes != slotBytes) recent = classes.computeIfAbsent(slotBytes, SizeClass::new);
-        SizeClass size = recent;
+        SizeClass size = recent.slotBytes == slotBytes ? recent : switchTo(slotBytes);
         if (size.free.isEmpty()) addPage(size);
         int reference = (int) size.free.removeLast();
         size.takenThisEpoch++;
-        pages[reference >>> SLOT_BITS].used++;
+        used[reference >>> SLOT_BITS]++;
         return reference;
     }
 
     void free(int reference) {
-        Page page = pages[reference >>> SLOT_BITS];
-        page.used--;
-        if (!page.draining) page.size.free.add(reference);
-        else if (page.used == 0) release(page);
+        int page = reference >>> SLOT_BITS;
+        int left = --used[page];
+        if (left == DRAINING) release(pages[page]);
+        else if (left >= 0) (capacity(reference) == recent.slotBytes ? recent : pages[page].size).free.add(reference);
     }
 
     /** The slot that the n-th allocation from now will probably get, or 0. */
@@ -104,7 +107,7 @@ final class RowHeap {
     }
 
     boolean isDraining(int reference) {
-        return pages[reference >>> SLOT_BITS].draining;
+        return used[reference >>> SLOT_BITS] < 0;
     }
 
     /** Once an epoch: gives up free slots that recent epochs would not have needed. */
@@ -122,16 +125,21 @@ final class RowHeap {
         for (Page page : pages) if (page != null) pool.free(address(page.number << SLOT_BITS), page.bytes);
     }
 
+    private SizeClass switchTo(int slotBytes) {
+        recent = classes.computeIfAbsent(slotBytes, SizeClass::new);
+        return recent;
+    }
+
     private void drain(SizeClass size, int surplus) {
         List<Page> emptiestFirst = Arrays.stream(pages)
-                .filter(page -> page != null && page.size == size && !page.draining)
-                .sorted(Comparator.comparingDouble(page -> (double) page.used / page.slots()))
+                .filter(page -> page != null && page.size == size && used[page.number] >= 0)
+                .sorted(Comparator.comparingDouble(page -> (double) used[page.number] / page.slots()))
                 .toList();
         for (Page page : emptiestFirst) {
             if (page.slots() > surplus) continue;
             surplus -= page.slots();
             size.slots -= page.slots();
-            page.draining = true;
+            used[page.number] |= DRAINING;
             drainingPages++;
         }
         int kept = 0;
@@ -139,10 +147,16 @@ final class RowHeap {
             if (!isDraining((int) size.free.get(i))) size.free.set(kept++, size.free.get(i));
         size.free.truncate(kept);
         size.free.trim();
-        for (Page page : emptiestFirst) if (page.draining && page.used == 0) release(page);
+        for (Page page : emptiestFirst) if (used[page.number] == DRAINING) release(page);
+    }
+
+    /** A fold that recurses may overflow the stack in here. That must come before the shared pool is half changed. */
+    private static void useStack(int frames) {
+        if (frames > 0) useStack(frames - 1);
     }
 
     private void addPage(SizeClass size) {
+        useStack(STACK_FRAMES);
         int least = Math.max(BlockPool.LEAST_BYTES, Integer.highestOneBit(size.slotBytes) * 8);
         long wanted = Long.highestOneBit((long) size.slots * size.slotBytes / 8);
         int bytes = Math.clamp(wanted, least, Math.max(least, FULL_PAGE_BYTES));
@@ -151,6 +165,7 @@ final class RowHeap {
         if (number == 1 << (Integer.SIZE - SLOT_BITS)) throw new OutOfMemoryError("a table has outgrown its partition");
         if (number == pages.length) {
             pages = Arrays.copyOf(pages, 2 * number);
+            used = Arrays.copyOf(used, 2 * number);
             places = Arrays.copyOf(places, 2 * number);
         }
         Page page = new Page(number, bytes, size);
@@ -161,8 +176,10 @@ final class RowHeap {
     }
 
     private void release(Page page) {
+        useStack(STACK_FRAMES);
         pool.free(address(page.number << SLOT_BITS), page.bytes);
         pages[page.number] = null;
+        used[page.number] = 0;
         spareNumbers.add(page.number);
         drainingPages--;
     }

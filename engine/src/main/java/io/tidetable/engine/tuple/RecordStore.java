@@ -57,6 +57,11 @@ public final class RecordStore {
         return values.get(index * stride) + values.get(index * stride + stride - 1);
     }
 
+    /** Likewise for one of its runs, which must not be empty. */
+    public long touchRun(int index, int position) {
+        return runs.array()[(int) (values.get(index * stride + FIELDS + position) >>> 32)];
+    }
+
     /** Valid until the next call on this store. */
     public Slots get(int index) {
         view.point(values.array(), index * stride + FIELDS, runs.array());

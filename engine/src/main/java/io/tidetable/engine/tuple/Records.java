@@ -2,7 +2,6 @@ package io.tidetable.engine.tuple;
 
 import io.tidetable.engine.memory.Bytes;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.FieldType;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
@@ -22,29 +21,41 @@ public final class Records {
         byte[] bytes = into.borrowed;
         long[] values = into.values;
         int base = into.base;
-        FieldType[] types = into.shape.types;
-        PackedReader in = new PackedReader(bytes, from, end);
-        for (int i = 0; i < types.length; i++) {
-            if (!in.hasMore()) {
-                Arrays.fill(values, base + i, base + types.length, 0);
+        int[] packings = into.shape.packings;
+        int at = from;
+        for (int i = 0; i < packings.length; i++) {
+            if (at == end) {
+                Arrays.fill(values, base + i, base + packings.length, 0);
                 return ~end;
             }
-            FieldType type = types[i];
-            if (type == FieldType.DOUBLE) {
-                values[base + i] = Bytes.getLong(bytes, in.skip(Double.BYTES));
-                continue;
+            int packing = packings[i];
+            long word = at + Long.BYTES <= bytes.length ? Bytes.getLong(bytes, at) : ~0L;
+            long stops = ~word & ~Bytes.VARINT_DIGITS;
+            long value;
+            if (packing == Shape.WORD) {
+                value = word;
+                at += Long.BYTES;
+            } else if (stops != 0) {
+                // The whole varint at once: a loop's end would be mispredicted.
+                value = Long.compress(word & (stops ^ (stops - 1)), Bytes.VARINT_DIGITS);
+                at += Long.numberOfTrailingZeros(stops) / Byte.SIZE + 1;
+            } else {
+                PackedReader in = new PackedReader(bytes, at, end);
+                value = in.varint();
+                at = in.position();
             }
-            long value = in.varint();
-            if (type == FieldType.INTEGER) {
+            if (packing == Shape.SIGNED) {
                 value = Packed.unzigzag(value);
-            } else if (Shape.isRun(type)) {
-                int length = Math.clamp(value, -1, Integer.MAX_VALUE / Float.BYTES)
-                        * (type == FieldType.FLOATS ? Float.BYTES : 1);
-                value = Slots.run(in.skip(length), length);
+            } else if (packing > Shape.WORD) {
+                if (value >>> 24 != 0) throw cutShort();
+                int length = (int) value * packing;
+                value = Slots.run(at, length);
+                at += length;
             }
+            if (at > end) throw cutShort();
             values[base + i] = value;
         }
-        return in.position();
+        return at;
     }
 
     public static void encode(Slots record, Bytes out) {
@@ -53,39 +64,36 @@ public final class Records {
     }
 
     private static void encodeFields(Slots record, Bytes out) {
-        FieldType[] types = record.shape.types;
-        for (int i = 0; i < types.length; i++) {
-            FieldType type = types[i];
+        int[] packings = record.shape.packings;
+        for (int i = 0; i < packings.length; i++) {
+            int packing = packings[i];
             long value = record.number(i);
-            if (type == FieldType.DOUBLE) {
+            if (packing == Shape.WORD) {
                 out.addLong(value);
-            } else if (Shape.isRun(type)) {
-                int length = record.length(i);
-                out.addVarint(type == FieldType.FLOATS ? length / Float.BYTES : length);
-                out.add(record.array(i), record.offset(i), length);
+            } else if (packing < Shape.WORD) {
+                out.addVarint(packing == Shape.SIGNED ? Packed.zigzag(value) : value);
             } else {
-                out.addVarint(type == FieldType.INTEGER ? Packed.zigzag(value) : value);
+                int length = record.length(i);
+                out.addVarint(packing == 1 ? length : length / Float.BYTES);
+                out.add(record.array(i), record.offset(i), length);
             }
         }
     }
 
     /** @throws MalformedException naming the first field of an event that breaks its declaration */
     public static void check(Slots event) {
-        Catalog.Field[] fields = event.shape.fields;
-        for (int i = 0; i < fields.length; i++) {
-            Catalog.Field field = fields[i];
-            long value = event.number(i);
-            int length = (int) value;
-            boolean valid = switch (field.type()) {
-                case INTEGER -> value >= field.least();
-                case DOUBLE -> true;
-                case BOOLEAN -> (value & ~1) == 0;
-                case CHOICE -> value >= 0 && value < field.choices().size();
-                case STRING, BYTES -> length <= field.size() && (length > 0 || !field.required());
-                case FLOATS -> length == 0 || length == field.size() * Float.BYTES;
-            };
-            if (!valid) throw new MalformedException("field '" + field.name() + "' " + rule(field, value));
+        Shape shape = event.shape;
+        long[] bounds = shape.bounds;
+        for (int i = 0; i < shape.packings.length; i++) {
+            long value = event.number(i) & bounds[3 * i];
+            if (value >= bounds[3 * i + 1] && value <= bounds[3 * i + 2]) continue;
+            if (value == 0 && shape.packings[i] == Float.BYTES) continue; // Short for all zeros.
+            throw new MalformedException("field '" + shape.fields[i].name() + "' " + rule(shape.fields[i], value));
         }
+    }
+
+    private static MalformedException cutShort() {
+        return new MalformedException("a value is cut short");
     }
 
     private static String rule(Catalog.Field field, long value) {

@@ -3,10 +3,20 @@ package io.tidetable.engine.tuple;
 import io.tidetable.api.Field;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** The fields of a kind of record, in their packed order, and where a job's handles point among them. */
 public final class Shape {
+    // How a field is packed: as a zigzag varint, a plain one, eight bytes, or a count of units of 1 or 4 bytes.
+    static final int SIGNED = -2, UNSIGNED = -1, WORD = 0;
+
+    final int[] packings;
+
+    /** For each field of an event: a mask for its slot, and the least and the most that the masked value may be. */
+    final long[] bounds;
+
     final FieldType[] types;
     final Catalog.Field[] fields;
 
@@ -19,6 +29,8 @@ public final class Shape {
         this.fields = fields.toArray(Catalog.Field[]::new);
         this.types = fields.stream().map(Catalog.Field::type).toArray(FieldType[]::new);
         this.positionOfId = positionOfId;
+        packings = Arrays.stream(types).mapToInt(Shape::packing).toArray();
+        bounds = fields.stream().flatMapToLong(Shape::bounds).toArray();
     }
 
     /** A shape that no user code sees. */
@@ -52,6 +64,28 @@ public final class Shape {
 
     /** Whether values of this type are runs of bytes in a record. */
     public static boolean isRun(FieldType type) {
-        return type == FieldType.STRING || type == FieldType.BYTES || type == FieldType.FLOATS;
+        return packing(type) > WORD;
+    }
+
+    private static int packing(FieldType type) {
+        return switch (type) {
+            case INTEGER -> SIGNED;
+            case BOOLEAN, CHOICE -> UNSIGNED;
+            case DOUBLE -> WORD;
+            case STRING, BYTES -> 1;
+            case FLOATS -> Float.BYTES;
+        };
+    }
+
+    private static LongStream bounds(Catalog.Field field) {
+        return switch (field.type()) {
+            case INTEGER -> LongStream.of(-1, field.least(), Long.MAX_VALUE);
+            case DOUBLE -> LongStream.of(0, 0, 0);
+            case BOOLEAN -> LongStream.of(-1, 0, 1);
+            case CHOICE -> LongStream.of(-1, 0, field.choices().size() - 1);
+            case STRING, BYTES -> LongStream.of(Integer.MAX_VALUE, field.required() ? 1 : 0, field.size());
+            case FLOATS ->
+                LongStream.of(Integer.MAX_VALUE, (long) field.size() * Float.BYTES, (long) field.size() * Float.BYTES);
+        };
     }
 }

@@ -68,7 +68,7 @@ public final class Slots extends BaseTuple {
     }
 
     public Slots clear() {
-        for (int i = 0; i < shape.width(); i++) values[base + i] = 0;
+        Arrays.fill(values, 0);
         own.truncate(0);
         return this;
     }
@@ -103,15 +103,13 @@ public final class Slots extends BaseTuple {
     }
 
     public boolean sameRun(Slots other, int position) {
-        int at = offset(position);
-        int otherAt = other.offset(position);
-        return Arrays.equals(
-                array(position),
-                at,
-                at + length(position),
-                other.array(position),
-                otherAt,
-                otherAt + other.length(position));
+        return length(position) == other.length(position)
+                && Bytes.equal(
+                        array(position),
+                        offset(position),
+                        other.array(position),
+                        other.offset(position),
+                        length(position));
     }
 
     boolean isOwn(int position) {

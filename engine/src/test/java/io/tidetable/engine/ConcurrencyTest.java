@@ -1,0 +1,177 @@
+package io.tidetable.engine;
+
+import static io.tidetable.engine.ScriptedJob.Action.ADD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.Job;
+import io.tidetable.api.Source;
+import io.tidetable.api.StringField;
+import io.tidetable.api.Table;
+import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.Program;
+import io.tidetable.core.port.Rows;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(80)
+class ConcurrencyTest {
+    private static final int KEYS = 300;
+
+    /** Writes the epoch twice into each row, over two events and with a text whose length and letter follow from it. */
+    private static final Job STAMPING = job -> {
+        Source events = job.source("events");
+        Table rows = job.table("rows");
+        IntegerField first = rows.integer("first");
+        IntegerField second = rows.integer("second");
+        StringField text = rows.string("text");
+        events.keyBy(events.key("key")).fold("stamp", rows, (_, row, context) -> {
+            row.set(row.get(first) == context.epoch() ? second : first, context.epoch());
+            row.set(text, text(row.get(second)));
+        });
+    };
+
+    private volatile long committed;
+
+    @Test
+    void readersSeeWholeEpochsWhileRowsMoveTheIndexGrowsAndEpochsAbort() throws Exception {
+        AtomicBoolean writing = new AtomicBoolean(true);
+        LongAdder checked = new LongAdder();
+        try (ExecutorService threads = Executors.newFixedThreadPool(5);
+                Rig rig = new Rig(STAMPING, 2, 1)) {
+            rig.workers = new QueuedWorkers(2, threads);
+            committed = stamp(rig, 0).commit();
+            Future<?> reads = threads.submit(() -> repeat(writing, checked, () -> read(rig, committed)));
+            Future<?> pinnedReads = threads.submit(() -> {
+                while (writing.get()) read(rig, 1);
+            });
+            Future<?> scans = threads.submit(() -> repeat(writing, checked, () -> scan(rig, committed)));
+            try {
+                for (int i = 1; i < 400; i++) {
+                    stamp(rig, i);
+                    if (i % 7 == 0) rig.abortAfter(1);
+                    else committed = rig.commit();
+                    rig.retain(committed, 0, 1);
+                    rig.lineage.clear();
+                }
+            } finally {
+                writing.set(false);
+            }
+            for (Future<?> reader : List.of(reads, pinnedReads, scans)) reader.get();
+            assertThat(checked.sum()).isPositive();
+        }
+    }
+
+    @Test
+    void aCursorSeesEachRowOnceWhileTheIndexSplits() {
+        try (Rig rig = new Rig(STAMPING, 1, 1)) {
+            long pinned = stamp(rig, 0).commit();
+            Rows.Cursor cursor = rig.rows[0].scan(1, pinned, 0);
+            Map<String, List<Object>> seen = new HashMap<>();
+            for (int i = 1; !cursor.done(); i++) {
+                rig.addPage("rows", cursor.next(20), seen);
+                rig.retain(stamp(rig, i).commit(), 0, pinned);
+            }
+            assertThat(rig.rowCount()).as("more than a segment holds").isGreaterThan(4096);
+            assertThat(seen).hasSize(KEYS + 40);
+            seen.values().forEach(row -> assertThat(row).containsExactly(pinned, pinned, text(pinned)));
+        }
+    }
+
+    @Test
+    void aHangIsNamedAndDoesNotHoldUpClosing() throws Exception {
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        Job hanging = job -> {
+            Source events = job.source("events");
+            Table rows = job.table("rows");
+            IntegerField count = rows.integer("count");
+            events.keyBy(events.key("key")).fold("slow", rows, (_, row, _) -> {
+                row.add(count, 1);
+                released.join();
+                row.add(count, 1);
+            });
+        };
+        try (ExecutorService threads = Executors.newSingleThreadExecutor();
+                Rig rig = new Rig(hanging, 1, 1)) {
+            Future<?> epoch = threads.submit(
+                    () -> rig.send("events", Packing.pack("tarpit")).commit());
+            while (rig.engine.problems().isEmpty()) LockSupport.parkNanos(20_000_000);
+            List<String> problems = rig.engine.problems();
+            rig.engine.close();
+            long held = rig.engine.memoryBytes();
+            released.complete(null);
+            epoch.get();
+
+            assertThat(problems).singleElement().asString().contains("stuck", "stage 'slow' on key 'tarpit'");
+            assertThat(held).isPositive();
+            assertThatThrownBy(() -> rig.read("rows", "tarpit")).isInstanceOf(Rows.GoneException.class);
+        }
+    }
+
+    @Test
+    void anAbortWaitsForTheRoundUnderWayWhichNeverCallsBack() {
+        try (Rig rig = new Rig(new ScriptedJob(0), 4, 1)) {
+            byte[] batch = Packing.batch(List.of(ScriptedJob.event("a", ADD, 1, "", "b", false)));
+            List<byte[]> blocks = rig.program.route(
+                    new Program.Input(rig.catalog.sourceIndex("events"), "s", 0, List.of(batch)), rig.routing);
+            EpochRun run = rig.run(0).getFirst();
+            List<String> calls = new ArrayList<>();
+            run.round(blocks, _ -> calls.add("round"));
+            run.abort(() -> calls.add("aborted"));
+            assertThat(calls).isEmpty();
+            rig.workers.finish();
+            rig.commit();
+            assertThat(calls).containsExactly("aborted");
+            assertThat(rig.read("items", "a")).isNull();
+            assertThat(rig.rowCount()).isZero();
+        }
+    }
+
+    private static Rig stamp(Rig rig, int step) {
+        byte[][] events = Stream.concat(
+                        IntStream.range(0, KEYS).mapToObj(i -> "key-" + i),
+                        IntStream.range(0, 40).mapToObj(i -> "new-" + step + "-" + i))
+                .map(Packing::pack)
+                .toArray(byte[][]::new);
+        return rig.send("events", events).send("events", events);
+    }
+
+    private static String text(long epoch) {
+        return Character.toString('a' + (int) (epoch % 26)).repeat((int) (epoch / 9 * 37 % 400));
+    }
+
+    private static void repeat(AtomicBoolean writing, LongAdder checked, Runnable check) {
+        do {
+            try {
+                check.run();
+                checked.increment();
+            } catch (Rows.GoneException overtaken) {
+                // The epoch was let go of meanwhile, which is the one allowed alternative to a right answer.
+            }
+        } while (writing.get() || checked.sum() == 0);
+    }
+
+    private static void read(Rig rig, long epoch) {
+        for (int i = 0; i < KEYS; i += 7)
+            assertThat(rig.read("rows", "key-" + i, epoch)).isEqualTo(List.of(epoch, epoch, text(epoch)));
+    }
+
+    private static void scan(Rig rig, long epoch) {
+        Map<String, List<Object>> rows = rig.scan("rows", epoch);
+        for (int i = 0; i < KEYS; i++) assertThat(rows.get("key-" + i)).isEqualTo(List.of(epoch, epoch, text(epoch)));
+    }
+}

@@ -1,0 +1,188 @@
+package io.tidetable.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.api.ChoiceField;
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.Job;
+import io.tidetable.api.Row;
+import io.tidetable.api.Source;
+import io.tidetable.api.StringField;
+import io.tidetable.api.Table;
+import io.tidetable.api.Tuple;
+import io.tidetable.core.port.EpochRun;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.api.Test;
+
+/** R5. */
+class DeadLetterTest {
+    private enum Where {
+        NOWHERE,
+        FILTER,
+        FIRST_FOLD,
+        MAP_AFTER_FOLD,
+        MERGE,
+        SECOND_FOLD,
+        STACK,
+        MEMORY
+    }
+
+    /** Counts each event in both tables, unless it is told where to throw. */
+    private static Job counting(boolean mended) {
+        return job -> {
+            Source events = job.source("events");
+            StringField key = events.key("key");
+            ChoiceField<Where> where = events.choice("where", Where.class);
+            IntegerField amount = events.integer("amount", 0);
+            Table first = job.table("first");
+            IntegerField firstSum = first.integer("sum");
+            Table second = job.table("second");
+            IntegerField secondSum = second.integer("sum");
+            BiConsumer<Tuple, Where> pass = (event, place) -> {
+                if (event.get(where) == place && !mended) throw new IllegalStateException("failed at " + place);
+            };
+            events.filter(event -> {
+                        pass.accept(event, Where.FILTER);
+                        return true;
+                    })
+                    .keyBy(key)
+                    .fold("one", first, (event, row, context) -> {
+                        row.add(firstSum, event.get(amount));
+                        context.emit(event);
+                        pass.accept(event, Where.FIRST_FOLD);
+                        if (event.get(where) == Where.STACK) overflow(row, firstSum);
+                        if (event.get(where) == Where.MEMORY) throw new OutOfMemoryError("as told");
+                    })
+                    .flatMap(events, (event, out) -> {
+                        out.emit(event);
+                        pass.accept(event, Where.MAP_AFTER_FOLD);
+                    })
+                    .keyBy(key)
+                    .combine((into, from) -> {
+                        into.add(amount, from.get(amount));
+                        pass.accept(from, Where.MERGE);
+                    })
+                    .fold("two", second, (event, row, _) -> {
+                        row.add(secondSum, event.get(amount));
+                        pass.accept(event, Where.SECOND_FOLD);
+                    });
+        };
+    }
+
+    @Test
+    void aFailedRecordChangesNothingAndIsKeptOnceAndCanBeSentAgain() {
+        try (Rig rig = new Rig(counting(false), 4, 2)) {
+            rig.send(
+                    "events",
+                    event("a", Where.NOWHERE, 1),
+                    event("a", Where.FILTER, 10),
+                    event("a", Where.FIRST_FOLD, 100),
+                    event("a", Where.MAP_AFTER_FOLD, 1000),
+                    event("a", Where.MERGE, 10_000),
+                    event("b", Where.SECOND_FOLD, 5));
+            rig.commit();
+            Map<String, List<Object>> letters = rig.scan("dead_letters", rig.committed);
+            rig.recoverAll();
+
+            assertThat(rig.scan("first", rig.committed)).isEqualTo(Map.of("a", List.of(10_001L), "b", List.of(5L)));
+            assertThat(rig.scan("second", rig.committed)).isEqualTo(Map.of("a", List.of(1L)));
+            assertThat(rig.results.stream()
+                            .mapToLong(EpochRun.Result::deadLetters)
+                            .sum())
+                    .isEqualTo(5);
+            letters.forEach(
+                    (key, letter) -> assertThat(rig.read("dead_letters", key)).isEqualTo(letter));
+            assertThat(letters.values())
+                    .extracting(letter ->
+                            letter.get(0).toString().replaceAll(".*failed at (\\w+) at DeadLetterTest.java:.*", "$1")
+                                    + " " + letter.get(1) + " " + letter.get(2))
+                    .containsExactlyInAnyOrder(
+                            "FILTER (read) events",
+                            "FIRST_FOLD one retry:one",
+                            "MAP_AFTER_FOLD one retry:one",
+                            "MERGE two retry:two",
+                            "SECOND_FOLD two retry:two");
+
+            rig.deploy(counting(true));
+            for (List<Object> letter : letters.values())
+                rig.send((String) letter.get(2), ((String) letter.get(3)).getBytes(StandardCharsets.ISO_8859_1));
+            rig.commit();
+            rig.recoverAll();
+            for (String table : List.of("first", "second"))
+                assertThat(rig.scan(table, rig.committed)).isEqualTo(Map.of("a", List.of(11_111L), "b", List.of(5L)));
+        }
+    }
+
+    @Test
+    void anEventThatBreaksItsSchemaIsNamedWithItsOffset() {
+        try (Rig rig = new Rig(counting(false), 4, 2)) {
+            rig.send(
+                    "events",
+                    event("", Where.NOWHERE, 1),
+                    event("k".repeat(1025), Where.NOWHERE, 1),
+                    Packing.pack("a", 99),
+                    event("a", Where.NOWHERE, -1),
+                    new byte[] {9, 'a'},
+                    Packing.pack("short"),
+                    Packing.pack("long", 0, 7L, "extra"));
+            rig.commit();
+            assertThat(rig.scan("first", rig.committed)).isEqualTo(Map.of("short", List.of(0L), "long", List.of(7L)));
+            assertThat(rig.scan("dead_letters", rig.committed).values())
+                    .extracting(letter -> letter.getFirst().toString().replaceAll(" \\[.*", ""))
+                    .containsExactlyInAnyOrder(
+                            "offset 0 of stream 'stream': field 'key' must not be empty",
+                            "offset 1 of stream 'stream': field 'key' holds at most 1024 bytes, not 1025",
+                            "offset 2 of stream 'stream': field 'where' is one of",
+                            "offset 3 of stream 'stream': field 'amount' is at least 0, not -1",
+                            "offset 4 of stream 'stream': a value is cut short");
+        }
+    }
+
+    @Test
+    void aStackOverflowIsTheRecordsFaultButRunningOutOfMemoryIsNot() {
+        try (Rig rig = new Rig(counting(false), 1, 1)) {
+            rig.send("events", event("a", Where.NOWHERE, 1), event("a", Where.STACK, 1), event("b", Where.STACK, 1))
+                    .commit();
+            rig.recoverAll();
+            assertThat(rig.scan("first", rig.committed)).isEqualTo(Map.of("a", List.of(1L)));
+            assertThat(rig.scan("dead_letters", rig.committed).values())
+                    .hasSize(2)
+                    .allMatch(letter -> letter.getFirst().toString().contains("StackOverflowError"));
+            assertThatThrownBy(() ->
+                            rig.send("events", event("a", Where.MEMORY, 1)).commit())
+                    .isInstanceOf(OutOfMemoryError.class);
+        }
+    }
+
+    @Property(tries = 300)
+    void anyBytesAreFoldedOrKept(
+            @ForAll @Size(max = 20) List<@Size(max = 14) byte[]> events, @ForAll @Size(max = 30) byte[] unframed) {
+        try (Rig rig = new Rig(new ScriptedJob(0), 2, 1)) {
+            rig.send("events", events.toArray(byte[][]::new))
+                    .send("import:items", events.toArray(byte[][]::new))
+                    .commit();
+            long arrived = rig.results.getFirst().outcomes().stream()
+                    .mapToLong(EpochRun.Outcome::records)
+                    .sum();
+            assertThat(arrived).isGreaterThanOrEqualTo(2L * events.size());
+            rig.sendBatch("events", unframed).commit();
+            rig.recoverAll();
+        }
+    }
+
+    private static void overflow(Row row, IntegerField field) {
+        row.add(field, 1);
+        if (row.exists()) overflow(row, field);
+    }
+
+    private static byte[] event(String key, Where where, long amount) {
+        return Packing.pack(key, where.ordinal(), amount);
+    }
+}
