@@ -51,8 +51,8 @@ class ConcurrencyTest {
     void readersSeeWholeEpochsWhileRowsMoveTheIndexGrowsAndEpochsAbort() throws Exception {
         AtomicBoolean writing = new AtomicBoolean(true);
         LongAdder checked = new LongAdder();
-        try (ExecutorService threads = Executors.newFixedThreadPool(5);
-                Rig rig = new Rig(STAMPING, 2, 1)) {
+        try (Rig rig = new Rig(STAMPING, 2, 1);
+                ExecutorService threads = Executors.newFixedThreadPool(5)) {
             rig.workers = new QueuedWorkers(2, threads);
             committed = stamp(rig, 0).commit();
             Future<?> reads = threads.submit(() -> repeat(writing, checked, () -> read(rig, committed)));

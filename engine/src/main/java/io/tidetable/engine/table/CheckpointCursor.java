@@ -2,6 +2,7 @@ package io.tidetable.engine.table;
 
 import io.tidetable.core.port.Rows;
 import io.tidetable.engine.memory.Bytes;
+import java.util.Objects;
 
 /**
  * A partition's changes between two epochs, as chunks that {@link ChunkLoader} reads. A chunk is empty, or
@@ -39,8 +40,7 @@ final class CheckpointCursor implements Rows.Cursor {
     @Override
     public byte[] next(int bytes) {
         Bytes out = new Bytes();
-        long ticket = partition.enterToRead(epoch);
-        try {
+        return Objects.requireNonNull(partition.readAt(epoch, () -> {
             for (; table < partition.tableCount() && out.size() < Math.max(bytes, 1); table++, walk.restart()) {
                 VersionedTable rows = partition.existing(table);
                 walk.step(rows, out, bytes, row -> add(row, out));
@@ -49,10 +49,8 @@ final class CheckpointCursor implements Rows.Cursor {
                 if (!walk.done()) break;
             }
             done = table >= partition.tableCount();
-        } finally {
-            partition.leave(ticket);
-        }
-        return out.toArray();
+            return out.toArray();
+        }));
     }
 
     @Override

@@ -5,7 +5,9 @@ import io.tidetable.engine.memory.Bytes;
 import io.tidetable.engine.memory.Gate;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Partitioning;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** All tables of one partition, the epochs that they keep readable, and the gate that guards their memory. */
@@ -36,8 +38,7 @@ public final class Partition implements Rows {
 
     @Override
     public byte @Nullable [] read(int table, byte[] key, long epoch, long timeMillis) {
-        long ticket = enterToRead(epoch);
-        try {
+        return readAt(epoch, () -> {
             VersionedTable rows = existing(table);
             if (rows == null) return null;
             int head = rows.index.find((int) Partitioning.hash(key, 0, key.length), key, 0, key.length);
@@ -48,9 +49,7 @@ public final class Partition implements Rows {
             Bytes packed = new Bytes(rows.heap.capacity(version));
             store.layout(table).pack(row, packed);
             return packed.toArray();
-        } finally {
-            gate.leave(ticket);
-        }
+        });
     }
 
     @Override
@@ -135,17 +134,22 @@ public final class Partition implements Rows {
         });
     }
 
-    /** Returns a ticket for {@link #leave}. */
-    long enterToRead(long epoch) {
+    /**
+     * Runs a reader. The gate keeps memory alive, but an epoch that is let go of meanwhile may have its versions unlinked
+     * under the reader's feet, so its answer only counts if the epoch is still held afterwards.
+     */
+    byte @Nullable [] readAt(long epoch, Supplier<byte @Nullable []> reader) {
         long ticket = gate.enterToRead();
         if (ticket == Gate.REFUSED) throw new GoneException();
-        if (retention.holds(epoch)) return ticket;
-        gate.leave(ticket);
-        throw new GoneException();
-    }
-
-    void leave(long ticket) {
-        gate.leave(ticket);
+        try {
+            if (!retention.holds(epoch)) throw new GoneException();
+            byte[] answer = reader.get();
+            VarHandle.acquireFence();
+            if (!retention.holds(epoch)) throw new GoneException();
+            return answer;
+        } finally {
+            gate.leave(ticket);
+        }
     }
 
     int tableCount() {
@@ -172,6 +176,7 @@ public final class Partition implements Rows {
         if (!freeSealed()) return;
         // Readers who enter after the flip see the narrower retention, and so never ask for what is collected here.
         retention = retention.narrow(wanted);
+        VarHandle.releaseFence();
         for (VersionedTable table : tables) if (table != null) table.collect(retention);
         gate.flip();
         freeSealed();

@@ -2,6 +2,7 @@ package io.tidetable.engine.table;
 
 import io.tidetable.core.port.Rows;
 import io.tidetable.engine.memory.Bytes;
+import java.util.Objects;
 
 /** A table's live rows at one epoch: for each, its key and its packed fields, both behind their lengths. */
 final class ScanCursor implements Rows.Cursor {
@@ -33,17 +34,14 @@ final class ScanCursor implements Rows.Cursor {
     @Override
     public byte[] next(int bytes) {
         Bytes out = new Bytes();
-        long ticket = partition.enterToRead(epoch);
-        try {
+        return Objects.requireNonNull(partition.readAt(epoch, () -> {
             if (!done())
                 walk.step(partition.existing(table), out, bytes, row -> {
                     if (Version.isLive(row, Version.form(row), timeMillis))
                         addRow(row, partition.store.layout(table), packed, out);
                 });
-        } finally {
-            partition.leave(ticket);
-        }
-        return out.toArray();
+            return out.toArray();
+        }));
     }
 
     @Override
