@@ -75,6 +75,12 @@ final class ClusterMetrics {
                 state -> status.nodes().stream()
                         .filter(node -> node.state().equals(state))
                         .count());
+        gauge("committed_epoch", "The newest committed epoch", (double) status.epoch());
+        seconds("lag", "The age of the oldest input that the committed epoch may lack", status.lagMillis());
+        seconds("epoch_interval", "The time between epochs", status.intervalMillis());
+        addPartitions(status.partitions());
+        // Only the controller knows the rest. Zeros in its place would look like a reset, and then like a jump.
+        if (status.controller().isEmpty()) return;
         gauge(
                 "hottest_key_ratio",
                 "The largest share of one key in its table's records, in the last epoch",
@@ -82,8 +88,11 @@ final class ClusterMetrics {
                         .mapToDouble(Status.HotKey::share)
                         .max()
                         .orElse(0));
-        addEpochs(status);
-        addPartitions(status.partitions());
+        seconds(
+                "recovery_estimate",
+                "The time to replay the node with the most debt",
+                status.partitions().recoveryMillis());
+        addPhases(status);
         addCounters(status.counters());
         status.nodes().stream()
                 .filter(node ->
@@ -92,10 +101,7 @@ final class ClusterMetrics {
                 .ifPresent(this::addNode);
     }
 
-    private void addEpochs(Status status) {
-        gauge("committed_epoch", "The newest committed epoch", (double) status.epoch());
-        seconds("lag", "The age of the oldest input that the committed epoch may lack", status.lagMillis());
-        seconds("epoch_interval", "The time between epochs", status.intervalMillis());
+    private void addPhases(Status status) {
         List<Status.EpochTiming> latest = status.recentEpochs().stream()
                 .sorted(Comparator.comparingLong(Status.EpochTiming::epoch).reversed())
                 .limit(EPOCHS_AVERAGED)
@@ -113,7 +119,6 @@ final class ClusterMetrics {
         gauge("partitions_recovering", "Partitions being loaded, or starting a log segment", partitions.recovering());
         gauge("partitions_short_of_copies", "Partitions not whole on three nodes", partitions.shortOfCopies());
         gauge("partitions_moving", "Partitions on their way to another owner", partitions.moving());
-        seconds("recovery_estimate", "The time to replay the node with the most debt", partitions.recoveryMillis());
     }
 
     private void addCounters(Status.Counters counters) {

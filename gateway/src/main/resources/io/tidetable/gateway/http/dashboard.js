@@ -11,6 +11,8 @@ const compact = new Intl.NumberFormat('en', { notation: 'compact', maximumSignif
 const duration = millis => millis < 1000 ? `${whole(millis)} ms` : `${(millis / 1000).toFixed(1)} s`;
 const size = bytes => bytes < 2 ** 30 ? `${whole(bytes / 2 ** 20)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`;
 const isUp = node => node !== undefined && node.state !== 'down' && node.state !== 'retired';
+/** Only the controller knows these figures. A node that reaches none reports zeros. */
+const ifKnown = (status, text) => status.controller ? text : '–';
 const byName = (a, b) => a.id.localeCompare(b.id, 'en', { numeric: true });
 
 /** Each node keeps its colour while the page is open. Reds and oranges are left for trouble. */
@@ -100,7 +102,7 @@ function showFigures(status, now) {
     ['Nodes up', `${up} of ${expected}`, up < expected],
     ['Recovering', whole(recovering), recovering > 0],
     ['Short of copies', whole(short), short > 0],
-    ['Time to replay', duration(recovery)],
+    ['Time to replay', ifKnown(status, duration(recovery))],
   ].map(([name, value, alarm]) =>
     element('div', alarm ? 'alarm' : '', element('dt', '', name), element('dd', '', value))));
 }
@@ -143,9 +145,10 @@ function showNodes(status) {
     const tone = { up: 'good', down: 'bad', retired: '' }[node.state] ?? 'warn';
     const role = node.id === status.controller ? 'controller' : node.voter ? 'voter' : '';
     const load = node.load;
-    return tableRow([name, element('span', `pill ${tone}`, node.state), role], [
-      whole(node.owned), whole(node.inherited), compact(load.rows),
-      size(load.memory_bytes), size(load.disk_bytes), duration(load.replay_debt_millis)]);
+    const figures = [compact(load.rows), size(load.memory_bytes), size(load.disk_bytes), duration(load.replay_debt_millis)];
+    return tableRow(
+      [name, element('span', `pill ${tone}`, node.state), role],
+      [whole(node.owned), whole(node.inherited), ...figures.map(text => isUp(node) ? ifKnown(status, text) : '–')]);
   }));
 }
 
@@ -179,7 +182,7 @@ function showPartitions(status, now) {
 function showHotKeys(status) {
   const rows = status.hot_keys.map(hot =>
     tableRow([hot.table, hot.key], [whole(hot.records), `${(100 * hot.share).toFixed(1)}%`]));
-  byId('hot-keys').replaceChildren(...rows.length ? rows : [tableRow(['None'], [])]);
+  byId('hot-keys').replaceChildren(...rows.length ? rows : [tableRow([ifKnown(status, 'None'), ''], ['', ''])]);
 }
 
 let tablesOfJob;
