@@ -66,7 +66,7 @@ final class Roles {
         logs = new OwnedLogs(context, replicas);
         groupCommit = new GroupCommit(context);
         updates = new Updates(context, lease, replicas, logs, groupCommit);
-        intake = new Intake(context, lease, programs, () -> logs.pendingBytes() > 0);
+        intake = new Intake(context, lease, programs, updates::anyPending);
         sources = new SourcePlanner(context);
         runner = new Runner(context, programs, replicas, updates, keeper, this::reconcile);
         reads = new Reads(context, lease, replicas);

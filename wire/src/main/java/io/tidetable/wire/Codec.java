@@ -16,7 +16,7 @@ public final class Codec<T> {
 
     private Codec(Class<T> type) {
         this.type = type;
-        this.form = Form.of(type);
+        this.form = Form.of(type).erased();
     }
 
     /** Slow to make and safe to share: keep it in a constant. */
@@ -25,21 +25,20 @@ public final class Codec<T> {
     }
 
     public void write(ByteBuf out, T value) {
-        form.writer().accept(out, value);
+        form.write(out, value);
     }
 
     /** @throws MalformedException if the bytes are not a {@code T} */
     public T read(ByteBuf in) {
         try {
-            return type.cast(form.reader().apply(in));
+            return type.cast(form.read(in));
         } catch (IndexOutOfBoundsException e) {
             throw new MalformedException("not a valid " + type.getSimpleName(), e);
         }
     }
 
     public byte[] encode(T value) {
-        ByteBuf out =
-                Unpooled.wrappedBuffer(new byte[form.sizer().applyAsInt(value)]).clear();
+        ByteBuf out = Unpooled.wrappedBuffer(new byte[form.size(value)]).clear();
         write(out, value);
         return out.array();
     }
@@ -53,6 +52,6 @@ public final class Codec<T> {
 
     /** The exact number of bytes that {@link #write} produces. */
     public int size(T value) {
-        return form.sizer().applyAsInt(value);
+        return form.size(value);
     }
 }

@@ -24,11 +24,18 @@ final class Samples {
                     .<Arbitrary<?>>map(Samples::of)
                     .toList());
         if (!raw.isRecord()) return Arbitraries.defaultFor(raw).asGeneric();
-        RecordAccess access = new RecordAccess(raw);
         return Combinators.combine(Arrays.stream(raw.getRecordComponents())
                         .map(component -> of(component.getGenericType()))
                         .toList())
-                .as(parts -> access.make(parts.toArray()));
+                .as(parts -> make(raw, parts.toArray()));
+    }
+
+    private static Object make(Class<?> record, Object[] components) {
+        try {
+            return record.getDeclaredConstructors()[0].newInstance(components);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     static Arbitrary<byte[]> bytes(int most) {

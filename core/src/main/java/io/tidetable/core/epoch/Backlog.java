@@ -23,6 +23,9 @@ final class Backlog {
     /** The offset that this node's attempts reach. */
     private long taken;
 
+    /** The offset that its batches reach. */
+    private long furthest;
+
     private long heldBytes;
 
     Backlog(StreamPosition position, int rangeBytes) {
@@ -39,10 +42,12 @@ final class Backlog {
     void add(Submission submission, StreamPosition position) {
         waiting.add(submission);
         heldBytes += submission.request().events().length;
+        furthest = Math.max(furthest, submission.to());
         if (take(submission, position)) takeAll(position);
     }
 
     private void takeAll(StreamPosition position) {
+        if (taken >= furthest) return;
         waiting.sort(Comparator.comparingLong(Submission::from));
         for (Submission submission : waiting) take(submission, position);
     }

@@ -211,8 +211,18 @@ public final class Runner {
         advance();
     }
 
+    /** The median over the partitions, because a task that lost its core for a while says nothing of what a replay would take. */
+    private static double nanosPerRecord(List<EpochRun.Outcome> outcomes) {
+        double[] rates = outcomes.stream()
+                .mapToDouble(o -> o.busyNanos() / (o.records() + 1.0))
+                .sorted()
+                .toArray();
+        return rates.length == 0 ? 0 : rates[(rates.length - 1) / 2];
+    }
+
     private void prepare(Run current) {
         EpochRun.Result result = current.work.result();
+        double nanosPerRecord = nanosPerRecord(result.outcomes());
         List<Piece> pieces = new ArrayList<>();
         List<ToController.Touched> touched = new ArrayList<>();
         for (EpochRun.Outcome outcome : result.outcomes()) {
@@ -232,7 +242,7 @@ public final class Runner {
             pieces.add(piece);
             touched.add(new ToController.Touched(partition, outcome.records()));
             long bytes = piece.bytes();
-            long busyNanos = outcome.busyNanos();
+            long busyNanos = (long) (nanosPerRecord * (outcome.records() + 1));
             current.onCommit.add(() -> replica.committed(current.epoch(), applied, busyNanos, bytes, context.now()));
         }
         long updateCount =

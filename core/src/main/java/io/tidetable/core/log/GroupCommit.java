@@ -1,7 +1,6 @@
 package io.tidetable.core.log;
 
 import io.tidetable.core.member.Context;
-import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.ToLog;
 import io.tidetable.core.port.Lane;
 import io.tidetable.core.port.Peer;
@@ -25,19 +24,12 @@ public final class GroupCommit {
     private final Context context;
     private final Map<Peer, Batch> gathering = new LinkedHashMap<>();
     private final Map<Peer, Deque<List<PendingUpdate>>> unsynced = new LinkedHashMap<>();
-    private long flushedNanos;
 
     public GroupCommit(Context context) {
         this.context = context;
-        flushedNanos = Lease.never(context.now());
     }
 
     void add(Trio trio, PendingUpdate update) {
-        if (gathering.isEmpty()) {
-            long wait = flushedNanos + context.tuning().updateLinger().toNanos() - context.now();
-            if (wait > 0) context.host().after(wait, this::flush);
-            else context.host().execute(this::flush);
-        }
         var appended = new ToLog.Appended(trio.term(), update.entry);
         for (Peer peer : trio.peers()) {
             Batch batch = gathering.computeIfAbsent(peer, _ -> new Batch());
@@ -46,8 +38,7 @@ public final class GroupCommit {
         }
     }
 
-    private void flush() {
-        flushedNanos = context.now();
+    void flush() {
         gathering.forEach((peer, batch) -> {
             unsynced.computeIfAbsent(peer, _ -> new ArrayDeque<>()).add(batch.updates);
             context.send(peer, Lane.PROMPT, new ToLog.Append(batch.entries));

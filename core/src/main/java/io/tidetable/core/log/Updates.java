@@ -35,6 +35,7 @@ public final class Updates {
     private final Replicas replicas;
     private final OwnedLogs logs;
     private final GroupCommit groupCommit;
+    private final UpdateInbox inbox;
     private List<Parked> parked = new ArrayList<>();
     private long parkedBytes;
     private long lastCut;
@@ -46,9 +47,15 @@ public final class Updates {
         this.replicas = replicas;
         this.logs = logs;
         this.groupCommit = groupCommit;
+        inbox = new UpdateInbox(context, this::take, groupCommit::flush);
     }
 
+    /** Any thread. */
     public void submit(Checked update) {
+        inbox.add(update);
+    }
+
+    private void take(Checked update) {
         if (tryNow(update)) return;
         if (parked.size() >= MOST_PARKED || parkedBytes >= context.tuning().pendingUpdateBytes()) {
             refuse(update, Refusal.UNAVAILABLE, recovering(update));
@@ -72,6 +79,7 @@ public final class Updates {
             if (!answered) refuse(one.update, Refusal.UNAVAILABLE, recovering(one.update));
             parkedBytes -= one.update.request.body().length;
         }
+        groupCommit.flush();
     }
 
     private static String recovering(Checked update) {
@@ -142,6 +150,11 @@ public final class Updates {
             logs.add(log, pending);
             groupCommit.add(log.trio, pending);
         }
+    }
+
+    /** Whether any update that has reached this node waits for an epoch. */
+    public boolean anyPending() {
+        return inbox.takeNow() || logs.pendingBytes() > 0;
     }
 
     /** From now on updates are stamped above that epoch. */

@@ -54,6 +54,8 @@ public final class FrontDoor {
             if (request instanceof Request.Read read) {
                 RowUpdate.checkKey(view.catalog(), read.table(), read.key());
                 reads.read(read, caller);
+            } else if (request instanceof Request.Update update) {
+                updates.submit(check(update, view, caller));
             } else {
                 context.host().execute(checked(request, view, caller));
             }
@@ -64,22 +66,6 @@ public final class FrontDoor {
 
     private Runnable checked(Request request, View view, Caller caller) {
         return switch (request) {
-            case Request.Update update -> {
-                require(
-                        update.body().length <= Limits.UPDATE_BYTES,
-                        "an update takes at most " + Limits.UPDATE_BYTES + " bytes");
-                require(
-                        update.born() >= Request.Update.CALLER_KEY && update.born() < Long.MAX_VALUE / 2,
-                        "a request id names an impossible epoch");
-                RowUpdate change = RowUpdate.CODEC.decode(update.body());
-                change.check(view.catalog());
-                var checked = new Updates.Checked(
-                        update,
-                        Partitioning.of(change.table(), change.key(), view.served().length),
-                        change.delete(),
-                        caller);
-                yield () -> updates.submit(checked);
-            }
             case Request.Produce produce -> {
                 check(produce, view.catalog());
                 yield () -> intake.submit(produce, caller);
@@ -96,9 +82,22 @@ public final class FrontDoor {
             case Request.ListStreams list -> () -> scans.listStreams(list, caller);
             case Request.Sync sync -> () -> reads.sync(sync, caller);
             case Request.GetMap get -> () -> caller.reply(map(get.id()));
-            case Request.Hello _, Request.Read _, Request.ForController _ ->
+            case Request.Hello _, Request.Read _, Request.Update _, Request.ForController _ ->
                 throw new MalformedException("unexpected " + request.getClass().getSimpleName());
         };
+    }
+
+    private static Updates.Checked check(Request.Update update, View view, Caller caller) {
+        require(
+                update.body().length <= Limits.UPDATE_BYTES,
+                "an update takes at most " + Limits.UPDATE_BYTES + " bytes");
+        require(
+                update.born() >= Request.Update.CALLER_KEY && update.born() < Long.MAX_VALUE / 2,
+                "a request id names an impossible epoch");
+        RowUpdate change = RowUpdate.CODEC.decode(update.body());
+        change.check(view.catalog());
+        return new Updates.Checked(
+                update, Partitioning.of(change.table(), change.key(), view.served().length), change.delete(), caller);
     }
 
     private static void check(Request.Produce batch, Catalog catalog) {

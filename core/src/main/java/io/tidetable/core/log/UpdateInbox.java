@@ -1,0 +1,73 @@
+package io.tidetable.core.log;
+
+import io.tidetable.core.member.Context;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/**
+ * Carries updates from the network threads to the protocol thread. A lone update goes at once. A stream of them is taken
+ * in rounds, so that wake-ups, messages and fsyncs are paid once a round. The callers' requests in flight bound it.
+ */
+final class UpdateInbox {
+    /** A flood must not keep the protocol thread from its other work. */
+    private static final int MOST_PER_ROUND = 2048;
+
+    private final Context context;
+    private final Consumer<Updates.Checked> taker;
+    private final Runnable endOfRound;
+    private final Queue<Updates.Checked> queue = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean roundDue = new AtomicBoolean();
+
+    UpdateInbox(Context context, Consumer<Updates.Checked> taker, Runnable endOfRound) {
+        this.context = context;
+        this.taker = taker;
+        this.endOfRound = endOfRound;
+    }
+
+    /** Any thread. */
+    void add(Updates.Checked update) {
+        queue.add(update);
+        wake();
+    }
+
+    private void wake() {
+        if (!roundDue.get() && roundDue.compareAndSet(false, true))
+            context.host().execute(this::round);
+    }
+
+    private void round() {
+        if (drain() > 1) {
+            context.host().after(untilNextRound(), this::round);
+            return;
+        }
+        roundDue.set(false);
+        if (!queue.isEmpty()) wake();
+    }
+
+    /** Rounds keep to the wall clock, so that where clocks agree an heir syncs its owners' rounds together. */
+    private long untilNextRound() {
+        long linger = context.tuning().updateLinger().toNanos();
+        return linger == 0
+                ? 0
+                : linger
+                        - Math.floorMod(
+                                TimeUnit.MILLISECONDS.toNanos(context.host().wallMillis()), linger);
+    }
+
+    private int drain() {
+        int count = 0;
+        for (Updates.Checked update; count < MOST_PER_ROUND && (update = queue.poll()) != null; count++)
+            taker.accept(update);
+        endOfRound.run();
+        return count;
+    }
+
+    /** Takes what has arrived, and says whether more is left. */
+    boolean takeNow() {
+        drain();
+        return !queue.isEmpty();
+    }
+}
