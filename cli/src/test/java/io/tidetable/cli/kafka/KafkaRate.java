@@ -31,7 +31,7 @@ class KafkaRate {
     private static final int WRITERS = 4;
     private static final int VIEWERS = 1_000_000;
     private static final int VIDEOS = 100_000;
-    private static final int WARM_UP_SECONDS = 15;
+    private static final int WARM_UP_SECONDS = 40;
     private static final String TOPIC = "events";
 
     private final long rate = Long.getLong("rate", 1_000_000);
@@ -110,19 +110,24 @@ class KafkaRate {
                 ages.getTotalCount());
     }
 
+    /** The first half includes the compiler's warm-up. */
     private void drain(Tidetable client, JobSpec job, LocalCluster cluster) {
-        Duration before = processorTime(cluster);
-        long start = System.nanoTime();
         client.admin().deploy(job);
-        await().atMost(Duration.ofMinutes(3))
-                .until(() -> client.status().join().counters().events() >= sent.sum());
-        double taken = (System.nanoTime() - start) / 1e9;
-        System.out.printf(
-                "a backlog of %,d events in %.1f s: %,.0f events/s on %.1f cores%n",
-                sent.sum(),
-                taken,
-                sent.sum() / taken,
-                processorTime(cluster).minus(before).toMillis() / 1e3 / taken);
+        long counted = 0;
+        for (long goal : List.of(sent.sum() / 2, sent.sum())) {
+            Duration before = processorTime(cluster);
+            long start = System.nanoTime();
+            long reached = await().atMost(Duration.ofMinutes(3))
+                    .until(() -> client.status().join().counters().events(), events -> events >= goal);
+            double taken = (System.nanoTime() - start) / 1e9;
+            System.out.printf(
+                    "backlog: %,d events in %.1f s, %,.0f events/s on %.1f cores%n",
+                    reached - counted,
+                    taken,
+                    (reached - counted) / taken,
+                    processorTime(cluster).minus(before).toMillis() / 1e3 / taken);
+            counted = reached;
+        }
     }
 
     private static Duration processorTime(LocalCluster cluster) {
