@@ -217,8 +217,6 @@ class KafkaSourceTest {
         broker.createTopic(topic, 1);
         send(0, 1, 3);
         assertThatThrownBy(() -> deploy("start", "soon")).hasMessageContaining("start is earliest");
-        String login =
-                "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"reader\" password=\"%s\";";
         for (String password : List.of("not-the-" + Broker.PASSWORD, Broker.PASSWORD)) {
             deploy(
                     "bootstrap.servers",
@@ -228,7 +226,8 @@ class KafkaSourceTest {
                     "sasl.mechanism",
                     "PLAIN",
                     "sasl.jaas.config",
-                    login.formatted(password));
+                    "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"reader\" password=\"%s\";"
+                            .formatted(password));
             if (password.startsWith("not")) awaitProblem("Authentication failed");
         }
         awaitEvents(0, LongStream.rangeClosed(1, 3));
@@ -281,8 +280,9 @@ class KafkaSourceTest {
     /** Waits until the cluster shows rounds that have not been sent yet, so that the next fault hits a running stream. */
     private void awaitMore(AtomicInteger rounds) {
         long events = (rounds.get() + 3) * 50L;
-        soon().until(() -> client.session().get("viewers", topic + "-0").row() instanceof Row row
-                && row.getLong("views") >= events);
+        soon().until(
+                        () -> client.session().get("viewers", topic + "-0").row(),
+                        row -> row != null && row.getLong("views") >= events);
     }
 
     /** Each round is an aborted transaction, then a committed one with 50 events a partition and one bad record. */
