@@ -30,6 +30,8 @@ final class Staging {
     }
 
     Optional<List<byte[]>> takeShuffled(long epoch, int round, List<Peer> senders) {
+        // This is asked after every arrival, so listing the senders each time would cost their number squared.
+        if (shuffles.size() < senders.size()) return Optional.empty();
         return takeAll(
                 shuffles,
                 senders.stream()
