@@ -1,5 +1,6 @@
 package io.tidetable.simulator.client;
 
+import java.util.function.Consumer;
 import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.Write;
@@ -53,6 +54,7 @@ final class Producer {
         }
         if (unruly && clients.active() && dice.chance(0.2)) hedge();
         if (unruly && committed > 0 && dice.chance(0.03)) forge();
+        if (clients.active() && dice.chance(0.03)) askPosition();
     }
 
     private void make() {
@@ -72,6 +74,17 @@ final class Producer {
     private void hedge() {
         int from = Math.max(0, dice.between(committed - 3, events.size() - 1));
         if (from < events.size()) send(clients.anyServer(), from, dice.between(from + 1, events.size()), -1);
+    }
+
+    /** What a producer does after a crash. An answer from the past would have it put new events at used offsets. */
+    private void askPosition() {
+        int acknowledged = committed;
+        Consumer<Connections.Answer> check = answer -> {
+            if (answer.reply() instanceof Reply.Committed at && at.nextOffset() < acknowledged)
+                throw new Violation("P4Session", stream + " is at " + acknowledged + ", not at " + at.nextOffset());
+        };
+        connections.call(
+                clients.anyServer(), id -> new Request.Produce(id, connections.cluster(), source(), stream, 0, 0, 0, new byte[0]), check);
     }
 
     /** Another event at an offset that is committed. Whatever the answer, the model expects no trace of it. */

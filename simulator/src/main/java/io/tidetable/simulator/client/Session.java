@@ -1,5 +1,6 @@
 package io.tidetable.simulator.client;
 
+import java.util.Objects;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
 import io.tidetable.simulator.job.History;
@@ -40,7 +41,7 @@ final class Session {
         int choice = dice.between(0, 99);
         if (choice < 35) update(key);
         else if (choice < 65) read(key, needed(key), false, _ -> {});
-        else if (choice < 85) read(key, 0, false, _ -> {});
+        else if (choice < 85) read(expiring() ? clients.anyKey(Ledger.LATELY) : key, 0, false, _ -> {});
         else if (choice < 93) read(key, needed(key), false, this::readOthersAt);
         else if (choice < 97) readAgain();
         else sync();
@@ -54,6 +55,10 @@ final class Session {
             stamps.merge(key, update.epoch, Math::max);
             if (dice.chance(0.2)) read(key, needed(key), false, _ -> {});
         });
+    }
+
+    private boolean expiring() {
+        return Objects.requireNonNull(connections.map()).catalog().tables().size() > Ledger.LATELY && dice.chance(0.3);
     }
 
     private long needed(Ledger.Key key) {

@@ -12,6 +12,7 @@ public final class Ledger {
     public static final int ACCOUNTS = 1;
     public static final int TARGETS = 2;
     public static final int RECEIPTS = 3;
+    public static final int LATELY = 4;
 
     /** Fields of accounts; targets have the first two. The salt comes from batch time, which no client can know. */
     public static final int CHAIN = 0;

@@ -1,5 +1,6 @@
 package io.tidetable.simulator.job;
 
+import java.time.Duration;
 import io.tidetable.api.Context;
 import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The job that the simulator runs. Each row holds a chain, a running hash of all that reached it, so a record that is
  * lost, doubled or out of order shows for good. Each event also leaves a receipt, which names the epoch and the version
- * that took it. Even versions have a field more.
+ * that took it. Even versions have a field more, and a table whose rows expire.
  */
 public final class LedgerJob implements Job {
     /** Keeps chains far from the limit at which an update's addition stops. */
@@ -70,6 +71,14 @@ public final class LedgerJob implements Job {
             row.set(epoch, context.epoch());
             row.set(takenBy, version);
         });
+        if (version % 2 == 0) countLately(job, moves);
+    }
+
+    /** The model cannot know batch time, so these rows are only checked against their replays and against other reads. */
+    private static void countLately(JobBuilder job, Moves moves) {
+        Table lately = job.table("lately").expireAfter(Duration.ofMillis(900));
+        IntegerField count = lately.integer("count");
+        moves.source.keyBy(moves.target).fold("lately", lately, (_, row, _) -> row.add(count, 1));
     }
 
     private record Moves(Source source, StringField id, StringField account, StringField target, IntegerField amount) {
