@@ -15,8 +15,11 @@ final class Attempt {
 
     final StreamId stream;
     final long from;
-    final long arrivalNanos;
+
     private final List<byte[]> batches = new ArrayList<>();
+    /** When the first batch arrived that holds any of its events. */
+    long arrivalNanos;
+
     long number;
     long to;
     long bytes;

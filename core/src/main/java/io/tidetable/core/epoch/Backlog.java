@@ -120,6 +120,7 @@ final class Backlog {
 
     /** When the oldest input arrived that could be committed, but is in no sent attempt. */
     long unsentSinceNanos(long now) {
+        dateAttempts();
         long oldest = now;
         for (Attempt attempt : attempts) {
             if (attempt.sent == null) oldest = Math.min(oldest, attempt.arrivalNanos);
@@ -128,6 +129,18 @@ final class Backlog {
             if (continuedBy(submission.request())) oldest = Math.min(oldest, submission.arrivalNanos());
         }
         return oldest;
+    }
+
+    /** P6: an attempt may be made of a resend, while an older batch with the same events still waits. */
+    private void dateAttempts() {
+        waiting.sort(Comparator.comparingLong(Submission::from));
+        List<Attempt> open = List.copyOf(attempts);
+        int first = 0;
+        for (Submission submission : waiting) {
+            while (first < open.size() && open.get(first).to <= submission.from()) first++;
+            for (int i = first; i < open.size() && open.get(i).from < submission.to(); i++)
+                open.get(i).arrivalNanos = Math.min(open.get(i).arrivalNanos, submission.arrivalNanos());
+        }
     }
 
     boolean idle() {

@@ -1,0 +1,42 @@
+package io.tidetable.core.epoch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.state.StreamId;
+import io.tidetable.core.state.StreamPosition;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BacklogTest {
+    private static final Caller NOBODY = new Caller() {
+        @Override
+        public void reply(Reply reply) {}
+
+        @Override
+        public String account() {
+            return "";
+        }
+    };
+
+    @Test
+    void inputKeepsItsAgeWhenALaterResendTakesItsPlace() {
+        var position = new StreamPosition(new StreamId(0, "s"), 31, List.of(), List.of());
+        Backlog backlog = new Backlog(position, 1 << 20);
+        backlog.add(batch(31, 34, 100), position);
+        backlog.add(batch(30, 36, 600), position);
+
+        backlog.follow(position, true);
+
+        assertThat(backlog.unsentSinceNanos(700)).isEqualTo(100);
+        assertThat(backlog.seal(true).arrivalNanos).isEqualTo(100);
+    }
+
+    /** Each event is empty: a length of zero. */
+    private static Submission batch(int from, int to, long arrivalNanos) {
+        var request = new Request.Produce(1, 0, 0, "s", from, to, to - from, new byte[to - from]);
+        return new Submission(request, NOBODY, arrivalNanos);
+    }
+}
