@@ -63,14 +63,18 @@ public final class P7Majority implements Invariant {
     }
 
     private boolean leaseOver(Server server) {
-        return cutOffNanos[server.index] > LEASE_NANOS && !reachesMajority(server);
+        return cutOffNanos[server.index] > LEASE_NANOS && stillCutOff(server);
     }
 
     private void look() {
         for (Server server : world.servers) {
-            boolean cutOff = world.network.cutSince(world.now() - LOOK_EVERY_NANOS) && !reachesMajority(server);
-            cutOffNanos[server.index] = cutOff ? cutOffNanos[server.index] + LOOK_EVERY_NANOS : 0;
+            cutOffNanos[server.index] = stillCutOff(server) ? cutOffNanos[server.index] + LOOK_EVERY_NANOS : 0;
         }
+    }
+
+    /** A link that was mended for an instant between two looks may have carried a new lease. */
+    private boolean stillCutOff(Server server) {
+        return world.network.cutSince(world.now() - LOOK_EVERY_NANOS) && !reachesMajority(server);
     }
 
     private boolean reachesMajority(Server server) {

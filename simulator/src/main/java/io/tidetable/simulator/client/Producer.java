@@ -1,6 +1,5 @@
 package io.tidetable.simulator.client;
 
-import java.util.function.Consumer;
 import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.Write;
@@ -13,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** Writes one stream. It pipelines batches to one node, and after any failure resends with other boundaries, often elsewhere. */
 final class Producer {
@@ -84,7 +84,9 @@ final class Producer {
                 throw new Violation("P4Session", stream + " is at " + acknowledged + ", not at " + at.nextOffset());
         };
         connections.call(
-                clients.anyServer(), id -> new Request.Produce(id, connections.cluster(), source(), stream, 0, 0, 0, new byte[0]), check);
+                clients.anyServer(),
+                id -> new Request.Produce(id, connections.cluster(), source(), stream, 0, 0, 0, new byte[0]),
+                check);
     }
 
     /** Another event at an offset that is committed. Whatever the answer, the model expects no trace of it. */

@@ -1,6 +1,5 @@
 package io.tidetable.simulator.client;
 
-import java.util.Objects;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
 import io.tidetable.simulator.job.History;
@@ -13,6 +12,7 @@ import io.tidetable.wire.Request;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 
 /** A client that reads and updates, and keeps the two things of a session token: its highest epoch, and its stamps. */

@@ -1,6 +1,5 @@
 package io.tidetable.simulator.job;
 
-import java.time.Duration;
 import io.tidetable.api.Context;
 import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
@@ -14,6 +13,7 @@ import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import io.tidetable.api.Tuple;
 import io.tidetable.wire.JobSpec;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
