@@ -108,6 +108,9 @@ final class Broker implements AutoCloseable {
 
     KafkaProducer<String, String> producer(Map<String, Object> more) {
         Map<String, Object> config = new HashMap<>(more);
+        // A new partition may refuse a first batch and take the second, after which the first is out of sequence for
+        // ever.
+        config.put("max.in.flight.requests.per.connection", 1);
         config.putAll(Map.of("bootstrap.servers", address(), "enable.metrics.push", false));
         return new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
     }
