@@ -19,7 +19,9 @@
     <module>kafka</module>
     <module>node</module>
     <module>simulator</module>
+    <module>testkit</module>
     <module>examples/tidewater</module>
+    <module>examples/trending</module>
     <module>bench</module>
     <module>cli</module>
   </modules>
@@ -86,6 +88,11 @@
       <dependency>
         <groupId>io.tidetable</groupId>
         <artifactId>tidetable-simulator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tidetable</groupId>
+        <artifactId>tidetable-testkit</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -32,7 +32,7 @@ public final class EngineBenchmark {
     private static final int SHRINK = Integer.getInteger("shrink", 1);
 
     private static final int PARTITIONS = 4096 / SHRINK,
-            NODES = 5 / SHRINK,
+            NODES = Math.max(1, 5 / SHRINK),
             VIDEOS = 1_000_000 / SHRINK,
             RANGE = 25_000 / SHRINK;
     private static final int EPOCHS = Integer.getInteger("epochs", 30), REPLAYED = 5;

@@ -23,6 +23,17 @@ public final class BlockPool {
     private final TreeSet<Long> slabs = new TreeSet<>();
     private final AtomicLong usedBytes = new AtomicLong();
 
+    private volatile boolean recovering;
+
+    /** A fresh huge page costs twice as much a byte as small ones, so a recovery does without, and they are asked for after. */
+    public void setRecovering(boolean now) {
+        if (recovering == now) return;
+        synchronized (this) {
+            recovering = now;
+            if (!now && slabs.size() > 1) slabs.forEach(slab -> Libc.advise(slab, SLAB_BYTES, Libc.USE_HUGE_PAGES));
+        }
+    }
+
     public long usedBytes() {
         return usedBytes.get();
     }
@@ -57,7 +68,7 @@ public final class BlockPool {
     private long newSlab() {
         long slab = Libc.allocate(HUGE_PAGE_BYTES, SLAB_BYTES);
         // A small engine stays on small pages, and so only pays for what it touches.
-        if (!slabs.isEmpty()) Libc.advise(slab, SLAB_BYTES, Libc.USE_HUGE_PAGES);
+        if (!slabs.isEmpty() && !recovering) Libc.advise(slab, SLAB_BYTES, Libc.USE_HUGE_PAGES);
         slabs.add(slab);
         return slab;
     }

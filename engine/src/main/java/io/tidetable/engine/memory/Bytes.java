@@ -45,7 +45,7 @@ public final class Bytes {
     }
 
     /** Most keys fit two words, which may overlap. Those take no call, and no branch that depends on the length. */
-    static boolean isTwoWords(int length) {
+    public static boolean isTwoWords(int length) {
         return length >= Long.BYTES && length <= 2 * Long.BYTES;
     }
 

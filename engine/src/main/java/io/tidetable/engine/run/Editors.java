@@ -13,7 +13,7 @@ import java.util.List;
 final class Editors {
 
     private final Store store;
-    private final ProbeBatch probes = new ProbeBatch();
+    final ProbeBatch probes = new ProbeBatch();
     private final List<RowEditor> editors = new ArrayList<>();
     private final BitSet bound = new BitSet();
 

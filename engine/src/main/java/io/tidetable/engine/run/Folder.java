@@ -88,7 +88,7 @@ final class Folder {
         editors.prefetch(task, batch.tables, batch.hashes, updates.length);
         for (int i = 0; i < updates.length; i++) {
             RowEditor row = editors.of(task, updates[i].table());
-            row.open(batch.hashes[i], updates[i].key(), 0, updates[i].key().length);
+            row.open(batch.hashes[i], updates[i].key(), 0, updates[i].key().length, editors.probes.probe(i));
             row.apply(updates[i]);
             row.commit();
         }
@@ -100,13 +100,13 @@ final class Folder {
         KeyedFlow.Fold fold = stage.fold();
         task.records++;
         if (fold == null || stage.round() != round) {
-            applyBuiltIn(task, stage, record, batch.hashes[index]);
+            applyBuiltIn(task, stage, record, index);
             return;
         }
         RowEditor row = editors.of(task, stage.table());
         activity.at(stage, record);
-        if (!task.replaying && untilCheck-- == 0) check(task, stage, fold, record, row, batch.hashes[index]);
-        Throwable failure = attempt(task, stage, fold, record, row, batch.hashes[index]);
+        if (!task.replaying && untilCheck-- == 0) check(task, stage, fold, record, row, index);
+        Throwable failure = attempt(task, stage, fold, record, row, index);
         if (failure == null) {
             row.commit();
             return;
@@ -122,11 +122,11 @@ final class Folder {
 
     /** Folds a record, and returns what that threw. The caller commits or undoes it. */
     private @Nullable Throwable attempt(
-            TaskState task, Plan.Stage stage, KeyedFlow.Fold fold, Slots record, RowEditor row, long hash) {
+            TaskState task, Plan.Stage stage, KeyedFlow.Fold fold, Slots record, RowEditor row, int index) {
         StageContext context = contexts[stage.id()];
-        position.seed = hash + task.records * 0xd1342543de82ef95L;
+        position.seed = batch.hashes[index] + task.records * 0xd1342543de82ef95L;
         shuffle.mark();
-        row.open(hash, record.array(stage.key()), record.offset(stage.key()), record.length(stage.key()));
+        open(row, record, stage.key(), index);
         try {
             fold.apply(record, row, context);
         } catch (Throwable e) {
@@ -136,15 +136,24 @@ final class Folder {
     }
 
     /** Folds a record twice, to no effect, and reports it if the two wrote different values (R15). */
-    private void check(TaskState task, Plan.Stage stage, KeyedFlow.Fold fold, Slots record, RowEditor row, long hash) {
+    private void check(TaskState task, Plan.Stage stage, KeyedFlow.Fold fold, Slots record, RowEditor row, int index) {
         untilCheck = watchdog.checkEvery - 1;
         long[] digests = new long[2];
         for (int run = 0; run < digests.length; run++) {
-            Throwable failure = attempt(task, stage, fold, record, row, hash);
+            Throwable failure = attempt(task, stage, fold, record, row, index);
             digests[run] = failure == null ? row.digest() : 0;
             undo(row);
         }
         if (digests[0] != digests[1]) watchdog.notDeterministic(version, activity.describe(), stage, task.epoch);
+    }
+
+    private void open(RowEditor row, Slots record, int key, int index) {
+        row.open(
+                batch.hashes[index],
+                record.array(key),
+                record.offset(key),
+                record.length(key),
+                editors.probes.probe(index));
     }
 
     private void undo(RowEditor row) {
@@ -152,12 +161,12 @@ final class Folder {
         shuffle.rollBack();
     }
 
-    private void applyBuiltIn(TaskState task, Plan.Stage stage, Slots record, long hash) {
+    private void applyBuiltIn(TaskState task, Plan.Stage stage, Slots record, int index) {
         if (stage.id() == Plan.DEAD_LETTER_STAGE) {
             keep(task, record);
         } else if (stage.fold() == null) {
             RowEditor row = editors.of(task, stage.table());
-            row.open(hash, record.array(0), record.offset(0), record.length(0));
+            open(row, record, stage.key(), index);
             row.replace(record, 1);
             row.commit();
         } else if (!task.replaying) {
@@ -170,7 +179,7 @@ final class Folder {
                 .getBytes(StandardCharsets.UTF_8);
         letter.setNumber(Catalogs.TIME, task.timeMillis);
         RowEditor row = editors.of(task, 0);
-        row.open(Partitioning.hash(key, 0, key.length), key, 0, key.length);
+        row.open(Partitioning.hash(key, 0, key.length), key, 0, key.length, 0);
         row.replace(letter, 0);
         row.commit();
     }

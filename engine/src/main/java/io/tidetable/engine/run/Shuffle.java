@@ -15,9 +15,6 @@ final class Shuffle {
     /** Past this a combiner would spill out of the caches, and its partial results are sent. */
     private static final long MOST_COMBINED_BYTES = 8 << 20;
 
-    /** Merging in bursts keeps the hot keys' results in the cache, from which the rows being folded would push them. */
-    private static final long STAGED_BYTES = Integer.getInteger("staged", 256 << 10);
-
     final Outbox outbox;
 
     private final Plan plan;
@@ -78,7 +75,7 @@ final class Shuffle {
     /** Between records, every few dozen. */
     void combine() {
         for (Combiner combiner : combiners) {
-            if (combiner.staged.bytes() > STAGED_BYTES) combiner.mergeStaged(rejects);
+            combiner.mergeStaged(rejects);
             if (combiner.merged.bytes() > MOST_COMBINED_BYTES) flush(combiner);
         }
     }

@@ -53,7 +53,7 @@ final class ChunkLoader {
                 throw new MalformedException(
                         "a checkpoint has fields of '" + shape.name() + "' that the catalog lacks");
             Records.check(fields);
-            row.open((int) Partitioning.hash(chunk, keyAt, keyLength), chunk, keyAt, keyLength);
+            row.open((int) Partitioning.hash(chunk, keyAt, keyLength), chunk, keyAt, keyLength, 0);
             if (kind == CheckpointCursor.DELETED) row.delete();
             else row.replace(fields, 0);
             row.commit();

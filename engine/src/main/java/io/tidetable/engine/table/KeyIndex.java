@@ -50,6 +50,7 @@ final class KeyIndex {
     private final Consumer<Segment> retire;
     private volatile Segment[] directory;
     private int size;
+    private long foundSlot;
 
     KeyIndex(BlockPool pool, RowHeap heap, Consumer<Segment> retire) {
         this.pool = pool;
@@ -75,25 +76,33 @@ final class KeyIndex {
         Segment segment = segmentOf(hash);
         for (int probe = hash; ; probe++) {
             long entry = Memory.getLong(segment.slot(probe));
-            if (entry == 0) return 0;
-            if (hash(entry) != hash || (int) entry == 0) continue;
             VarHandle.acquireFence();
-            long row = heap.address((int) entry);
-            if (Version.keyLength(Version.form(row)) == length
-                    && Memory.matches(row + Version.HEADER_BYTES, key, at, length)) return (int) entry;
+            if (entry == 0 || holds(entry, hash, key, at, length)) return (int) entry;
         }
+    }
+
+    /**
+     * The same for the writer, trying first where {@link #guess} saw the key. Probing again, here and in {@link #replace},
+     * would hit the cache but mispredict its branches.
+     */
+    int find(int hash, byte[] key, int at, int length, int guessedProbe) {
+        long slot = segmentOf(hash).slot(guessedProbe);
+        long entry = Memory.getLong(slot);
+        if (!holds(entry, hash, key, at, length)) return find(hash, key, at, length);
+        foundSlot = slot;
+        return (int) entry;
     }
 
     long homeSlot(int hash) {
         return segmentOf(hash).slot(hash);
     }
 
-    /** The first reference under that hash, or 0, without looking at any row. */
-    int guess(int hash) {
+    /** The probe that reaches the first entry with that hash, or a gap, and that entry's reference. It looks at no row. */
+    long guess(int hash) {
         Segment segment = segmentOf(hash);
         for (int probe = hash; ; probe++) {
             long entry = Memory.getLong(segment.slot(probe));
-            if (entry == 0 || hash(entry) == hash) return (int) entry;
+            if (entry == 0 || hash(entry) == hash) return entry(probe, (int) entry);
         }
     }
 
@@ -106,11 +115,17 @@ final class KeyIndex {
 
     /** Points an entry at another version, or removes it if that is 0. */
     void replace(int hash, int from, int to) {
+        VarHandle.releaseFence();
+        if (to != 0 && foundSlot != 0 && Memory.getLong(foundSlot) == entry(hash, from))
+            Memory.putLong(foundSlot, entry(hash, to));
+        else probeAndReplace(hash, from, to);
+    }
+
+    private void probeAndReplace(int hash, int from, int to) {
         Segment segment = segmentOf(hash);
         int probe = hash;
         for (long found; (found = Memory.getLong(segment.slot(probe))) != entry(hash, from); probe++)
             if (found == 0) throw new InternalError("a row is missing from its index");
-        VarHandle.releaseFence();
         Memory.putLong(segment.slot(probe), to == 0 ? REMOVED : entry(hash, to));
         if (to != 0) return;
         segment.removed++;
@@ -146,6 +161,13 @@ final class KeyIndex {
         pool.free(segment.address, segment.bytes());
     }
 
+    private boolean holds(long entry, int hash, byte[] key, int at, int length) {
+        if (hash(entry) != hash || (int) entry == 0) return false;
+        long row = heap.address((int) entry);
+        return Version.keyLength(Version.form(row)) == length
+                && Memory.matches(row + Version.HEADER_BYTES, key, at, length);
+    }
+
     private Segment segmentOf(int hash) {
         Segment[] segments = directory;
         return segments[placeIn(segments, Integer.toUnsignedLong(hash))];
@@ -172,6 +194,7 @@ final class KeyIndex {
             Arrays.fill(next, placeIn(next, from), placeIn(next, to), segment(entries, depth));
         }
         directory = next;
+        foundSlot = 0;
         retire.accept(old);
     }
 

@@ -109,6 +109,7 @@ public final class Partition implements Rows {
 
     /** Runs a replay or a restore, which writes in place and so ends the life of every earlier epoch. */
     public void overwrite(long epoch, Runnable work) {
+        store.pool.setRecovering(true);
         boolean open = write(() -> {
             retention = retention.narrow(new Retention(epoch, new long[0]));
             reclaim(retention);
@@ -119,6 +120,7 @@ public final class Partition implements Rows {
 
     /** The writer's first step in an epoch: frees what is no longer retained, and sweeps a little. */
     public void prepareFor(long epoch, long timeMillis) {
+        store.pool.setRecovering(false);
         Wish wanted = wish;
         reclaim(wanted.retention);
         for (VersionedTable table : tables) {

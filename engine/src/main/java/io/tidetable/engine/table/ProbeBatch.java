@@ -14,6 +14,7 @@ public final class ProbeBatch {
     private static final int MOST_BYTES = 320;
 
     private final long[] addresses = new long[2 * SIZE];
+    private final int[] probes = new int[SIZE];
 
     @SuppressWarnings("UnusedVariable") // Keeps the loads from being optimised away.
     private long sink;
@@ -28,7 +29,10 @@ public final class ProbeBatch {
         int found = 0;
         int least = MOST_BYTES;
         for (int i = 0; i < count; i++) {
-            int head = tables[i] == table ? rows.index.guess((int) hashes[i]) : 0;
+            if (tables[i] != table) continue;
+            long guess = rows.index.guess((int) hashes[i]);
+            probes[i] = KeyIndex.hash(guess);
+            int head = (int) guess;
             if (head == 0) continue;
             addresses[found++] = rows.heap.address(head);
             least = Math.min(least, rows.heap.capacity(head));
@@ -38,6 +42,11 @@ public final class ProbeBatch {
             least = Math.min(least, rows.heap.capacity(fresh));
         }
         load(found, least - 1);
+    }
+
+    /** Where in the index that row of the batch was seen. */
+    public int probe(int index) {
+        return probes[index];
     }
 
     void touchHeaders(VersionedTable table, Longs entries, int from, int to) {

@@ -68,14 +68,14 @@ final class RowDraft {
     }
 
     @SuppressWarnings("ReferenceEquality") // Skips the write barrier of a store that would change nothing.
-    void open(int hash, byte[] key, int at, int length) {
+    void open(int hash, byte[] key, int at, int length, int guessedProbe) {
         this.hash = hash;
         if (this.key != key) this.key = key;
         keyAt = at;
         keyLength = length;
         mode = READING;
         deleted = false;
-        head = table.index.find(hash, key, at, length);
+        head = table.index.find(hash, key, at, length, guessedProbe);
         exists = false;
         fixedBytes = 0;
         if (head == 0) return;
@@ -86,7 +86,8 @@ final class RowDraft {
 
     /** Returns the address of bytes at that offset from the fields, ready to be overwritten. */
     long writable(int offset, int length) {
-        if (mode != ON_COPY) prepare(offset, length);
+        if (mode == READING) startWriting();
+        if (mode == IN_PLACE) log(fields + offset, length);
         return fields + offset;
     }
 
@@ -97,8 +98,7 @@ final class RowDraft {
 
     /** Gives a tail field a new length, keeping the bytes that fit, and returns their address, ready to be overwritten. */
     long resize(int offset, int length) {
-        writable(offset, Integer.BYTES);
-        int had = Memory.getInt(fields + offset);
+        int had = Memory.getInt(writable(offset, Integer.BYTES));
         int before = layout.tailBytesBefore(fields, offset);
         int all = layout.tailBytesBefore(fields, fixedBytes);
         int needed = all - had + length;
@@ -139,11 +139,6 @@ final class RowDraft {
             long bytes = undo.removeLast();
             Memory.putLong(undo.removeLast(), bytes);
         }
-    }
-
-    private void prepare(int offset, int length) {
-        if (mode == READING) startWriting();
-        if (mode == IN_PLACE) log(fields + offset, length);
     }
 
     private void startWriting() {
@@ -219,8 +214,13 @@ final class RowDraft {
         copy = 0;
     }
 
-    /** Logs whole aligned words, which never reach outside the slot. */
     private void log(long from, int length) {
+        if (length == Long.BYTES) undo.addPair(from, Memory.getLong(from));
+        else logWords(from, length);
+    }
+
+    /** Whole aligned words never reach outside the slot. */
+    private void logWords(long from, int length) {
         for (long at = from & -Long.BYTES; at < from + length; at += Long.BYTES) undo.addPair(at, Memory.getLong(at));
     }
 }

@@ -64,10 +64,14 @@ public final class RowEditor extends BaseTuple implements Row {
         return digest;
     }
 
-    /** The key must stay where it is until {@link #commit} or {@link #rollBack}. */
-    public void open(long hash, byte[] key, int at, int length) {
+    /**
+     * The key must stay where it is until {@link #commit} or {@link #rollBack}.
+     *
+     * @param guessedProbe from {@link ProbeBatch#probe}; any other number only costs time
+     */
+    public void open(long hash, byte[] key, int at, int length, int guessedProbe) {
         keyHash = hash;
-        draft.open((int) hash, key, at, length);
+        draft.open((int) hash, key, at, length, guessedProbe);
     }
 
     public void commit() {
@@ -261,7 +265,12 @@ public final class RowEditor extends BaseTuple implements Row {
 
     private void putBytes(int offset, byte[] bytes, int at, int length) {
         Memory.write(bytes, at, draft.resize(offset, length), length);
-        note(offset, Partitioning.hash(bytes, at, length));
+        if (Bytes.isTwoWords(length)) {
+            note(length, Bytes.getLong(bytes, at));
+            note(offset, Bytes.getLong(bytes, at + length - Long.BYTES));
+        } else {
+            note(offset, Partitioning.hash(bytes, at, length));
+        }
     }
 
     private void note(int what, long value) {

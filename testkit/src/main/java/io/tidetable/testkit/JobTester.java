@@ -1,0 +1,138 @@
+package io.tidetable.testkit;
+
+import io.tidetable.api.Job;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Row;
+import io.tidetable.client.RowPage;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Update;
+import io.tidetable.core.port.Program;
+import io.tidetable.engine.OffHeapEngine;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.RowUpdate;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a job on the real engine, inside a test and on its thread. Each record is folded twice before it counts, and each
+ * epoch is replayed from a checkpoint as after the loss of a node, so code that is not deterministic fails here first.
+ */
+public final class JobTester implements AutoCloseable {
+    private static final Duration INTERVAL = Duration.ofMillis(500);
+
+    private final OffHeapEngine engine = new OffHeapEngine(_ -> Objects.requireNonNull(this.job), 1);
+    private final Partitions partitions = new Partitions(engine);
+    private @Nullable Job job;
+    private Deployed deployed;
+    private Instant time = Instant.parse("2026-01-01T00:00:00Z");
+
+    private record Deployed(Catalog catalog, Program program) {}
+
+    public JobTester(Job job) {
+        this(job, Map.of());
+    }
+
+    /** @throws IllegalArgumentException with the cause, if a cluster would refuse the job */
+    public JobTester(Job job, Map<String, String> parameters) {
+        deployed = load(job, parameters, null);
+    }
+
+    /** Runs what is waiting, and then switches to another job, keeping the rows. */
+    public JobTester deploy(Job next, Map<String, String> parameters) {
+        if (partitions.hasInput()) runEpoch();
+        deployed = load(next, parameters, deployed.catalog);
+        return this;
+    }
+
+    /** Adds an event to the next epoch. Values are numbers, booleans, strings (for choices too), byte[] or float[]. */
+    public JobTester send(String source, Map<String, ?> event) {
+        int number = known(deployed.catalog.sourceIndex(source), "source", source);
+        Schema schema = new Schema(
+                source, number, deployed.catalog.sources().get(number).fields());
+        EventBatch batch = new EventBatch(schema);
+        event.forEach((field, value) -> batch.set(schema.field(field), value));
+        batch.endEvent();
+        partitions.route(deployed.program, number, batch.toBytes());
+        return this;
+    }
+
+    /** Adds a point update, which the next epoch applies before its events. */
+    public JobTester update(Update update) {
+        RowUpdate resolved = update.resolve(table(update.row().table()));
+        resolved.check(deployed.catalog);
+        partitions.update(resolved);
+        return this;
+    }
+
+    /** Moves the batch time on, beyond the 500 ms that each epoch adds. Reads show it after the next epoch. */
+    public JobTester advance(Duration by) {
+        if (by.isNegative()) throw new IllegalArgumentException("batch time never goes back");
+        time = time.plus(by);
+        return this;
+    }
+
+    /** @throws AssertionError if the job is not deterministic */
+    public JobTester runEpoch() {
+        time = time.plus(INTERVAL);
+        partitions.runAndReplay(deployed.program, deployed.catalog, time.toEpochMilli());
+        return this;
+    }
+
+    /** @throws NoSuchElementException if the last epoch has no such row */
+    public Row row(String table, String key) {
+        Row row = rows(table).get(key);
+        if (row == null)
+            throw new NoSuchElementException(
+                    "table '" + table + "' has no row '" + key + "'; dead letters: " + deadLetters());
+        return row;
+    }
+
+    /** A table as of the last epoch, by key. */
+    public NavigableMap<String, Row> rows(String table) {
+        Schema schema = table(table);
+        NavigableMap<String, Row> rows = new TreeMap<>();
+        for (byte[] page : partitions.scan(schema.number()))
+            new RowPage(schema, page).forEach((key, row) -> rows.put(new String(key, StandardCharsets.UTF_8), row));
+        return rows;
+    }
+
+    /** The records that failed so far, each with its {@code cause} and {@code stage}. */
+    public List<Row> deadLetters() {
+        return List.copyOf(rows(Catalog.DEAD_LETTERS).values());
+    }
+
+    @Override
+    public void close() {
+        engine.close();
+    }
+
+    private Deployed load(Job next, Map<String, String> parameters, @Nullable Catalog previous) {
+        job = next;
+        JobSpec spec = new JobSpec(
+                new byte[0],
+                parameters.entrySet().stream()
+                        .map(entry -> new JobSpec.Parameter(entry.getKey(), entry.getValue()))
+                        .toList());
+        Catalog catalog = engine.describe(spec, previous);
+        return new Deployed(catalog, engine.load(spec, catalog, Partitions.COUNT));
+    }
+
+    private Schema table(String name) {
+        int number = known(deployed.catalog.tableIndex(name), "table", name);
+        return new Schema(name, number, deployed.catalog.tables().get(number).fields());
+    }
+
+    private static int known(int number, String kind, String name) {
+        if (number < 0) throw new IllegalArgumentException("the job has no " + kind + " '" + name + "'");
+        return number;
+    }
+}

@@ -1,0 +1,111 @@
+package io.tidetable.testkit;
+
+import io.tidetable.core.port.Engine;
+import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.Program;
+import io.tidetable.core.port.Routing;
+import io.tidetable.core.port.Rows;
+import io.tidetable.core.port.Workers;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.RowUpdate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** The few partitions of a one-node cluster, each of which is lost and rebuilt after every epoch that changes it. */
+final class Partitions {
+    static final int COUNT = 4;
+
+    private static final Routing ONE_NODE = new Routing(new int[COUNT], 1);
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    private final Engine engine;
+    private final List<Program.Task> tasks = new ArrayList<>();
+    private final List<byte[]> blocks = new ArrayList<>();
+    private long offset;
+    private long epoch;
+    private long timeMillis;
+
+    Partitions(Engine engine) {
+        this.engine = engine;
+        for (int partition = 0; partition < COUNT; partition++)
+            tasks.add(new Program.Task(engine.create(partition), new ArrayList<>()));
+    }
+
+    void route(Program program, int source, byte[] event) {
+        blocks.addAll(program.route(new Program.Input(source, "test", offset++, List.of(event)), ONE_NODE));
+    }
+
+    void update(RowUpdate update) {
+        tasks.get(Partitioning.of(update.table(), update.key(), COUNT))
+                .updates()
+                .add(RowUpdate.CODEC.encode(update));
+    }
+
+    boolean hasInput() {
+        return !blocks.isEmpty();
+    }
+
+    void runAndReplay(Program program, Catalog catalog, long timeMillis) {
+        this.timeMillis = timeMillis;
+        EpochRun run = program.begin(++epoch, timeMillis, tasks, ONE_NODE, new ThisThread());
+        for (int round = 0; round < program.rounds(); round++) {
+            List<byte[]> input = List.copyOf(blocks);
+            blocks.clear();
+            run.round(input, blocks::addAll);
+        }
+        if (!engine.problems().isEmpty()) throw new AssertionError(String.join("; ", engine.problems()));
+        awaitAnotherMillisecond();
+        for (EpochRun.Outcome outcome : run.result().outcomes()) rebuild(program, catalog, outcome);
+    }
+
+    List<byte[]> scan(int table) {
+        return tasks.stream()
+                .flatMap(task -> drain(task.rows().scan(table, epoch, timeMillis)).stream())
+                .toList();
+    }
+
+    private void rebuild(Program program, Catalog catalog, EpochRun.Outcome outcome) {
+        Program.Task lost = tasks.get(outcome.partition());
+        Rows rebuilt = engine.create(outcome.partition());
+        for (byte[] chunk : drain(lost.rows().checkpoint(0, epoch - 1))) rebuilt.restore(catalog, epoch - 1, chunk);
+        List<Long> digests =
+                program.replay(epoch, timeMillis, new Program.Task(rebuilt, lost.updates()), outcome.inputs());
+        lost.rows().close();
+        tasks.set(outcome.partition(), new Program.Task(rebuilt, new ArrayList<>()));
+        List<String> differing = IntStream.range(0, digests.size())
+                .filter(table -> !digests.get(table).equals(outcome.digests().get(table)))
+                .mapToObj(table -> catalog.tables().get(table).name())
+                .toList();
+        if (!differing.isEmpty())
+            throw new AssertionError("user code is not deterministic: a replay of epoch " + epoch
+                    + " wrote other values to " + differing);
+    }
+
+    private static List<byte[]> drain(Rows.Cursor cursor) {
+        List<byte[]> chunks = new ArrayList<>();
+        while (!cursor.done()) chunks.add(cursor.next(CHUNK_BYTES));
+        return chunks;
+    }
+
+    /** So that a fold which reads the machine's clock cannot pass by being quick. */
+    private static void awaitAnotherMillisecond() {
+        long start = System.currentTimeMillis();
+        while (System.currentTimeMillis() == start) Thread.onSpinWait();
+    }
+
+    private static final class ThisThread implements Workers {
+        @Override
+        public int count() {
+            return 1;
+        }
+
+        @Override
+        public <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then) {
+            then.accept(work.get());
+        }
+    }
+}

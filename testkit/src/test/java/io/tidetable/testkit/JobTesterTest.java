@@ -1,0 +1,60 @@
+package io.tidetable.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.Job;
+import io.tidetable.api.Source;
+import io.tidetable.api.Table;
+import io.tidetable.client.Update;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+
+class JobTesterTest {
+    @Test
+    void runsEventsUpdatesAndDeploys() {
+        try (JobTester job = new JobTester(adding(() -> 1))) {
+            job.update(Update.of("sums", "a").set("sum", 10))
+                    .send("events", Map.of("key", "a"))
+                    .runEpoch();
+            job.send("events", Map.of("key", "a")).deploy(adding(() -> 100), Map.of());
+            job.send("events", Map.of("key", "a")).runEpoch();
+            assertThat(job.row("sums", "a").getLong("sum")).isEqualTo(112);
+        }
+    }
+
+    @Test
+    void showsDeadLettersWhenARowIsMissing() {
+        try (JobTester job = new JobTester(adding(() -> Long.parseLong("many")))) {
+            job.send("events", Map.of("key", "a")).runEpoch();
+            assertThat(job.deadLetters())
+                    .singleElement()
+                    .matches(letter -> letter.getString("stage").equals("add"));
+            assertThatThrownBy(() -> job.row("sums", "a")).hasMessageContaining("NumberFormatException");
+        }
+    }
+
+    @Test
+    void failsAFoldThatReadsTheClockOrKeepsItsOwnState() {
+        for (LongSupplier amount :
+                List.<LongSupplier>of(System::currentTimeMillis, new AtomicLong()::incrementAndGet)) {
+            try (JobTester job = new JobTester(adding(amount))) {
+                assertThatThrownBy(() -> job.send("events", Map.of("key", "a")).runEpoch())
+                        .hasMessageContaining("not deterministic");
+            }
+        }
+    }
+
+    private static Job adding(LongSupplier amount) {
+        return job -> {
+            Source events = job.source("events");
+            Table sums = job.table("sums");
+            IntegerField sum = sums.integer("sum");
+            events.keyBy(events.key("key")).fold("add", sums, (_, row, _) -> row.add(sum, amount.getAsLong()));
+        };
+    }
+}
