@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** What scenarios do to a cluster, each noting what it did and when the cluster had got over it. */
@@ -44,12 +45,15 @@ final class Faults {
         stage.watchAllBut(before, ids);
         String role = ids.contains(before.controller()) ? " (" + before.controller() + " is the controller)" : "";
         stage.note("killing " + String.join(" and ", ids) + role + ", and deleting the data");
-        scratch.destroy(ids);
+        LocalNode.kill(ids.stream().map(scratch.cluster()::node).toList());
+        // Deleting gigabytes takes seconds, which must not count as recovery.
+        CompletableFuture<Void> deleted = CompletableFuture.runAsync(() -> scratch.deleteData(ids));
         stage.awaitStatus(
                 "new owners",
                 LIMIT,
                 status -> isServing(status) && ids.stream().allMatch(id -> owned(status, id) == 0));
         stage.note("every partition serves again");
+        deleted.join();
     }
 
     static void awaitCopies(Stage stage) throws InterruptedException {
@@ -87,7 +91,7 @@ final class Faults {
         stage.client().admin().drain(id, true);
         stage.awaitStatus(id + " to drain", LIMIT, status -> isIn(status, id, "drained"));
         stage.client().admin().retire(id);
-        scratch.destroy(List.of(id));
+        scratch.cluster().node(id).kill();
         stage.note("retired " + id);
     }
 

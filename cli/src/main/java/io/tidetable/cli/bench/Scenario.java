@@ -23,9 +23,9 @@ record Scenario(String name, String summary, int nodes, Settings load, Settings 
         void act(Stage stage, ScratchCluster scratch) throws IOException, InterruptedException;
     }
 
-    /** A minute of a quarter of Tidewater on five nodes. */
+    /** A minute of a quarter of Tidewater on five nodes, after a warm-up that lets their compilers finish. */
     static Scenario of(String name, String summary) {
-        Settings load = Settings.NONE.with("scale", 0.25).with("seconds", 60);
+        Settings load = Settings.NONE.with("scale", 0.25).with("warmup", 40).with("seconds", 60);
         return new Scenario(name, summary, 5, load, Settings.NONE, (_, bench) -> bench.preload(), (_, _) -> {});
     }
 

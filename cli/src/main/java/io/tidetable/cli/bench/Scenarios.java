@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 /** The scenarios of docs/failure-scenarios.md. */
 final class Scenarios {
     private static final int FAULT_SECOND = 15;
+    private static final int GROWTH_SECONDS = 10;
     private static final int NEW_ROWS_PER_BATCH = 1000;
 
     static final List<Scenario> ALL = List.of(
@@ -47,13 +48,16 @@ final class Scenarios {
             WideNode.SCENARIO,
             GatewayScenario.RESP,
             GatewayScenario.HTTP,
-            Scenario.of("checkpoints", "Every partition is checkpointed every 15 seconds.")
-                    .withSetting("checkpoint-age", "15s"),
-            Scenario.of("export", "The viewers table is exported over and over.")
-                    .acting((stage, _) -> export(stage)),
-            Scenario.of("growth", "100,000 new viewers a second are added.").acting((stage, _) -> grow(stage)),
-            Scenario.of("burst", "Events come three times as fast for ten seconds.")
-                    .withLoad("burst-events", 3),
+            Scenario.of("busy", "Beside the checkpoints: an export, then table growth, then three times the events.")
+                    .withLoad("seconds", 70)
+                    .withLoad("burst-events", 3)
+                    .withLoad("burst-at", 45)
+                    .acting((stage, _) -> {
+                        stage.sleepUntil(10);
+                        export(stage);
+                        stage.sleepUntil(30);
+                        grow(stage);
+                    }),
             Scenario.of("request-burst", "Reads and updates come three times as fast for 30 seconds.")
                     .withLoad("burst-requests", 3)
                     .withLoad("burst-seconds", 30),
@@ -103,24 +107,23 @@ final class Scenarios {
         }
     }
 
-    private static void export(Stage stage) throws InterruptedException {
-        for (int second = 10; second < stage.seconds() - 10; second += 20) {
-            stage.sleepUntil(second);
-            stage.note("export begins");
-            LongAdder bytes = new LongAdder();
-            try (Snapshot snapshot = stage.client().snapshot()) {
-                snapshot.scan(Side.VIEWERS.table(), 4, page -> bytes.add(page.bytes().length));
-            }
-            stage.note("exported " + bytes.sum() / 1_000_000 + " MB");
+    private static void export(Stage stage) {
+        stage.note("exporting the viewers");
+        LongAdder bytes = new LongAdder();
+        try (Snapshot snapshot = stage.client().snapshot()) {
+            snapshot.scan(Side.VIEWERS.table(), 4, page -> bytes.add(page.bytes().length));
         }
+        stage.note("exported " + bytes.sum() / 1_000_000 + " MB");
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A failed batch fails the flush.
     private static void grow(Stage stage) throws InterruptedException {
         try (Producer producer = stage.client().producer(Catalog.IMPORT_PREFIX + Side.VIEWERS.table())) {
             EventBatch batch = producer.newBatch();
-            for (int hundredth = 0; hundredth < 100 * stage.seconds(); hundredth++) {
-                stage.sleepUntil(hundredth / 100.0);
+            double start = stage.second();
+            stage.note("adding 100,000 viewers a second");
+            for (int hundredth = 0; hundredth < 100 * GROWTH_SECONDS; hundredth++) {
+                stage.sleepUntil(start + hundredth / 100.0);
                 batch.clear();
                 for (int i = 0; i < NEW_ROWS_PER_BATCH; i++)
                     batch.setString(0, "newcomer-" + (producer.nextOffset() + i))

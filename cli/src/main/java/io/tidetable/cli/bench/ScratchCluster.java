@@ -52,11 +52,12 @@ final class ScratchCluster implements AutoCloseable {
         pin(cluster().node(id));
     }
 
-    /** Kills the nodes at once, and deletes their data. */
-    void destroy(Collection<String> ids) throws IOException {
-        List<LocalNode> nodes = ids.stream().map(cluster()::node).toList();
-        LocalNode.kill(nodes);
-        for (LocalNode node : nodes) delete(node.dir());
+    void deleteData(Collection<String> ids) {
+        try {
+            for (String id : ids) delete(cluster().node(id).dir());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void pin(LocalNode node) throws IOException, InterruptedException {

@@ -31,8 +31,8 @@ final class WideNode {
             .withLoad("viewers", 2_000_000 / HELD * PARTITIONS)
             .withLoad("videos", 200_000)
             .withLoad("scale", 0.025 / HELD * PARTITIONS)
-            .withLoad("warmup", 570)
-            .withLoad("seconds", 30 + AFTERMATH_SECONDS)
+            .withLoad("warmup", 600 - AFTERMATH_SECONDS)
+            .withLoad("seconds", 2 * AFTERMATH_SECONDS)
             .withSetting("partitions", PARTITIONS)
             .withSetting("param", "N=1024")
             .withSetting("memory-limit", "16GiB")
@@ -40,7 +40,7 @@ final class WideNode {
             .withSetting("checkpoint-age", "20s")
             .arranged(WideNode::arrange)
             .acting((stage, scratch) -> {
-                stage.sleepUntil(Math.min(30, stage.seconds() / 4.0));
+                stage.sleepUntil(Math.max(stage.seconds() - AFTERMATH_SECONDS, stage.seconds() / 2));
                 String id = scratch.cluster().nodes().getLast().id();
                 stage.note(describe(Faults.status(stage), id));
                 Faults.destroy(stage, scratch, List.of(id));
