@@ -14,7 +14,7 @@ import javax.xml.stream.XMLStreamException;
  * @param limit a service level to draw across it, or 0
  */
 record Chart(String title, String stepUnit, double limit, List<Line> lines) {
-    static final int LEFT = 70;
+    static final int LEFT = 84;
     static final int WIDTH = 760;
     static final int HEIGHT = 150;
 
