@@ -134,10 +134,12 @@ final class Ordeal {
         return world.chance(0.5) ? cut : new ModelMachine.Disk(Ledger.EMPTY, true, cut.seats());
     }
 
-    /** Before the first commit there is no cluster to keep, and with all five seeds wiped a new one is right. */
+    /** Before the first commit there is no cluster to keep, and once no seed has a trace of it a new one is right. */
     private boolean mayHarm(ModelMachine machine) {
         if (world.history().isEmpty()) return false;
-        if (!withinPromise) return !machine.equals(world.machines.getFirst());
+        ModelMachine spared = world.machines.getFirst();
+        if (!withinPromise)
+            return !machine.equals(spared) && spared.disk.ledger().known().exists();
         if (harmed.size() < 2) harmed.add(machine);
         return harmed.contains(machine);
     }
