@@ -66,7 +66,7 @@ public final class IngestCommand extends DataCommand {
     private void send(Tidetable client, Spool spool, String stream, long committed) throws IOException {
         try {
             // A name that the user chose says nothing of the content, so all is sent for the cluster to compare.
-            spool.sendEvents(client, stream, streamName != null ? 0 : committed);
+            spool.sendEvents(client, stream, streamName != null ? 0 : committed, committed);
         } catch (ConflictException e) {
             throw new IOException(
                     "stream '" + stream + "' holds other events (its next offset is " + e.nextOffset() + "): "

@@ -66,8 +66,8 @@ final class Spool implements AutoCloseable {
     }
 
     /** Sends the records from that one on, as one stream with the same offsets, and returns once all are committed. */
-    void sendEvents(Tidetable client, String stream, long from) throws IOException {
-        send(client, List.of(ProducerOptions.of(source.name()).withStream(stream, from)));
+    void sendEvents(Tidetable client, String stream, long from, long committed) throws IOException {
+        send(client, List.of(ProducerOptions.of(source.name()).withStream(stream, from)), committed);
     }
 
     /**
@@ -87,10 +87,11 @@ final class Spool implements AutoCloseable {
                         .mapToObj(i -> ProducerOptions.of(source.name())
                                 .withStream(streams.get(i), Futures.await(positions.get(i)))
                                 .withPendingBytes(ROW_STREAM_BYTES))
-                        .toList());
+                        .toList(),
+                0);
     }
 
-    private void send(Tidetable client, List<ProducerOptions> streams) throws IOException {
+    private void send(Tidetable client, List<ProducerOptions> streams, long committed) throws IOException {
         DataInputStream in = new DataInputStream(Channels.newInputStream(file.position(0)));
         List<Lane> lanes = new ArrayList<>();
         try (Progress progress = Progress.ofRecords(
@@ -100,7 +101,8 @@ final class Spool implements AutoCloseable {
                                 .mapToLong(ProducerOptions::firstOffset)
                                 .sum())) {
             for (ProducerOptions stream : streams)
-                lanes.add(new Lane(client, stream.withOnCommit(mark -> progress.add(mark.to() - mark.from()))));
+                lanes.add(new Lane(
+                        client, stream.withOnCommit(mark -> progress.add(mark.to() - mark.from())), committed));
             for (long read = 0; read < records; ) {
                 byte[] bytes = new byte[in.readInt()];
                 in.readFully(bytes);

@@ -84,13 +84,17 @@ class DataCommandsTest {
 
     @Test
     void aStreamThatWasCutShortGoesOnAndOneThatDiffersIsRefused() throws IOException {
-        run("ingest", file(payment("cut", 1)), "--stream", "named").json();
-        run("ingest", file(payment("cut", 1) + payment("cut", 2)), "--stream", "named")
-                .json();
-        assertThat(run("ingest", file(payment("cut", 7) + payment("cut", 2) + payment("cut", 9)), "--stream", "named")
+        String start = payment("cut", 1).repeat(200_000);
+        run("ingest", file(start), "--stream", "named").json();
+        run("ingest", file(start + payment("cut", 2)), "--stream", "named").json();
+        assertThat(run(
+                                "ingest",
+                                file(start.replaceFirst("1", "7") + payment("cut", 2) + payment("cut", 9)),
+                                "--stream",
+                                "named")
                         .error())
                 .contains("holds other events");
-        assertThat(row("cut").get("sum").asInt()).isEqualTo(3);
+        assertThat(row("cut").get("sum").asInt()).isEqualTo(200_002);
     }
 
     @Test
