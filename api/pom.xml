@@ -11,4 +11,13 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
+  <dependencies>
+    <!-- Inherited from the parent, and not to be passed on to jobs. -->
+    <dependency>
+      <groupId>org.jspecify</groupId>
+      <artifactId>jspecify</artifactId>
+      <version>1.0.0</version>
+      <scope>provided</scope>
+    </dependency>
+  </dependencies>
 </project>

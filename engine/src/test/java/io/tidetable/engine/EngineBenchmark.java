@@ -35,7 +35,7 @@ public final class EngineBenchmark {
             NODES = Math.max(1, 5 / SHRINK),
             VIDEOS = 1_000_000 / SHRINK,
             RANGE = 25_000 / SHRINK;
-    private static final int EPOCHS = Integer.getInteger("epochs", 30), REPLAYED = 5;
+    private static final int EPOCHS = Integer.getInteger("epochs", 30), REPLAYED = 5 * SHRINK;
 
     private final SplittableRandom random = new SplittableRandom();
     private final Map<String, Long> nanos = new LinkedHashMap<>();
@@ -106,9 +106,13 @@ public final class EngineBenchmark {
     private void recover() {
         long checkpoint = epoch;
         Map<Integer, List<byte[]>> chunks = new HashMap<>();
-        for (int p = 0; p < PARTITIONS; p += NODES) {
-            Rows.Cursor cursor = rows[p].checkpoint(0, checkpoint);
-            chunks.put(p, time("checkpoint", () -> Rig.drain(cursor, 1 << 20)));
+        // Only the last pass counts: the first ones warm up the compiler.
+        for (int pass = 0; pass < 4; pass++) {
+            nanos.clear();
+            for (int p = 0; p < PARTITIONS; p += NODES) {
+                Rows.Cursor cursor = rows[p].checkpoint(0, checkpoint);
+                chunks.put(p, time("checkpoint", () -> Rig.drain(cursor, 1 << 20)));
+            }
         }
         Map<String, Long> before = Map.copyOf(nanos);
         List<Rig.Lineage> since = new ArrayList<>();

@@ -12,7 +12,9 @@ import io.tidetable.api.Schema;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
+import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -137,6 +139,28 @@ class RuntimeTest {
             rig.deploy(writing(Context::epoch));
             rig.commit();
             assertThat(rig.engine.problems()).isEmpty();
+        }
+    }
+
+    @Test
+    void keysThatShareTheirIndexHashStayApart() {
+        Map<Integer, String> byHash = new HashMap<>();
+        String first = null;
+        String second = null;
+        for (int i = 0; first == null; i++) {
+            second = "key-" + i;
+            first = byHash.put((int) Partitioning.hash(Packing.utf8(second), 0, second.length()), second);
+        }
+        try (Rig rig = new Rig(writing(Context::epoch), 1, 1)) {
+            rig.send("events", Packing.pack(first)).commit();
+            rig.send("events", Packing.pack(second), Packing.pack(first)).abortAfter(1);
+            assertThat(rig.read("rows", second)).isNull();
+            rig.send("events", Packing.pack(second)).commit();
+            Map<String, List<Object>> scanned = new HashMap<>();
+            for (byte[] page : Rig.drain(rig.rows[0].scan(1, 3, 0), 1)) rig.addPage("rows", page, scanned);
+            assertThat(scanned).isEqualTo(Map.of(first, List.of(1L), second, List.of(3L)));
+            rig.update("rows", first).commit();
+            assertThat(rig.scan("rows", rig.committed)).containsOnlyKeys(second);
         }
     }
 

@@ -114,7 +114,8 @@ public final class Bytes {
         return Arrays.copyOf(array, size);
     }
 
-    private void reserve(int count) {
+    /** Makes room for that many more bytes. */
+    public void reserve(int count) {
         if (array.length - size < count) grow(count);
     }
 

@@ -34,7 +34,7 @@ final class CheckpointCursor implements Rows.Cursor {
         this.partition = partition;
         this.since = since;
         this.epoch = epoch;
-        this.walk = new TableWalk(epoch);
+        this.walk = new TableWalk(since == 0 ? -1 : since, epoch);
     }
 
     @Override
@@ -61,7 +61,7 @@ final class CheckpointCursor implements Rows.Cursor {
     private void add(long row, Bytes out) {
         int form = Version.form(row);
         boolean deleted = Version.isTombstone(form);
-        if (since == 0 ? deleted : Version.epoch(row) <= since) return;
+        if (since == 0 && deleted) return;
         if (out.size() == 0) out.addVarint(FORMAT);
         int kind = deleted ? DELETED : (form & Version.MARKED) != 0 ? EXPIRING : LASTING;
         out.addVarint((long) table * KINDS + kind);

@@ -106,6 +106,14 @@ final class KeyIndex {
         }
     }
 
+    /** Adds the references of all keys with that hash. */
+    void referencesOf(int hash, Longs references) {
+        Segment segment = segmentOf(hash);
+        int probe = hash;
+        for (long entry; (entry = Memory.getLong(segment.slot(probe))) != 0; probe++)
+            if (hash(entry) == hash && (int) entry != 0) references.add((int) entry);
+    }
+
     void insert(int hash, int reference) {
         while (segmentOf(hash).occupied >= segmentOf(hash).mask * 3 / 4) rebuild(hash);
         VarHandle.releaseFence();

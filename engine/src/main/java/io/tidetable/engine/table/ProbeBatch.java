@@ -49,9 +49,16 @@ public final class ProbeBatch {
         return probes[index];
     }
 
-    void touchHeaders(VersionedTable table, Longs entries, int from, int to) {
-        for (int i = from; i < to; i++) addresses[i - from] = table.heap.address((int) entries.get(i));
-        load(to - from, 0);
+    /** Warms the versions of the next entries: their headers, or if {@code whole} their first lines. */
+    void touchVersions(VersionedTable table, Longs entries, int from, boolean whole) {
+        int count = Math.min(SIZE, entries.size() - from);
+        int least = whole ? MOST_BYTES : 1;
+        for (int i = 0; i < count; i++) {
+            int version = (int) entries.get(from + i);
+            addresses[i] = table.heap.address(version);
+            least = Math.min(least, table.heap.capacity(version));
+        }
+        load(count, least - 1);
     }
 
     /** Loads each line from every address up to {@code last} bytes after it. */

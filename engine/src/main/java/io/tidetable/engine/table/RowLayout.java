@@ -64,9 +64,15 @@ final class RowLayout {
         for (int i = 0; i < Version.fieldCount(form); i++) {
             long at = fields + offsets[i];
             FieldType type = shape.type(i);
+            if (type == FieldType.INTEGER) {
+                // Most fields are integers, which are spared the switch and the branches below.
+                long value = Memory.getLong(at);
+                out.addVarint(Packed.zigzag(value));
+                end = value == 0 ? end : out.size();
+                continue;
+            }
             long value = switch (type) {
-                case INTEGER -> Packed.zigzag(Memory.getLong(at));
-                case DOUBLE -> Memory.getLong(at);
+                case INTEGER, DOUBLE -> Memory.getLong(at);
                 case BOOLEAN -> Memory.getByte(at);
                 case CHOICE, STRING, BYTES -> Memory.getInt(at);
                 case FLOATS ->

@@ -18,7 +18,7 @@ final class ScanCursor implements Rows.Cursor {
         this.table = table;
         this.epoch = epoch;
         this.timeMillis = timeMillis;
-        this.walk = new TableWalk(epoch);
+        this.walk = new TableWalk(-1, epoch);
     }
 
     /** Adds one row in the form of {@link Reply.Page}. */

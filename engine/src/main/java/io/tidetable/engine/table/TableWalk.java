@@ -2,7 +2,6 @@ package io.tidetable.engine.table;
 
 import io.tidetable.engine.memory.Bytes;
 import io.tidetable.engine.memory.Longs;
-import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,14 +10,20 @@ final class TableWalk {
     /** Bounds a step that finds little to add, as in a delta of a quiet table. */
     private static final int MOST_KEYS_PER_STEP = 1 << 16;
 
-    private static final int BATCH = 64;
+    private final long since;
 
     private final long epoch;
     private final Longs entries = new Longs();
+
+    /** Entries for the versions to show, with the top bit flipped so that they sort as unsigned. */
+    private final Longs versions = new Longs();
+
     private final ProbeBatch probes = new ProbeBatch();
     private long position;
 
-    TableWalk(long epoch) {
+    /** @param since versions of this epoch or before are left out; -1 for none */
+    TableWalk(long since, long epoch) {
+        this.since = since;
         this.epoch = epoch;
     }
 
@@ -47,32 +52,36 @@ final class TableWalk {
 
     /** Returns the hash at which it stopped. */
     private long visit(VersionedTable table, long end, Bytes out, int bytes, LongConsumer visitor) {
-        long[] rows = new long[entries.size()];
+        long size = findVersions(table);
         long room = (long) bytes - out.size();
-        for (int from = 0; from < rows.length; from += BATCH) {
-            int to = Math.min(rows.length, from + BATCH);
-            probes.touchHeaders(table, entries, from, to);
-            for (int i = from; i < to; i++) {
-                int version = table.asOf((int) entries.get(i), epoch);
-                if (version == 0) continue;
-                rows[i] = table.heap.address(version);
-                room -= table.heap.capacity(version);
-            }
-        }
-        if (room >= 0) {
-            for (long row : rows) if (row != 0) visitor.accept(row);
-            return end;
-        }
-        // Only part may fit, and stopping half way needs the order. Keys with one hash stay together.
-        long[] order = new long[rows.length];
-        for (int i = 0; i < order.length; i++) order[i] = entries.get(i) >>> 32 << 31 | i;
-        Arrays.sort(order);
-        for (int i = 0; i < order.length; i++) {
-            long hash = order[i] >>> 31;
-            if (i > 0 && out.size() >= bytes && hash != order[i - 1] >>> 31) return hash;
-            long row = rows[(int) order[i] & Integer.MAX_VALUE];
-            if (row != 0) visitor.accept(row);
+        out.reserve(Math.clamp(room, 0, Math.clamp(size, 0, Integer.MAX_VALUE)));
+        // If only part may fit, stopping half way needs the order. Keys with one hash stay together.
+        boolean partly = size > room;
+        if (partly) versions.sort();
+        for (int i = 0; i < versions.size(); i++) {
+            if (i % ProbeBatch.SIZE == 0) probes.touchVersions(table, versions, i, true);
+            long hash = unsignedHash(versions.get(i));
+            if (partly && i > 0 && out.size() >= bytes && hash != unsignedHash(versions.get(i - 1))) return hash;
+            visitor.accept(table.heap.address((int) versions.get(i)));
         }
         return end;
+    }
+
+    /** Picks each entry's version, if it is new enough, and returns their size in memory. */
+    private long findVersions(VersionedTable table) {
+        versions.truncate(0);
+        long size = 0;
+        for (int i = 0; i < entries.size(); i++) {
+            if (i % ProbeBatch.SIZE == 0) probes.touchVersions(table, entries, i, false);
+            int version = table.asOf((int) entries.get(i), epoch);
+            if (version == 0 || Version.epoch(table.heap.address(version)) <= since) continue;
+            versions.add(KeyIndex.entry(KeyIndex.hash(entries.get(i)), version) ^ Long.MIN_VALUE);
+            size += table.heap.capacity(version);
+        }
+        return size;
+    }
+
+    private static long unsignedHash(long version) {
+        return (version ^ Long.MIN_VALUE) >>> 32;
     }
 }

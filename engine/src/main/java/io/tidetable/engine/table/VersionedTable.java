@@ -6,9 +6,7 @@ import io.tidetable.engine.memory.Memory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * One table in one partition: each key has a chain of versions, newest first.
@@ -104,17 +102,17 @@ final class VersionedTable {
     void abort(long epoch) {
         if (current.epoch != epoch) return;
         Longs heads = new Longs();
-        for (long from = 0; from < KeyIndex.HASH_LIMIT; ) from = index.collect(from, KeyIndex.HASH_LIMIT, heads);
-        Set<Integer> written = new HashSet<>();
-        for (int i = 0; i < current.entries.size(); i++) written.add(KeyIndex.hash(current.entries.get(i)));
-        for (int i = 0; i < heads.size(); i++) {
-            int hash = KeyIndex.hash(heads.get(i));
-            int head = (int) heads.get(i);
-            long row = heap.address(head);
-            if (!written.contains(hash) || Version.epoch(row) != epoch) continue;
-            int previous = Version.previous(row);
-            rows += (previous == 0 ? 0 : weight(heap.address(previous))) - weight(row);
-            swap(hash, head, previous);
+        for (int i = 0; i < current.entries.size(); i++) {
+            int hash = KeyIndex.hash(current.entries.get(i));
+            index.referencesOf(hash, heads);
+            while (!heads.isEmpty()) {
+                int head = (int) heads.removeLast();
+                long row = heap.address(head);
+                if (Version.epoch(row) != epoch) continue;
+                int previous = Version.previous(row);
+                rows += (previous == 0 ? 0 : weight(heap.address(previous))) - weight(row);
+                swap(hash, head, previous);
+            }
         }
         current.entries.truncate(0);
         sweeper.lookAgain();
