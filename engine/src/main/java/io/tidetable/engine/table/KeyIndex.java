@@ -106,12 +106,12 @@ final class KeyIndex {
         }
     }
 
-    /** Adds the references of all keys with that hash. */
-    void referencesOf(int hash, Longs references) {
+    /** Adds the entries of all keys with that hash. */
+    void entriesOf(int hash, Longs entries) {
         Segment segment = segmentOf(hash);
         int probe = hash;
         for (long entry; (entry = Memory.getLong(segment.slot(probe))) != 0; probe++)
-            if (hash(entry) == hash && (int) entry != 0) references.add((int) entry);
+            if (hash(entry) == hash && (int) entry != 0) entries.add(entry);
     }
 
     void insert(int hash, int reference) {

@@ -104,7 +104,7 @@ final class VersionedTable {
         Longs heads = new Longs();
         for (int i = 0; i < current.entries.size(); i++) {
             int hash = KeyIndex.hash(current.entries.get(i));
-            index.referencesOf(hash, heads);
+            index.entriesOf(hash, heads);
             while (!heads.isEmpty()) {
                 int head = (int) heads.removeLast();
                 long row = heap.address(head);
