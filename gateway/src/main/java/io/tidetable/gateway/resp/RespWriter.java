@@ -7,6 +7,7 @@ import io.tidetable.gateway.serve.Failure;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import tools.jackson.core.io.NumberOutput;
 
 /** Builds one reply, in RESP2 or RESP3. */
 final class RespWriter implements Answer {
@@ -66,11 +67,7 @@ final class RespWriter implements Answer {
     RespWriter value(Object value) {
         return switch (value) {
             case byte[] raw -> bulk(raw);
-            case float[] floats -> {
-                StringBuilder text = new StringBuilder(4 * floats.length + 2).append('[');
-                for (int i = 0; i < floats.length; i++) (i == 0 ? text : text.append(',')).append(floats[i]);
-                yield bulk(text.append(']').toString());
-            }
+            case float[] floats -> bulk(vector(floats));
             default -> bulk(value.toString());
         };
     }
@@ -96,6 +93,18 @@ final class RespWriter implements Answer {
     @Override
     public void write(ChannelHandlerContext context) {
         var _ = context.write(context.alloc().ioBuffer(size).writeBytes(bytes, 0, size));
+    }
+
+    private static byte[] vector(float[] floats) {
+        byte[] text = new byte[2 + floats.length * (NumberOutput.MAX_FLOAT_BYTES + 1)];
+        int end = 0;
+        text[end++] = '[';
+        for (float element : floats) {
+            if (end > 1) text[end++] = ',';
+            end = NumberOutput.outputFloat(element, text, end);
+        }
+        text[end++] = ']';
+        return Arrays.copyOf(text, end);
     }
 
     private RespWriter line(char type, String text) {

@@ -1,0 +1,53 @@
+# HTTP and the Redis protocol: order, sessions and cost
+
+Both protocols are thin layers on the Java client, with one client for each account and network thread. The gateway holds no
+secret of its own: it shows the cluster the caller's credentials, so the update log names the caller.
+
+## Pipelined commands
+
+Running a connection's commands one at a time is simplest, but Lettuce and ioredis put a whole service on one connection, which
+would then get one read for each round trip to an owner. Running them side by side breaks two things:
+
+- A read could overtake an update of its row. So a command waits for earlier ones that share a row, if either writes.
+- Two reads go to different owners, and the later one can return the earlier epoch. Each is right alone, but in reply order
+  the epochs go backward. The pipeline checks this when it writes, and runs the outdated reads again.
+
+## A new Redis connection
+
+It cannot say what its client saw before, so it starts with the client's `sync`. On an idle cluster a one-shot `redis-cli` read
+took 0.25 to 0.49 s for that. The wait starts at connect time, so a pool pays it while it is idle.
+
+An account that cannot update needs only the newest epoch, not the wait. The one cheap source of that number is `status`, and a
+deposed controller can answer it with an old epoch. So such accounts wait too, until the control log offers a checked read.
+
+## Refusing without closing
+
+The first decoder closed the connection after an oversized command. A client that is still sending may then miss the error, and
+one that resends after a lost connection would do so for ever. Now the command is refused at once and its bytes are dropped.
+For the same kind of reason `MULTI` succeeds and `EXEC` aborts: refusing `MULTI` would let the commands behind it run.
+
+## Where the time goes
+
+All figures here are single runs of five nodes on a shared, heavily loaded 32-core virtual machine, so only large differences count.
+
+At first all connections of one name shared one session on one thread's client. That thread had 151 of the gateway's 167 profile
+samples, and reads on the other thread paid two wake-ups. `Session.through` now shares the state and not the thread.
+
+A Redis read of a whole row then cost about 22 µs in the gateway and 9 µs at the owner, 40% of it in the kernel. The guess was
+that fewer, fuller packets would remove much of that. Two ways were tried:
+
+| 100,000 Redis reads/s beside a quarter of Tidewater, eight cores | cores in the gateway | cores in the nodes' client ports |
+| --- | --- | --- |
+| two threads a node | 2.16 | 1.18 |
+| one thread | 2.26 | 1.45 |
+| one thread, calls to owners held for 1 ms | 2.18 | 1.38 |
+
+| a busy thread rests between rounds (experiments/gateway-rounds), no other load | no rest | 0.5 ms | 1 ms |
+| --- | --- | --- | --- |
+| gateway cores for 100,000 Redis reads/s | 2.48, 2.14 | 2.14 | 2.02 |
+| gateway cores for 50,000 HTTP reads/s | 2.51, 2.41 | 2.41 | 2.27 |
+| reads/s from `wrk` with 16 connections to one node | 26,500 | 12,400 | 14,400 |
+| the same with 64 | 39,200 | 24,500 | 18,800 |
+
+The guess was wrong for this machine, probably because threads that wait for a core already find several requests each time they
+run. Resting saves little more than the noise, and halves the rate of callers that wait for each answer. Neither is in the product.
