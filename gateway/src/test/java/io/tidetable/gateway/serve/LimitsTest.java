@@ -115,22 +115,6 @@ class LimitsTest {
     }
 
     @Test
-    void largeRepliesThatWaitTheirTurnFillTheirBudgetWithoutStoppingSmallOnes() throws IOException {
-        gateway.post(ROW, "{\"set\": {\"note\": \"" + "x".repeat(499_000) + "\"}}");
-        CompletableFuture<Reply> released = new CompletableFuture<>();
-        gateway.node.interceptor =
-                request -> request instanceof Request.Read read && read.key()[0] == 'b' ? released.join() : null;
-
-        for (int i = 0; i < 5; i++)
-            send(gateway.respPort(), "EXISTS viewers:b\r\n" + "HGETALL viewers:a\r\n".repeat(127));
-        await().atMost(LONG)
-                .until(() -> gateway.get("/v1/tables/viewers/rows/a").status() == 503);
-
-        assertThat(gateway.get("/v1/tables/viewers/rows/c").status()).isEqualTo(404);
-        released.complete(null);
-    }
-
-    @Test
     void pastTheLimitOnConnectionsComesARefusal() throws IOException {
         for (int i = 0; i < GatewayLimits.CONNECTIONS; i++) sockets.add(TestGateway.open(gateway.httpPort()));
         await().atMost(LONG).until(() -> gateway.gauge("connections") == GatewayLimits.CONNECTIONS);

@@ -1,0 +1,93 @@
+package io.tidetable.gateway.serve;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class PipelineTest {
+    private static final int LARGE = GatewayLimits.SMALL_REPLY_BYTES + 1;
+
+    private final Budgets budgets = new Budgets(new Budget(100), new Budget(0), new Budget(2L * LARGE), new Budget(0));
+    private final Intake intake = new Intake();
+    private final EmbeddedChannel channel = new EmbeddedChannel(
+            intake, new Pipeline(intake, budgets, new RequestMeters(new SimpleMeterRegistry(), "test")));
+    private final List<String> written = new ArrayList<>();
+    private int released;
+
+    @Test
+    void largeAnswersThatWaitTheirTurnFillTheirBudgetWithoutStoppingSmallOnes() {
+        CompletableFuture<Answer> slow = submit();
+        for (String name : List.of("a", "b", "c")) submit().complete(answer(name, LARGE));
+        submit().complete(answer("small", 1));
+        assertThat(written).isEmpty();
+
+        slow.complete(answer("slow", 1));
+
+        assertThat(written).containsExactly("slow", "a", "b", "busy", "small");
+        assertThat(budgets.largeReplies().used()).isZero();
+    }
+
+    @Test
+    void aClosedConnectionGivesEverythingBackOnceItsCallsEnd() {
+        CompletableFuture<Answer> slow = submit();
+        submit().complete(answer("a", LARGE));
+
+        channel.close().syncUninterruptibly();
+        slow.complete(answer("slow", LARGE));
+
+        assertThat(written).isEmpty();
+        assertThat(released).isEqualTo(2);
+        assertThat(List.of(budgets.largeReplies(), budgets.inFlight())).allMatch(budget -> budget.used() == 0);
+    }
+
+    private Answer answer(String name, int sizeBytes) {
+        return new Answer() {
+            @Override
+            public void write(ChannelHandlerContext context) {
+                written.add(name);
+            }
+
+            @Override
+            public int sizeBytes() {
+                return sizeBytes;
+            }
+        };
+    }
+
+    private CompletableFuture<Answer> submit() {
+        CompletableFuture<Answer> outcome = new CompletableFuture<>();
+        channel.pipeline().context(intake).fireChannelRead(new Call() {
+            @Override
+            public Footprint footprint() {
+                return Footprint.NOTHING;
+            }
+
+            @Override
+            public Operation operation() {
+                return Operation.READ;
+            }
+
+            @Override
+            public CompletableFuture<Answer> start() {
+                return outcome;
+            }
+
+            @Override
+            public Answer failed(Failure failure) {
+                return answer(failure.kind().code(), 1);
+            }
+
+            @Override
+            public void release() {
+                released++;
+            }
+        });
+        return outcome;
+    }
+}
