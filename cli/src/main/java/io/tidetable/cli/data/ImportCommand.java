@@ -29,7 +29,7 @@ public final class ImportCommand extends DataCommand {
         try (Spool spool = new Spool(client.source(Catalog.IMPORT_PREFIX + table))) {
             options.read(file, input -> new JsonLinesReader(lines::add, spool, remarks).read(input.text()));
             // Fresh streams, since importing a file again must put its rows back.
-            spool.sendRows(client, "import-" + UUID.randomUUID());
+            spool.sendRows(client, "import-" + UUID.randomUUID(), true);
             report(
                     "imported " + spool.records() + " rows into " + table
                             + (remarks.skipped() == 0 ? "" : "; skipped " + remarks.skipped() + " bad lines"),

@@ -43,7 +43,7 @@ public final class IngestCommand extends DataCommand {
                 sourceName != null ? sourceName : onlySource(client.map().catalog()));
         Remarks remarks = options.remarks(this::remark);
         try (Spool spool = new Spool(source)) {
-            String hash = options.read(file, input -> read(input, options.json(remarks), spool, remarks));
+            String hash = options.readAndHash(file, input -> read(input, options.json(remarks), spool, remarks));
             String stream = streamName != null
                     ? streamName
                     : file.equals(Input.STANDARD) ? "stdin-" + UUID.randomUUID() : "file-" + hash;

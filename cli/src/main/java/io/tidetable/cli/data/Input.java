@@ -28,14 +28,19 @@ final class Input implements AutoCloseable {
     private final MessageDigest digest = sha256();
     private final BufferedInputStream text;
 
-    /** @param encoding that of a file without a byte-order mark */
-    Input(String file, Charset encoding) throws IOException {
+    /**
+     * @param encoding that of a file without a byte-order mark
+     * @param hashed whether {@link #contentHash} is wanted; it takes much of the reading thread's time
+     */
+    Input(String file, Charset encoding, boolean hashed) throws IOException {
         Path path = Path.of(file);
         if (Files.isDirectory(path)) throw new IOException(file + " is a folder, not a file");
         InputStream raw = file.equals(STANDARD) ? System.in : Files.newInputStream(path);
         progress = Progress.ofBytes("Checking", Files.isRegularFile(path) ? Files.size(path) : Progress.UNKNOWN);
+        var content = new DigestInputStream(unzipped(new Counted(raw, progress)), digest);
+        content.on(hashed);
         BOMInputStream marked = BOMInputStream.builder()
-                .setInputStream(new DigestInputStream(unzipped(new Counted(raw, progress)), digest))
+                .setInputStream(content)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
         Charset charset = marked.hasBOM() ? Charset.forName(marked.getBOMCharsetName()) : encoding;

@@ -40,9 +40,18 @@ final class InputOptions {
         return ignoreUnknown ? EventJson.ignoringUnknown(remarks::unknownField) : EventJson.strict();
     }
 
-    /** Returns the content's hash. A failure names the file. */
-    String read(String file, Reading reading) throws IOException {
-        try (Input input = new Input(file, encoding)) {
+    /** A failure names the file. */
+    void read(String file, Reading reading) throws IOException {
+        read(file, false, reading);
+    }
+
+    /** Returns the content's hash. */
+    String readAndHash(String file, Reading reading) throws IOException {
+        return read(file, true, reading);
+    }
+
+    private String read(String file, boolean hashed, Reading reading) throws IOException {
+        try (Input input = new Input(file, encoding, hashed)) {
             reading.read(input);
             return input.contentHash();
         } catch (RefusedException e) {

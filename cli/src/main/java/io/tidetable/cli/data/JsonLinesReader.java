@@ -52,7 +52,7 @@ final class JsonLinesReader {
                 int end = more ? afterLastLine(chunk) : filled;
                 long firstLine = line;
                 underWay.add(CompletableFuture.supplyAsync(() -> pack(chunk, end, firstLine), pool));
-                line += countLines(chunk, end);
+                line += Lines.count(chunk, end);
                 rest = Arrays.copyOfRange(chunk, end, filled);
                 boolean tooLong = rest.length > LINE_BYTES;
                 while (underWay.size() > (more && !tooLong ? 2 * THREADS : 0))
@@ -83,11 +83,5 @@ final class JsonLinesReader {
         int end = chunk.length;
         while (end > 0 && chunk[end - 1] != '\n') end--;
         return end;
-    }
-
-    private static int countLines(byte[] chunk, int end) {
-        int lines = 0;
-        for (int i = 0; i < end; i++) lines += chunk[i] == '\n' ? 1 : 0;
-        return lines;
     }
 }

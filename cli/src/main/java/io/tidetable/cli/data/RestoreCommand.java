@@ -57,7 +57,7 @@ public final class RestoreCommand extends DataCommand {
         try {
             for (int i = 0; i < manifest.tables().size(); i++)
                 check(client, manifest.tables().get(i), BackupManifest.tableFile(folder, i), spools);
-            for (Spool spool : spools) spool.sendRows(client, stream);
+            for (Spool spool : spools) spool.sendRows(client, stream, false);
         } finally {
             for (Spool spool : spools) spool.close();
         }

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
@@ -74,12 +75,12 @@ final class Spool implements AutoCloseable {
      * Sends the rows of an import, as several streams through different nodes, each going on from its position. A key
      * keeps to one stream, so its last line wins.
      */
-    void sendRows(Tidetable client, String streamPrefix) throws IOException {
+    void sendRows(Tidetable client, String streamPrefix, boolean fresh) throws IOException {
         List<String> streams = IntStream.range(0, ROW_STREAMS)
                 .mapToObj(i -> streamPrefix + "-" + i)
                 .toList();
         var positions = streams.stream()
-                .map(stream -> client.position(source.name(), stream))
+                .map(stream -> fresh ? CompletableFuture.completedFuture(0L) : client.position(source.name(), stream))
                 .toList();
         send(
                 client,

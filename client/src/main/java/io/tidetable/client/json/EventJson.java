@@ -92,11 +92,19 @@ public final class EventJson {
         int count = 0;
         for (JsonToken token; (token = in.nextToken()) != JsonToken.END_ARRAY; count++) {
             if (count == floats.length) throw Values.wrongType(field, "a longer list");
+            if (token == JsonToken.VALUE_NUMBER_FLOAT && isZero(in)) continue;
             floats[count] = token.isNumeric() ? in.getFloatValue() : (float) nonFinite(in, field);
             if (token.isNumeric() && Float.isInfinite(floats[count]))
                 throw Values.wrongType(field, "a list with " + in.getString());
         }
         return count == floats.length ? floats : Arrays.copyOf(floats, count);
+    }
+
+    /** Vectors are mostly zeros, and parsing a float is slow. */
+    private static boolean isZero(JsonParser in) {
+        int at = in.getStringOffset();
+        char[] text = in.getStringCharacters();
+        return in.getStringLength() == 3 && text[at] == '0' && text[at + 2] == '0';
     }
 
     private static double nonFinite(JsonParser in, Catalog.Field field) {

@@ -1,5 +1,7 @@
 package io.tidetable.client.json;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tidetable.client.RefusedException;
 import java.util.function.Consumer;
 
@@ -10,15 +12,18 @@ public final class Lines {
         void line(int from, int to);
     }
 
+    private static final byte LINE_FEED = '\n';
+
     private Lines() {}
 
     /** Visits each line that is not blank, and hands each refusal on with the line's number in its message. */
     public static void forEach(
             byte[] text, int from, int to, long firstLine, Visitor visitor, Consumer<RefusedException> onRefusal) {
+        ByteBuf bytes = Unpooled.wrappedBuffer(text);
         long line = firstLine;
         for (int start = from; start < to; line++) {
-            int end = start;
-            while (end < to && text[end] != '\n') end++;
+            int feed = bytes.indexOf(start, to, LINE_FEED);
+            int end = feed < 0 ? to : feed;
             while (start < end && (text[start] == ' ' || text[start] == '\t' || text[start] == '\r')) start++;
             try {
                 if (start < end) visitor.line(start, end);
@@ -27,6 +32,14 @@ public final class Lines {
             }
             start = end + 1;
         }
+    }
+
+    /** The number of line feeds before that position. */
+    public static int count(byte[] text, int to) {
+        ByteBuf bytes = Unpooled.wrappedBuffer(text);
+        int lines = 0;
+        for (int at = 0; at < to && (at = bytes.indexOf(at, to, LINE_FEED)) >= 0; at++) lines++;
+        return lines;
     }
 
     public static RefusedException atLine(long line, RefusedException cause) {
