@@ -123,7 +123,7 @@ final class Pipeline {
         }
         if (!sent.isEmpty()) {
             if (!dispatcher.view().members().contains(node)) moveOn(node + " left the cluster");
-            else if (hedge.due(now - sent.getFirst().sentNanos, now)) {
+            else if (hedge.due(now - Math.max(sent.getFirst().sentNanos, progressNanos), now)) {
                 hedges.increment();
                 moveOn(node + " was late");
             }

@@ -35,7 +35,7 @@ final class Barrier {
         COMMITTING
     }
 
-    /** A member that reports later than this share of the interval is left to the next epoch. */
+    /** A member that reports this share of an interval later than most is left to the next epoch. */
     private static final int GRACE_DIVISOR = 5;
 
     private static final int HOT_KEYS = 8;
@@ -55,6 +55,7 @@ final class Barrier {
     private long tick;
     private long dueNanos;
     private long tickNanos;
+    private long closingNanos;
     private long openNanos;
     private long preparedNanos;
 
@@ -75,8 +76,7 @@ final class Barrier {
         if (phase == Phase.WAITING && now >= dueNanos && state.layout().settled()) {
             gather(now);
         } else if (phase == Phase.GATHERING
-                && (reports.size() == state.members().size()
-                        || now - tickNanos >= state.intervalNanos() / GRACE_DIVISOR)) {
+                && (reports.size() == state.members().size() || now >= closingNanos)) {
             open(now);
         }
     }
@@ -91,12 +91,16 @@ final class Barrier {
         reports.clear();
         var message = new ToRunner.Tick(++tick, state.version());
         state.members().forEach(member -> office.send(member.peer(), message));
-        office.after(state.intervalNanos() / GRACE_DIVISOR, wake);
+        closingNanos = now + 2 * state.intervalNanos();
         office.after(dueNanos - now, wake);
     }
 
     void reported(Peer from, ToController.Report report) {
-        if (phase == Phase.GATHERING && report.tick() == tick) reports.put(from, report);
+        if (phase != Phase.GATHERING || report.tick() != tick) return;
+        reports.put(from, report);
+        if (reports.size() != state.members().size() / 2 + 1) return;
+        closingNanos = office.now() + state.intervalNanos() / GRACE_DIVISOR;
+        office.after(state.intervalNanos() / GRACE_DIVISOR, wake);
     }
 
     private void open(long now) {

@@ -164,6 +164,10 @@ public final class Intake {
         reportIfRouted();
         if (this.tick == null) return;
         context.host().after(ROUTING_GRACE.toNanos(), () -> {
+            // Under overload, epochs that took no input would only keep the workers from routing it.
+            if (tick.equals(this.tick) && sealed.stream().anyMatch(attempt -> attempt.sent != null)) report(tick);
+        });
+        context.host().after(state.intervalNanos() / 2, () -> {
             if (tick.equals(this.tick)) report(tick);
         });
     }
