@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** What scenarios do to a cluster, each noting what it did and when the cluster had got over it. */
@@ -66,12 +67,21 @@ final class Faults {
         Process cycle = new ProcessBuilder("bash", "-c", DUTY_CYCLE, "duty-cycle", Long.toString(node.pid())).start();
         try {
             stage.note(node.id() + " runs a tenth of the time");
+            noteBy(stage, untilSecond, node.id() + " is marked slow", status -> isIn(status, node.id(), "slow"));
+            noteBy(stage, untilSecond, node.id() + " owns no partition", status -> owned(status, node.id()) == 0);
             stage.sleepUntil(untilSecond);
         } finally {
             cycle.getOutputStream().close();
         }
         cycle.waitFor();
         stage.note(node.id() + " is at full speed again, and owns " + owned(status(stage), node.id()) + " partitions");
+    }
+
+    /** Notes the moment at which the condition holds, if that comes before the given second. */
+    private static void noteBy(Stage stage, double second, String text, Predicate<Status> condition)
+            throws InterruptedException {
+        if (condition.test(stage.awaitStatus(text, LIMIT, status -> condition.test(status) || stage.second() > second)))
+            stage.note(text);
     }
 
     /** Stops a node with SIGTERM, so that it hands its partitions over, and waits until it is back. */
