@@ -3,7 +3,6 @@ package io.tidetable.storage;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.PieceId;
 import io.tidetable.core.port.PieceStore;
-import io.tidetable.storage.memory.MemoryDisk;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

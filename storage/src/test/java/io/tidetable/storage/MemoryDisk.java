@@ -1,6 +1,5 @@
-package io.tidetable.storage.memory;
+package io.tidetable.storage;
 
-import io.tidetable.storage.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -14,10 +13,10 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * A disk for tests and the simulator, as unkind as {@link Disk} allows. It outlives {@link #close}, so storage can be
+ * A disk as unkind as {@link Disk} allows. It outlives {@link #close}, so storage can be
  * opened on it again. For one thread.
  */
-public final class MemoryDisk implements Disk {
+final class MemoryDisk implements Disk {
     private final RandomGenerator random;
     private final int blockBytes;
     private NavigableMap<String, MemoryFile> files = new TreeMap<>();
@@ -27,13 +26,13 @@ public final class MemoryDisk implements Disk {
     private long changesUntilFailure = -1;
     private boolean broken;
 
-    public MemoryDisk(RandomGenerator random, int blockBytes) {
+    MemoryDisk(RandomGenerator random, int blockBytes) {
         this.random = random;
         this.blockBytes = blockBytes;
     }
 
     /** Drops or tears unsynced writes, and undoes some of the folder's unsynced changes. Close the storage first. */
-    public void cutPower() {
+    void cutPower() {
         for (var change : unsyncedChanges) {
             if (random.nextBoolean()) change.accept(durableFiles);
         }
@@ -43,34 +42,34 @@ public final class MemoryDisk implements Disk {
     }
 
     /** Lets that many more writes, syncs and folder changes pass, then fails them all until {@link #repair}. */
-    public void failAfter(long changes) {
+    void failAfter(long changes) {
         changesUntilFailure = changes;
     }
 
     /** Fails any write that would grow the files beyond this, until {@link #repair}. */
-    public void limitTo(long bytes) {
+    void limitTo(long bytes) {
         capacityBytes = bytes;
     }
 
-    public void repair() {
+    void repair() {
         changesUntilFailure = -1;
         broken = false;
         capacityBytes = Long.MAX_VALUE;
     }
 
-    public long usedBytes() {
+    long usedBytes() {
         return files.values().stream().mapToLong(MemoryFile::size).sum();
     }
 
     /** Every file as it reads now. With {@link #restore}, this makes old copies and foreign files. */
-    public NavigableMap<String, byte[]> contents() {
+    NavigableMap<String, byte[]> contents() {
         NavigableMap<String, byte[]> contents = new TreeMap<>();
         files.forEach((name, file) -> contents.put(name, file.content()));
         return contents;
     }
 
     /** Makes these the only files, durably. Close the storage first. */
-    public void restore(Map<String, byte[]> contents) {
+    void restore(Map<String, byte[]> contents) {
         files = new TreeMap<>();
         contents.forEach((name, content) -> files.put(name, new MemoryFile(content)));
         durableFiles = new TreeMap<>(files);
@@ -78,7 +77,7 @@ public final class MemoryDisk implements Disk {
     }
 
     /** Flips a bit of a random file, cuts it short or removes it, and says which. Close the storage first. */
-    public String damage() {
+    String damage() {
         NavigableMap<String, byte[]> contents = contents();
         contents.values().removeIf(content -> content.length == 0);
         if (contents.isEmpty()) return "nothing to damage";

@@ -1,6 +1,5 @@
-package io.tidetable.storage.memory;
+package io.tidetable.storage;
 
-import io.tidetable.storage.Disk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
