@@ -49,7 +49,10 @@ public final class DemoCommand implements Callable<Integer> {
         PrintWriter forPeople = json ? command.commandLine().getErr() : out;
         try (ScratchCluster scratch = new ScratchCluster(ScratchCluster.defaultParent(), Optional.empty())) {
             forPeople.println("Starting five nodes in " + scratch.dir());
-            LocalCluster cluster = scratch.start(LocalCluster.Options.DEFAULTS.with("partitions", 128 * cores));
+            // In so short a run, workers of a low priority would wait for the compilers most of the time.
+            LocalCluster cluster = scratch.start(LocalCluster.Options.DEFAULTS
+                    .with("partitions", 64 * cores)
+                    .with("worker-priority", "normal"));
             forPeople.println(
                     "Dashboard: http://" + cluster.nodes().getFirst().address().http() + "/");
             Report report = new Bench(cluster.clientOptions(), plan, Share.ONLY, forPeople::println)
@@ -61,13 +64,13 @@ public final class DemoCommand implements Callable<Integer> {
         }
     }
 
-    /** Five nodes and the load share the machine, and the first core or so goes to their compilers and collectors. */
+    /** Light, because five nodes and the load share the machine, and their code is not yet compiled. */
     private Plan plan(int cores) {
         return new Plan(
                 Load.STANDARD,
                 ThreadLocalRandom.current().nextLong(1L << 48),
                 new Plan.Keys(30_000 * cores, 3_000 * cores),
-                Plan.Rates.ofScale(0.005 * Math.max(1, cores - 1)),
+                Plan.Rates.ofScale(0.0025 * cores),
                 Plan.Burst.NONE,
                 new Plan.Clients(5, 2 * cores, Math.max(1, cores / 2), 1, 1),
                 WARMUP_SECONDS,
