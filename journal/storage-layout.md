@@ -52,3 +52,8 @@ The limit is 1.75. In the steady run a store with about 470 MB live held 800 MB.
 Seven faults were put in, one at a time, and the property tests failed on each: no sync of the journal at opening,
 none of a piece file, none of the folder after a rename, accepting half a base, reusing a torn generation's number,
 recycling a file that is being read, and reviving a piece that was dropped while it was being moved.
+
+The test of disk use found two real leaks later, both from recycling large files into a store that wanted small ones. A dead
+active file was never sealed, and a file sealed short of its size kept a tail that compaction could not win back. A
+recycled file is now filled to its end, and one over twice the wanted size is deleted. The worst of 3,000 seeds then held 2.0
+times its live bytes, where one had held 2.5.

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -57,22 +58,26 @@ final class Segments {
         liveBytes = active == null ? 0 : active.liveBytes;
         for (Segment segment : sealed) liveBytes += segment.liveBytes;
         long fileBytes = fileBytes();
-        long full = Math.clamp(
-                activeRecycledBytes,
-                fileBytes,
-                Math.min(2 * fileBytes, folder.sizes().fileBytes()));
-        if (active != null && active.pins == 0 && active.end >= full) {
+        long full = Math.clamp(activeRecycledBytes, fileBytes, 2 * fileBytes);
+        boolean largeAndDead = active != null && active.liveBytes == 0 && active.diskBytes > fileBytes;
+        if (active != null && active.pins == 0 && (active.end >= full || largeAndDead)) {
             sealed.add(active);
             active = null;
         }
         sealed.removeIf(segment -> segment.liveBytes == 0 && segment.pins == 0 && spares.add(segment));
-        long spareBytes = diskBytes(spares);
-        while (spareBytes > Math.max(2 * fileBytes, liveBytes / 4)) {
-            Segment surplus = spares.removeLast();
-            spareBytes -= surplus.diskBytes;
+        long spareBytes = 0;
+        for (Iterator<Segment> each = spares.iterator(); each.hasNext(); ) {
+            Segment spare = each.next();
+            // A larger file would be sealed with a dead tail, which no compaction could win back.
+            if (spare.diskBytes <= 2 * fileBytes
+                    && spareBytes + spare.diskBytes <= Math.max(2 * fileBytes, liveBytes / 4)) {
+                spareBytes += spare.diskBytes;
+                continue;
+            }
+            each.remove();
             folder.tasks().run(folder.threads().readers(), () -> {
-                surplus.file().close();
-                folder.disk().delete(surplus.name);
+                spare.file().close();
+                folder.disk().delete(spare.name);
             });
         }
         diskBytes = diskBytes(sealed) + spareBytes + (active == null ? 0 : active.diskBytes);
