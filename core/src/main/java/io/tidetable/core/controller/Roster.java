@@ -38,6 +38,7 @@ final class Roster {
     private final Map<String, Long> signOfLife = new HashMap<>();
     private final Peer predecessor;
     private long lookedNanos;
+    private long heldUpSinceNanos = Long.MAX_VALUE;
     private long horizonNanos;
     private long freshNanos;
     private long horizonEpoch;
@@ -74,6 +75,7 @@ final class Roster {
     void age() {
         long now = office.now();
         long elapsed = Math.min(now - lookedNanos, LONGEST_LOOK_NANOS);
+        heldUpSinceNanos = now - lookedNanos > LONGEST_LOOK_NANOS ? lookedNanos : Long.MAX_VALUE;
         lookedNanos = now;
         contacts.values().forEach(contact -> contact.silentNanos += elapsed);
     }
@@ -87,8 +89,11 @@ final class Roster {
         grant(from, contact, majorityHeardNanos());
     }
 
+    /** P7: what is heard just after a hold-up may have been waiting since its start, and shows no later contact. */
     void alive(String node) {
-        signOfLife.put(node, office.now());
+        long now = office.now();
+        long surelyAfter = now - lookedNanos > LONGEST_LOOK_NANOS ? lookedNanos : now;
+        signOfLife.merge(node, Math.min(surelyAfter, heldUpSinceNanos), Math::max);
     }
 
     /** The members that are dead or have been silent for too long. */
