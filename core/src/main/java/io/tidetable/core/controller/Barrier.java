@@ -6,6 +6,7 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Proposal;
 import io.tidetable.wire.Status;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ final class Barrier {
     private Manifest manifest;
     private CommittedEpoch epoch = new CommittedEpoch(0, 0);
     private List<String> full = List.of();
+    private List<Peer> leftOut = List.of();
     private boolean quiet;
     private long tick;
     private long dueNanos;
@@ -75,10 +77,22 @@ final class Barrier {
         long now = office.now();
         if (phase == Phase.WAITING && now >= dueNanos && state.layout().settled()) {
             gather(now);
-        } else if (phase == Phase.GATHERING
-                && (reports.size() == state.members().size() || now >= closingNanos)) {
+        } else if (phase == Phase.GATHERING && gathered(now)) {
             open(now);
         }
+    }
+
+    /**
+     * A late member is left to the next epoch, but not twice in a row: its input would never get in, and every read
+     * would be stale anyway. Nor is it left behind for an epoch that has nothing else to do.
+     */
+    private boolean gathered(long now) {
+        if (reports.size() == state.members().size() || now >= Math.max(closingNanos, dueNanos)) return true;
+        return now >= closingNanos
+                && leftOut.stream().allMatch(peer -> reports.containsKey(peer) || !state.isMember(peer))
+                && reports.values().stream()
+                        .anyMatch(report ->
+                                report.hasUpdates() || !report.ranges().isEmpty());
     }
 
     private void gather(long now) {
@@ -104,6 +118,10 @@ final class Barrier {
     }
 
     private void open(long now) {
+        leftOut = state.members().stream()
+                .map(Member::peer)
+                .filter(peer -> !reports.containsKey(peer))
+                .toList();
         full = reports.entrySet().stream()
                 .filter(entry -> entry.getValue().full())
                 .map(entry -> entry.getKey().name())
