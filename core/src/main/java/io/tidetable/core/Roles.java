@@ -111,6 +111,7 @@ final class Roles {
         reads.publish();
         updates.reconcile();
         checkpointer.startDue();
+        keeper.audit();
     }
 
     private void heartbeat() {

@@ -36,6 +36,7 @@ public final class Keeper {
     private final Checkpoints[] cleanedFor;
     private final BitSet emptied = new BitSet();
     private long nextTicket;
+    private int audited;
 
     public Keeper(Context context) {
         this.context = context;
@@ -142,6 +143,22 @@ public final class Keeper {
     public boolean holdsWhole(int partition) {
         return History.chain(own(partition), state.checkpoints(partition), 0, state.head(partition), context.self())
                 .isPresent();
+    }
+
+    /**
+     * R13: looks at one more of the partitions that this disk counts as a copy of. The store forgets a piece that it finds
+     * damaged, and nobody else would notice. A restart verifies the whole disk, and has what is missing repaired.
+     */
+    public void audit() {
+        for (int tries = 0; tries < cleanedFor.length; tries++) {
+            audited = (audited + 1) % cleanedFor.length;
+            Placement placement = state.placement(audited);
+            if (!placement.whole().contains(context.self().name())
+                    || !placement.active().peers().contains(context.self())) continue;
+            if (placement.activated() && !holdsWhole(audited))
+                context.host().restart("the history of partition " + audited + " is damaged on this disk");
+            return;
+        }
     }
 
     public boolean diskStalled() {
