@@ -17,6 +17,7 @@ import io.tidetable.simulator.world.Watcher;
 import io.tidetable.simulator.world.World;
 import io.tidetable.storage.Sizes;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
@@ -74,6 +75,51 @@ class ScenariosTest {
         delayLineage(0);
         trial.clients.stop();
         world.timeline.runFor(15 * SECOND);
+    }
+
+    @Test
+    void aControllerThatIsHeldUpAndCutOffGrantsNoLeaseForOldHeartbeats() {
+        work();
+        Server leader = leader();
+        List<Server> others =
+                world.servers.stream().filter(server -> !server.equals(leader)).toList();
+
+        Objects.requireNonNull(leader.incarnation()).holdUp(1800 * MILLI);
+        world.timeline.runFor(300 * MILLI);
+        for (Server other : others) {
+            world.network.cut(leader, other);
+            world.network.cut(other, leader);
+        }
+        world.timeline.runFor(1700 * MILLI);
+
+        assertThat(leader.ready()).isFalse();
+        for (Server other : others) {
+            world.network.mend(leader, other);
+            world.network.mend(other, leader);
+        }
+    }
+
+    @Test
+    void aCopyWhosePiecesAreFoundDamagedIsRepaired() {
+        work();
+        quieten();
+        Server heir = world.serverAt(
+                trial.epochs.state().placement(0).assigned().peers().getLast().address());
+        world.timeline.runFor(5 * SECOND);
+
+        Objects.requireNonNull(heir.incarnation()).pieces().drop(0, _ -> true);
+    }
+
+    @Test
+    void aMemberThatAlwaysReportsLateIsNotLeftOutForEver() {
+        work();
+
+        Server far = world.servers.stream()
+                .filter(server -> !server.equals(leader()))
+                .findFirst()
+                .orElseThrow();
+        far.handicaps.laneDelayNanos[Lane.PROMPT.ordinal()] = 120 * MILLI;
+        world.timeline.runFor(3 * SECOND);
     }
 
     @AfterEach

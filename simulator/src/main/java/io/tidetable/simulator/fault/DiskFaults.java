@@ -113,7 +113,6 @@ final class DiskFaults {
         } else {
             victim.setPaused(true);
             world.timeline.after(world.dice.between(2, 8) * Timeline.SECOND, () -> victim.setPaused(false));
-            world.timeline.after(10 * Timeline.SECOND, victim::cutPower);
         }
         return Fault.NOTHING_TO_UNDO;
     }

@@ -117,6 +117,7 @@ public final class Nemesis implements Watcher {
         healed = true;
         world.network.setHiccupRate(0);
         world.trace.note("healing");
+        losses.gone().forEach(Server::cutPower);
         List.copyOf(active).forEach(this::end);
     }
 

@@ -125,6 +125,7 @@ public final class Server {
     void restart(String reason) {
         world.trace.note(name + " restarts: " + reason);
         world.trace.count(RESTARTS, 1);
+        world.trace.count("restart: " + reason.replaceAll("[0-9]+", "N"), 1);
         endIncarnation();
         ControlMember process = Objects.requireNonNull(member);
         world.timeline.after(world.dice.spread(5 * MILLI, 500 * MILLI), () -> reincarnate(process));
