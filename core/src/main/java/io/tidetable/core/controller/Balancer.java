@@ -50,9 +50,11 @@ final class Balancer {
                 .filter(member ->
                         !member.draining() && !stragglers.slow(member.name()) && heartbeats.containsKey(member.peer()))
                 .toList();
-        if (fit.size() < Trio.SIZE || heartbeats.size() < state.members().size()) return List.of();
+        if (heartbeats.size() < state.members().size()) return List.of();
         Map<Integer, Decision> moves = new TreeMap<>();
+        // A warm-up holds back checkpoints, so it is ended even where no new move is possible.
         promote(heartbeats, fit, moves);
+        if (fit.size() < Trio.SIZE) return List.copyOf(moves.values());
         boolean forLoad = office.tuning().balance();
         new SeatMoves(state, new Seating(state, office.tuning().heirSpread()), fit, forLoad).plan(moves);
         List<Decision.Groom> grooms = new OwnerMoves(state, fit, stragglers.costs())
