@@ -60,7 +60,7 @@ public final class Intake {
         this.hasUpdates = hasUpdates;
     }
 
-    public void submit(Request.Produce request, Caller caller) {
+    public void submit(Request.Produce request, Caller caller, long arrivalNanos) {
         StreamPosition position = state.stream(new StreamId(request.source(), request.stream()));
         Backlog stream = streams.get(position.stream());
         if (stream == null) stream = new Backlog(position, context.tuning().rangeBytes());
@@ -72,7 +72,7 @@ public final class Intake {
         streams.put(position.stream(), stream);
         heldBytes += request.events().length;
         heldBatches++;
-        stream.add(new Submission(request, caller, context.now()), position);
+        stream.add(new Submission(request, caller, arrivalNanos), position);
         route(stream, false);
         if (request.from() < position.next()) answer();
     }

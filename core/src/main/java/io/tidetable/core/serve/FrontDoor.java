@@ -68,7 +68,9 @@ public final class FrontDoor {
         return switch (request) {
             case Request.Produce produce -> {
                 check(produce, view.catalog());
-                yield () -> intake.submit(produce, caller);
+                // P6 counts from now, however long the protocol thread takes to get to it.
+                long arrivalNanos = context.now();
+                yield () -> intake.submit(produce, caller, arrivalNanos);
             }
             case Request.Scan scan -> {
                 require(
