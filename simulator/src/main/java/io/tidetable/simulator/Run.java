@@ -85,6 +85,9 @@ public final class Run {
             return;
         }
         trial.settle(nemesis.gone());
+        if (nemesis.harmNoticed()
+                && world.trace.tally().keySet().stream().anyMatch(what -> what.contains("is damaged")))
+            throw new Violation("R13", "a node found its copy damaged, though its disk had been left alone");
         if (dice.chance(0.25) && nemesis.harmNoticed()) loseTwoDisks(nemesis.gone());
     }
 

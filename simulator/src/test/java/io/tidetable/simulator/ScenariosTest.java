@@ -10,6 +10,8 @@ import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToKeeper;
 import io.tidetable.core.port.Lane;
+import io.tidetable.core.state.Placement;
+import io.tidetable.simulator.job.Write;
 import io.tidetable.simulator.time.Dice;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Setup;
@@ -17,9 +19,14 @@ import io.tidetable.simulator.world.Watcher;
 import io.tidetable.simulator.world.World;
 import io.tidetable.storage.Sizes;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,11 +38,7 @@ class ScenariosTest {
     @Test
     void aControllerThatTakesOfficeAgainIsToldOfNewSegmentsAgain() {
         work();
-        world.servers.stream()
-                .filter(server -> !server.equals(leader()))
-                .findFirst()
-                .orElseThrow()
-                .kill();
+        follower().kill();
 
         untilSent(ToController.Activated.class, world.control::confuse);
         world.servers.forEach(Server::start);
@@ -114,12 +117,54 @@ class ScenariosTest {
     void aMemberThatAlwaysReportsLateIsNotLeftOutForEver() {
         work();
 
-        Server far = world.servers.stream()
-                .filter(server -> !server.equals(leader()))
-                .findFirst()
-                .orElseThrow();
+        Server far = follower();
         far.handicaps.laneDelayNanos[Lane.PROMPT.ordinal()] = 120 * MILLI;
         world.timeline.runFor(3 * SECOND);
+    }
+
+    @Test
+    void aWarmUpEndsEvenIfTooFewNodesAreLeftForMoves() {
+        work();
+        trial.operator.drain(follower(), true);
+        assertThat(world.timeline.runUntil(() -> warmingUp().isPresent(), 10 * SECOND))
+                .isTrue();
+        List<String> trio = warmingUp().orElseThrow().assigned().names();
+        List<Server> outside = world.servers.stream()
+                .filter(server -> !trio.contains(server.name))
+                .sorted(Comparator.comparing(server -> server.equals(leader())))
+                .toList();
+
+        trial.operator.drain(outside.getLast(), true);
+        world.timeline.runFor(100 * MILLI);
+        outside.getFirst().kill();
+
+        trial.await(() -> warmingUp().isPresent() ? "a warm-up never ends" : "");
+        outside.getFirst().start();
+    }
+
+    @Test
+    void inputAgesWhileItWaitsForTheProtocolThread() {
+        world.servers.forEach(Server::start);
+        trial.awaitWhole();
+        trial.clients.start(false);
+        // The first batch is now on its way.
+        world.timeline.runUntil(
+                () -> !trial.clients.history.all(Write.Event.class).isEmpty(), 5 * SECOND);
+        long sentAt = world.now();
+
+        world.servers.forEach(
+                server -> Objects.requireNonNull(server.incarnation()).holdUp(300 * MILLI));
+
+        List<Long> arrivals = new ArrayList<>();
+        world.watch(new Watcher() {
+            @Override
+            public void sent(Server from, Server to, Message message) {
+                if (message instanceof ToController.Report report)
+                    report.ranges().forEach(range -> arrivals.add(world.now() - range.ageNanos()));
+            }
+        });
+        world.timeline.runFor(2 * SECOND);
+        assertThat(Collections.min(arrivals)).isBetween(sentAt, sentAt + 10 * MILLI);
     }
 
     @AfterEach
@@ -157,6 +202,21 @@ class ScenariosTest {
             if (!server.equals(leader()))
                 Objects.requireNonNull(server.incarnation()).holdUp(SECOND);
         }
+    }
+
+    private Server follower() {
+        return world.servers.stream()
+                .filter(server -> !server.equals(leader()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Optional<Placement> warmingUp() {
+        var state = trial.epochs.state();
+        return IntStream.range(0, state.partitions())
+                .mapToObj(state::placement)
+                .filter(Placement::hasSuccessor)
+                .findFirst();
     }
 
     private Server leader() {
