@@ -13,6 +13,7 @@
         <include>bin/**</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>journal/**</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -1,5 +1,6 @@
 package io.tidetable.node;
 
+import io.micrometer.core.instrument.Timer;
 import io.tidetable.core.Node;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.ControlLog;
@@ -69,8 +70,8 @@ final class Incarnation implements AutoCloseable {
     }
 
     /** Returns once it has started, or has ended in trying to. */
-    static Incarnation start(Surroundings around) throws IOException {
-        ProtocolThread host = new ProtocolThread();
+    static Incarnation start(Surroundings around, Timer longTasks) throws IOException {
+        ProtocolThread host = new ProtocolThread(nanos -> longTasks.record(nanos, TimeUnit.NANOSECONDS));
         Storage storage;
         try {
             storage = Storage.open(around.config.folder().resolve("store"), host::execute, host::fail);

@@ -3,6 +3,7 @@ package io.tidetable.node;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.tidetable.node.threads.ProtocolThread;
 import java.io.IOException;
 import java.util.Optional;
@@ -23,6 +24,7 @@ final class Supervisor {
     private final Doorway doorway;
     private final CompletableFuture<Void> stopped;
     private final Counter restarts;
+    private final Timer longTasks;
     private volatile Optional<Incarnation> current = Optional.empty();
 
     /** @param stopped completes when the node is to stop, with the cause if it cannot go on */
@@ -33,6 +35,9 @@ final class Supervisor {
         this.stopped = stopped;
         restarts = Counter.builder("tidetable.node.restarts")
                 .description("Incarnations of this process that have ended")
+                .register(meters);
+        longTasks = Timer.builder("tidetable.node.protocol.stall")
+                .description("Tasks that held the protocol thread for over a millisecond")
                 .register(meters);
         Gauge.builder(
                         "tidetable.node.connections",
@@ -52,7 +57,7 @@ final class Supervisor {
         long pauseMillis = 0;
         for (boolean first = true; !stopped.isDone(); first = false) {
             long startNanos = System.nanoTime();
-            try (Incarnation incarnation = Incarnation.start(around)) {
+            try (Incarnation incarnation = Incarnation.start(around, longTasks)) {
                 first = false;
                 live(incarnation);
             } catch (IOException e) {

@@ -75,7 +75,7 @@ public final class Station implements AutoCloseable {
     }
 
     private void begin(int advertisedPort) {
-        host = new ProtocolThread();
+        host = new ProtocolThread(_ -> {});
         self = new Peer("station", host.randomLong() | 1, "127.0.0.1:" + advertisedPort);
         links = new TcpLinks(
                 self,

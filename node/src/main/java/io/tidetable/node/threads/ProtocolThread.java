@@ -9,16 +9,25 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /** An incarnation's protocol thread. It is an event loop, so the prompt lane's messages need no hand-over. */
 public final class ProtocolThread implements Host, AutoCloseable {
     /** @param forGood whether the process must stop, and not start another incarnation */
     public record Ending(String reason, boolean forGood, Optional<Throwable> cause) {}
 
+    private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final LongConsumer longTasks;
     private final EventLoopGroup group = Transport.loops("protocol", 1);
     private final EventLoop loop = group.next();
     private final CompletableFuture<Ending> ending = new CompletableFuture<>();
     private final SecureRandom random = new SecureRandom();
+
+    /** @param longTasks told the nanoseconds of each task that kept updates waiting for over a millisecond */
+    public ProtocolThread(LongConsumer longTasks) {
+        this.longTasks = longTasks;
+    }
 
     public EventLoop loop() {
         return loop;
@@ -80,10 +89,13 @@ public final class ProtocolThread implements Host, AutoCloseable {
 
     private void run(Runnable task) {
         if (ending.isDone()) return;
+        long start = nanos();
         try {
             task.run();
         } catch (Throwable e) {
             fail(e);
         }
+        long took = nanos() - start;
+        if (took > LONG_TASK_NANOS) longTasks.accept(took);
     }
 }

@@ -1,6 +1,9 @@
 package io.tidetable.node.threads;
 
 import io.tidetable.core.port.Workers;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -14,28 +17,41 @@ import org.jspecify.annotations.Nullable;
 /**
  * An incarnation's workers. They run at a low priority, so any of them may be off its core for long: nothing here takes
  * a lock that the protocol thread would have to wait for. The protocol bounds how much work it hands over.
+ *
+ * <p>A thread without privileges cannot raise its priority again, so a second crew at normal priority takes the work
+ * while the first starves.
  */
 public final class WorkerPool implements Workers {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     private final ProtocolThread host;
+    private final int count;
     private final List<Queue<Runnable>> queues = Stream.<Queue<Runnable>>generate(ConcurrentLinkedQueue::new)
             .limit(Urgency.values().length)
             .toList();
-    private final Semaphore waiting = new Semaphore(0);
-    private final List<Thread> threads;
+    /** Between them the two have a permit for each waiting task. */
+    private final Semaphore forYielding = new Semaphore(0);
+
+    private final Semaphore forRelief = new Semaphore(0);
+    private final Starvation starvation = new Starvation(System::nanoTime);
+    private final List<Thread> threads = new ArrayList<>();
     private volatile boolean stopped;
 
     public WorkerPool(ProtocolThread host, int count, WorkerPriority priority) {
         this.host = host;
-        Thread.Builder builder = Thread.ofPlatform().name("worker-", 1).daemon();
-        threads = Stream.generate(() -> builder.unstarted(() -> work(priority)))
-                .limit(count)
-                .toList();
+        this.count = count;
+        Thread.Builder yielding = Thread.ofPlatform().name("worker-", 1).daemon();
+        Thread.Builder relief = Thread.ofPlatform().name("relief-", 1).daemon();
+        for (int i = 0; i < count; i++) {
+            threads.add(yielding.unstarted(() -> work(priority, forYielding, this::runWatched)));
+            threads.add(relief.unstarted(() -> work(WorkerPriority.NORMAL, forRelief, Runnable::run)));
+        }
         threads.forEach(Thread::start);
     }
 
     @Override
     public int count() {
-        return threads.size();
+        return count;
     }
 
     @Override
@@ -44,7 +60,7 @@ public final class WorkerPool implements Workers {
             T result = work.get();
             host.execute(() -> then.accept(result));
         });
-        waiting.release();
+        (starvation.needsRelief() ? forRelief : forYielding).release();
     }
 
     /** Drops waiting work. The result completes when running work has ended, which user code that hangs never does. */
@@ -52,27 +68,38 @@ public final class WorkerPool implements Workers {
         stopped = true;
         queues.forEach(Queue::clear);
         threads.forEach(Thread::interrupt);
-        waiting.release(threads.size());
+        forYielding.release(count);
+        forRelief.release(count);
         return CompletableFuture.runAsync(this::join, Thread::startVirtualThread);
     }
 
-    private void work(WorkerPriority priority) {
+    private void work(WorkerPriority priority, Semaphore permits, Consumer<Runnable> runner) {
         try {
             priority.applyToThisThread();
             while (!stopped) {
-                waiting.acquireUninterruptibly();
+                permits.acquireUninterruptibly();
                 Thread.interrupted(); // user code may have left the flag set
                 Runnable task = mostUrgent();
-                if (task != null) task.run();
+                if (task != null) runner.accept(task);
             }
         } catch (Throwable e) {
             host.fail(e);
+        } finally {
+            permits.release(); // another worker may have moved the permits that were to end the rest
         }
+    }
+
+    private void runWatched(Runnable task) {
+        long start = System.nanoTime();
+        long processorStart = THREADS.getCurrentThreadCpuTime();
+        task.run();
+        starvation.record(System.nanoTime() - start, THREADS.getCurrentThreadCpuTime() - processorStart);
+        if (starvation.needsRelief()) forRelief.release(forYielding.drainPermits());
     }
 
     /** A pass can miss: others may take what was ahead while new work arrives behind. */
     private @Nullable Runnable mostUrgent() {
-        while (!stopped)
+        while (!stopped && !host.ending().isDone())
             for (Queue<Runnable> queue : queues) {
                 Runnable task = queue.poll();
                 if (task != null) return task;

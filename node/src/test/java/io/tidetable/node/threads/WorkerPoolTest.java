@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.condition.OS;
 
 @Timeout(30)
 class WorkerPoolTest {
-    private final ProtocolThread host = new ProtocolThread();
+    private final ProtocolThread host = new ProtocolThread(_ -> {});
     private final WorkerPool pool = new WorkerPool(host, 1, WorkerPriority.LOW);
     private final CompletableFuture<Void> release = new CompletableFuture<>();
 
@@ -77,6 +79,17 @@ class WorkerPoolTest {
         pool.run(Urgency.INPUT, WorkerPoolTest::niceness, worker::complete);
         assertThat(Integer.parseInt(worker.join())).isGreaterThanOrEqualTo(10);
         assertThat(niceness()).isEqualTo(before);
+    }
+
+    @Test
+    void workGoesToTheReliefCrewOnceAWorkerGetsNoProcessor() {
+        CompletableFuture<String> next = new CompletableFuture<>();
+        Supplier<Boolean> offTheCore = () -> new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, 1, TimeUnit.SECONDS)
+                .join();
+        pool.run(Urgency.BARRIER, offTheCore, _ -> {});
+        pool.run(Urgency.BARRIER, () -> Thread.currentThread().getName(), next::complete);
+        assertThat(next.join()).startsWith("relief");
     }
 
     private void occupy() {

@@ -1,0 +1,43 @@
+# Links between nodes
+
+The protocol wants each lane delivered exactly once and in order, however often connections break, and a healed network back in use
+within a second. Messages reach 256 MB. TCP alone gives neither: after a partition its retransmission timer has backed off for seconds.
+
+## Count bytes, not messages
+
+The plain design numbers messages, and dials again when a connection has been silent for 300 ms. On paper that livelocks: a lossy link
+pauses that long now and then, each new connection starts the large message again, and it never ends. So it was not built.
+
+A lane is one stream of bytes, numbered across connections. The receiver keeps the start of a message when a connection breaks, and
+tells the next one where to go on. A silent connection is kept while another is dialled beside it, and whichever answers first is
+used, so a needless redial costs nothing. The same count tells a long transfer from a stall. `TcpLinksTest` sends 9 MB messages
+through connections that never live for more than 2 MB.
+
+Each direction has its own connection. That gives up piggybacked acknowledgements, for one small packet every 100 ms on a busy lane, and
+spares the rules for two nodes dialling each other at once.
+
+Hails first had a connection each. A joining node hails every seed ten times a second, which with 90 seeds would have been 900 TLS
+handshakes a second on each node. They now share a connection per address.
+
+Five nodes with TLS ran in network namespaces on one bridge, and one was taken off it for 1, 8 and 20 s. It was ready again 0.30, 0.49
+and 0.59 s after the heal; the last two include being told of its expulsion and starting a new incarnation. After `kill -9` of an
+idle node, the controller had expelled it in 97 ms.
+
+## TLS
+
+`experiments/link-cost` sends 1 MiB messages over loopback. These are medians of four rounds after a warm-up, for both ends together,
+on 16 shared cores of a busy virtual machine (AMD EPYC).
+
+| | processor seconds a GB | MB/s on one link |
+| --- | --- | --- |
+| no TLS | 1.5 | 1,130 |
+| BoringSSL (netty-tcnative) | 2.2 | 880 |
+| the JDK's TLS | 3.0 | 660 |
+
+BoringSSL halves what TLS adds, so it ships. The cost on a whole cluster is in [threads-and-priority.md](threads-and-priority.md).
+
+On loopback the lanes run in the clear behind a proof of the cluster's secret. The control log uses mutual TLS even there: its traffic is
+small, and a local user who could append to it could deploy code.
+
+Certificates were first made with Bouncy Castle. Netty found it on the class path and loaded 766 of its classes, from a signed jar, into
+every node at start. The JDK's `keytool` does the job with no dependency.

@@ -1,0 +1,60 @@
+# Threads, priorities and the collector
+
+Reads must keep p99 under 10 ms while batch work takes every core for part of each epoch, and five nodes may share eight cores.
+
+The protocol thread is the event loop of the prompt lane, so an update's messages cross no thread between nodes. Clients have loops of their
+own, which answer reads in place. Bulk lanes are encoded and decoded on a third set. What had to be measured was how far workers should
+yield, which collector to use, and whether wake-ups are worth saving.
+
+## Method
+
+Five nodes on cores 0-7 of a 32-core virtual machine (AMD EPYC), and `tidetable bench --scale 0.25 --viewers 1000000 --videos 100000
+--warmup 30 --seconds 15` on cores 8-15. The other cores were saturated by unrelated work, and the JIT compiler was still busy. There is one
+run a row, so differences under a fifth mean little. "Cores" leaves the compiler out. No run had a wrong answer, and none held the 20 ms for updates.
+
+| workers | collector | client loops | read p50 | read p99 | update p99 | cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| **low (nice 10)** | **ZGC** | **plain** | 1.3 | 7.3 | 32 | 4.0 |
+| the same, with the relief crew | | | 1.5 | 8.8 | 37 | 4.5 |
+| low | ZGC | paced | 3.7 | 9.3 | 35 | 4.2 |
+| the same, again | | | 3.4 | 8.4 | 31 | 3.9 |
+| normal | ZGC | paced | 3.6 | 11.2 | 38 | 4.2 |
+| idle class | ZGC | paced | 3.4 | 7.1 | 26 | 4.7 |
+| low, two a node in place of four | ZGC | paced | 3.4 | 8.6 | 30 | 4.0 |
+| low | G1, 10 ms goal | paced | 3.6 | 9.6 | 34 | 4.2 |
+| low, with TLS | ZGC | paced | 4.0 | 11.1 | 38 | 4.8 |
+
+## Priority: low, with a relief crew
+
+The first guess was the idle scheduling class, and it does give the best latency. But a safepoint waits for every worker, and an idle one
+may not get a core: one safepoint took 936 ms during warm-up, against 271 ms at worst with nice 10, and a node is expelled after 1,500 ms of
+silence. At twice this load, workers in the idle class took 408,000 of the million events a second; with nice 10 they took all, though late.
+
+Nice 10 starves too, when other programs want the cores. Yielding then protects nothing, since reads turn stale. So a second crew at normal
+priority takes over for five seconds whenever workers get under an eighth of a core each. With 16 busy loops on the servers' cores, at a tenth of Tidewater:
+
+| | events/s, of 200,000 | event to readable, p50 | p99 |
+| --- | --- | --- | --- |
+| nice 10 alone | 185,000 | 2,261 ms | 4,719 ms |
+| with the relief crew | 200,000 | 606 ms | 1,327 ms |
+
+Without the busy loops the relief crew used no measurable time.
+
+## Collector: ZGC
+
+Over the last 25 s, all five nodes together were stopped for 358 ms under G1 (longest 43 ms), and for 2 to 39 ms under ZGC (longest 25 ms in one
+run, under 3 ms in the four others). ZGC's long stops are all waits for a thread that is off its core. It costs about 350 MB more a node. Its
+default first heap, a 64th of the machine, took a second to commit at start, so the heap starts at 256 MB.
+
+## Pacing the client loops: lost
+
+The client loops are the largest consumer: 1.6 to 1.8 cores for 62,500 requests a second, nearly two thirds of it in the kernel. The guess was that waking
+for each request was the cost, so `experiments/paced-io` looks at the sockets only once a millisecond when busy. It saved nothing here, 8% of the
+loops' time at twice the load, and added 2 ms to the median read.
+
+A profile shows why: the time is in `send` and `recv`. With 400 connections, each carries a request only every 6 ms, so nearly every request is a packet each way,
+and no pause that the service level allows changes that. Only fewer, busier connections will.
+
+## TLS
+
+It adds about a fifth to the cluster's processor time, half of that on the client loops (7 µs a request), and 2 to 3 ms to read p99.

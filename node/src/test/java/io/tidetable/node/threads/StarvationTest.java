@@ -1,0 +1,29 @@
+package io.tidetable.node.threads;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class StarvationTest {
+    private static final long MILLI = 1_000_000;
+
+    private final AtomicLong now = new AtomicLong();
+    private final Starvation starvation = new Starvation(now::get);
+
+    @Test
+    void workersThatShareTheirCoresGoOnYielding() {
+        for (int i = 0; i < 1000; i++) starvation.record(5 * MILLI, MILLI);
+        starvation.record(20 * MILLI, 0);
+        assertThat(starvation.needsRelief()).isFalse();
+    }
+
+    @Test
+    void starvedWorkersAreRelievedForAWhile() {
+        for (int i = 0; i < 10; i++) starvation.record(40 * MILLI, MILLI);
+        assertThat(starvation.needsRelief()).isTrue();
+        now.addAndGet(TimeUnit.MINUTES.toNanos(1));
+        assertThat(starvation.needsRelief()).isFalse();
+    }
+}
