@@ -1,0 +1,257 @@
+"""The callers. Each runs on a thread of its own, and records every try."""
+import heapq
+import itertools
+import json
+import random
+import threading
+import time
+
+from . import model
+from .connections import Http, Redis, RedisError
+from .record import OK, changed_nothing
+
+# The short ones lose replies, and keep callers from all piling up on one silent node. The long one outlasts a node's own tries.
+TIMEOUTS = (0.3, 1.0, 1.0, 2.0, 7.0)
+
+
+class Client:
+    def __init__(self, run, name, home=None, has_session=True):
+        self.run, self.name, self.home = run, name, home
+        self.random = random.Random(f"{run.seed}/{name}")
+        self.http = Http(run.access, name if has_session else None)
+
+    def work(self):
+        while not self.run.stopping.is_set():
+            self.step()
+            time.sleep(self.random.expovariate(self.run.pace))
+        self.finish()
+
+    def step(self):
+        raise NotImplementedError
+
+    def finish(self):
+        """Gets an answer for every write whose outcome is still unknown."""
+
+    def chance(self, probability):
+        return self.random.random() < probability
+
+    def any_node(self):
+        return self.random.choice(self.run.access.nodes)
+
+    def some_keys(self):
+        return self.random.sample(self.run.keys, self.random.choice((1, 1, 1, 2, 5, 20)))
+
+    def read(self, node, keys, timeout=None, **notes):
+        timeout = timeout or self.random.choice(TIMEOUTS)
+        if len(keys) == 1:
+            call = self.http.call(node, row_path(keys[0]), timeout=timeout)
+        else:
+            body = {"keys": [dict(zip(("table", "key"), key.split(":"))) for key in keys]}
+            call = self.http.call(node, "/v1/read", json.dumps(body), timeout)
+        answer = call["answer"]
+        if "epoch" in answer:
+            rows = answer["rows"] if len(keys) > 1 else [answer["row"]]
+            call.update(status=OK, answer={}, epoch=answer["epoch"], stale=answer["stale"],
+                        rows=[model.packed(key, row) for key, row in zip(keys, rows, strict=True)])
+        self.run.record.add("read", keys=keys, **call, **notes)
+        return call
+
+
+def row_path(key):
+    return "/v1/tables/{}/rows/{}".format(*key.split(":"))
+
+
+class Reader(Client):
+    def step(self):
+        self.read(self.home or self.any_node(), self.some_keys())
+
+
+class Tracker(Client):
+    """Watches the streams' marks, and reads every row once for each epoch that it sees."""
+
+    def step(self):
+        node = self.any_node()
+        if self.read(node, self.run.marks, timeout=0.5).get("epoch", -1) > self.run.tracked_epoch:
+            epoch = self.read(node, self.run.keys, timeout=0.5).get("epoch", -1)
+            self.run.tracked_epoch = max(self.run.tracked_epoch, epoch)
+        time.sleep(0.05)
+
+
+class Updater(Client):
+    """Sends each update through its home node first, and retries through any."""
+
+    def __init__(self, run, name, home):
+        super().__init__(run, name, home)
+        self.numbers = itertools.count()
+        self.postponed = []
+
+    def step(self):
+        self._send_new()
+        # One retry a step, so that new updates keep coming through a node that is cut off.
+        if self.postponed and self.postponed[0][0] < time.monotonic():
+            *_, update = heapq.heappop(self.postponed)
+            if self._try(update, self.any_node()) != OK:
+                self._postpone(update)
+
+    def finish(self):
+        for *_, update in self.postponed:
+            while self._try(update, self.any_node()) != OK:
+                time.sleep(0.1)
+
+    def _send_new(self):
+        key = self.random.choice(self.run.contended if self.chance(0.4) else self.run.updatable)
+        update = {"id": f"{self.name}-{next(self.numbers)}", "key": key, "edits": self._edits(key)}
+        status = self._try(update, self.home, drop_reply=self.chance(0.08))
+        if changed_nothing(status):
+            return  # Given up, so it must never show.
+        if status != OK or self.chance(0.03):
+            self._postpone(update)
+        if self.chance(0.04):
+            self.read(self.any_node(), list({key, *self.some_keys()}))
+
+    def _postpone(self, update):
+        delay = self.random.choice((0, self.random.uniform(0, 20)))
+        heapq.heappush(self.postponed, (time.monotonic() + delay, update["id"], update))
+
+    def _edits(self, key):
+        if key in self.run.deletable and self.chance(0.05):
+            return {"delete": True}
+        edits = {"add": {"strikes": self.random.randint(1, 1000)}}
+        if self.chance(0.5):
+            edits["set"] = {"label": self.random.getrandbits(48)}
+            if self.chance(0.4):
+                edits["set"]["banned" if model.table_of(key) == "viewers" else "blocked"] = self.chance(0.25)
+        return edits
+
+    def _try(self, update, node, drop_reply=False):
+        call = self.http.call(node, row_path(update["key"]), json.dumps(update["edits"]), self.random.choice(TIMEOUTS),
+                              {"Idempotency-Key": update["id"]}, drop_reply)
+        self.run.record.add("update", **update, **call)
+        return call["status"]
+
+
+class Producer(Client):
+    """Sends one stream, with resends that overlap the batch before and hedges that overlap the next."""
+
+    def __init__(self, run, name, stream):
+        super().__init__(run, name)
+        self.numbers = itertools.count()
+        self.stream = stream
+        self.offset = 0
+        self.previous = None
+        self.hedges = []
+
+    def step(self):
+        batches = [self._batch(self.offset)]
+        hedged = self.chance(0.4)
+        if hedged:
+            if self.chance(0.5):
+                batches.append(self._batch(self.offset + len(batches[0]["events"])))
+            self._hedge(batches)
+        for batch in batches:
+            self._settle(batch, may_withdraw=not hedged)
+        if self.chance(0.1):
+            self.read(self.any_node(), self.some_keys())
+        if self.chance(0.02):
+            self._send(self.http, self.any_node(), [self._batch(self.offset + 10**9)], 1.0, forged=True)
+
+    def finish(self):
+        for hedge in self.hedges:
+            hedge.join()
+
+    def _settle(self, batch, may_withdraw):
+        while True:
+            overlap = [self.previous] if self.previous and self.chance(0.25) else []
+            status = self._send(self.http, self.any_node(), overlap + [batch], self.random.choice((1.0, 2.0, 2.0, 12.0)),
+                                drop_reply=self.chance(0.08))
+            if status == OK:
+                self.offset += len(batch["events"])
+                self.previous = batch
+                return
+            may_withdraw &= changed_nothing(status)
+            if may_withdraw:
+                return  # Other events take its offsets, so it must never show.
+            time.sleep(0.1)
+
+    def _hedge(self, batches):
+        def send():
+            http = Http(self.run.access)
+            self._send(http, node, batches, 12.0)
+            http.close()
+
+        node = self.any_node()
+        hedge = threading.Timer(self.random.choice((0, 0, 0.2, 0.5)), send)
+        hedge.daemon = True
+        hedge.start()
+        self.hedges = [earlier for earlier in self.hedges if earlier.is_alive()] + [hedge]
+
+    def _batch(self, offset):
+        pick = self.random.choice
+        events = [[pick(self.run.viewers), pick(self.run.videos), pick(tuple(model.COUNTER_OF)), self.random.randrange(5000),
+                   self.random.getrandbits(30)] for _ in range(self.random.randint(1, 120))]
+        events.append([self.stream, pick(self.run.videos), "view", 0, offset + len(events) + 1])  # The mark: see replay.py.
+        batch = {"id": f"{self.name}-{next(self.numbers)}", "stream": self.stream, "offset": offset, "events": events}
+        self.run.record.add("batch", **batch)
+        return batch
+
+    def _send(self, http, node, batches, timeout, drop_reply=False, forged=False):
+        lines = (json.dumps(dict(zip(model.EVENT_FIELDS, event))) for batch in batches for event in batch["events"])
+        path = f"/v1/sources/events/events?stream={self.stream}&offset={batches[0]['offset']}"
+        call = http.call(node, path, "\n".join(lines), timeout, drop_reply=drop_reply)
+        self.run.record.add("send", batches=[batch["id"] for batch in batches], forged=forged, **call)
+        return call["status"]
+
+
+class RedisReader(Client):
+    """Reads over one connection after another, each to any node, and passes no token between them."""
+
+    def step(self):
+        node, connected = self.any_node(), time.monotonic()
+        try:
+            redis = Redis(self.run.access, node, self.name)
+        except (OSError, RedisError):
+            return
+        try:
+            for _ in range(self.random.randint(1, 60)):
+                self._read(redis, node, connected)
+                time.sleep(self.random.expovariate(self.run.pace))
+        except OSError:
+            pass
+        finally:
+            redis.close()
+
+    def _read(self, redis, node, connected):
+        keys = self.some_keys()
+        call = {"session": self.name, "node": node, "connected": connected, "t0": time.monotonic(), "answer": {}}
+        try:
+            if len(keys) == 1:
+                epoch, stale, rows = None, False, [redis.call("HGETALL", *keys)]
+            else:
+                epoch, stale, rows = redis.call("TT.GET", *keys)
+            call.update(status=OK, epoch=epoch, stale=bool(stale),
+                        rows=[model.packed(key, typed(row)) for key, row in zip(keys, rows, strict=True)])
+        except RedisError as error:
+            prefix = str(error).split()[0]
+            call.update(status=503 if prefix in ("STALE", "UNAVAILABLE", "OVERLOADED") else 400, answer={"error": str(error)})
+        self.run.record.add("read", keys=keys, t1=time.monotonic(), **call)
+
+
+def typed(pairs):
+    if not pairs:
+        return None
+    return {name: text if name == "last_video" else json.loads(text) for name, text in zip(pairs[::2], pairs[1::2])}
+
+
+class Watcher(Client):
+    """Records the status whenever it changes, to explain the rest of the record."""
+    seen = None
+
+    def step(self):
+        node = self.any_node()
+        call = self.http.call(node, "/v1/status", timeout=1.0)
+        if call["status"] == OK:
+            state = {name: call["answer"].get(name) for name in ("healthy", "serving", "controller", "problems")}
+            if state != self.seen:
+                self.run.record.add("status", node=node, epoch=call["answer"].get("epoch"), **state)
+                self.seen = state
+        time.sleep(0.5)

@@ -1,0 +1,123 @@
+"""Seeded faults on a local cluster. Each starts from a whole cluster, and ends with every process running."""
+import random
+import time
+
+from . import disks
+from .local import kill
+
+
+class Nemesis:
+    def __init__(self, nodes, recorder, seed):
+        self.nodes, self.recorder = nodes, recorder
+        self.random = random.Random(seed)
+        self.status = None
+
+    def run(self, seconds):
+        """Deals the faults like a deck of cards, so that a short run repeats none."""
+        deadline = time.monotonic() + seconds
+        deck = []
+        while time.monotonic() < deadline:
+            self.status = self.recorder.await_whole()
+            if not self.status:
+                return
+            self._wait(0.5, 2)
+            if not deck:
+                deck = [self.crash, self.pause, self.pause_majority, self.crash_during_recovery, self.crash_all,
+                        self.harm_disks, self.harm_disks, self.crash_all_and_harm_disks, self.crash_three_voters]
+                self.random.shuffle(deck)
+            deck.pop()()
+
+    def crash(self):
+        victims = self._victims(self.random.randint(1, 2))
+        self._kill("kill", victims)
+        self._restart(victims)
+
+    def crash_three_voters(self):
+        victims = self.random.sample(self._voters(), 3)
+        self._kill("kill three voters", victims)
+        self._restart(victims)
+
+    def crash_all(self):
+        self._kill("kill all", self.nodes)
+        self._restart(self.nodes)
+
+    def crash_during_recovery(self):
+        first, second = self._victims(2)
+        self._kill("kill", [first])
+        self._wait(0.05, 1.5)
+        if self.random.random() < 0.5:
+            self._kill("kill during recovery", [second])
+            self._restart([first, second])
+        else:
+            self._pause("pause during recovery", [second], 0.5, 4)
+            self._restart([first])
+
+    def pause(self):
+        self._pause("pause", self._victims(self.random.randint(1, 2)), 0.3, 5)
+
+    def pause_majority(self):
+        """With three voters stopped, the other nodes are cut off from the control majority (P7)."""
+        victims = self.random.sample(self._voters(), 3)
+        t0, t1 = self._pause("pause three voters", victims, 4, 8)
+        self.recorder.record.add("cut", nodes=[node.address for node in self.nodes if node not in victims], t0=t0, t1=t1)
+
+    def harm_disks(self):
+        victims = self._victims(self.random.randint(1, 2))
+        kill(victims)
+        self._harm(victims)
+        self._restart(victims)
+
+    def crash_all_and_harm_disks(self):
+        self._kill("kill all", self.nodes)
+        self._harm(self._victims(2))
+        self._restart(self.nodes)
+
+    def _harm(self, victims):
+        for node in victims:
+            kind = self.random.choice(disks.HARMS)
+            if kind == "old" and not disks.old_copy(node.data).exists():
+                kind = "empty"
+            self._note(f"disk {kind}", [node], disks.harm(node.data, kind, self.random))
+
+    def _kill(self, kind, victims):
+        kill(victims)
+        self._note(kind, victims)
+        for node in victims:
+            if self.random.random() < 0.5:
+                disks.keep_copy(node.data)
+
+    def _restart(self, victims):
+        for node in self.random.sample(victims, len(victims)):
+            self._wait(0, 3 / len(victims))
+            node.start()
+
+    def _pause(self, kind, victims, shortest, longest):
+        for node in victims:
+            node.pause()
+        t0 = time.monotonic()
+        self._note(kind, victims)
+        self._wait(shortest, longest)
+        t1 = time.monotonic()
+        for node in victims:
+            node.resume()
+        return t0, t1
+
+    def _victims(self, count):
+        """Half of the time, the controller is the first."""
+        nodes = self.random.sample(self.nodes, len(self.nodes))
+        if self.random.random() < 0.5:
+            nodes.sort(key=lambda node: node.name != self.status["controller"])
+        return nodes[:count]
+
+    def _voters(self):
+        status = self.recorder.await_whole() or self.status
+        names = {node["id"] for node in status["nodes"] if node["voter"]}
+        return [node for node in self.nodes if node.name in names]
+
+    def _note(self, kind, victims, detail=""):
+        names = [node.name for node in victims]
+        self.recorder.record.add("fault", kind=kind, nodes=names, controller=self.status["controller"], detail=detail)
+        print(f"{time.monotonic():.1f} {time.strftime('%T')} {kind}: {' '.join(names)} {detail}", flush=True)
+
+    def _wait(self, shortest, longest):
+        time.sleep(self.random.uniform(shortest, longest))

@@ -1,0 +1,48 @@
+"""The record of a run: JSON Lines, each with an `op`. Times are seconds on the recording machine's monotonic clock.
+
+    start    format, interval, model_size, keys, wall (the calendar time at t)
+    batch    id, stream, offset, events
+    send     batches (ids), forged (the cluster must reject it), and a call's fields
+    update   id, key, edits, and a call's fields
+    read     keys, epoch, stale, rows, and a call's fields; maybe final, and connected (when its Redis connection opened)
+    status   what a node said of the cluster, whenever that changed
+    fault    kind, nodes
+    cut      nodes that could reach no control majority from t0 to t1
+    stuck    what did not recover in time
+
+A call's fields are session, node, t0 (before sending), t1 (after the answer), status and answer.
+"""
+import json
+import threading
+import time
+
+FORMAT = 1
+OK = 200
+NOT_SENT = 0
+NO_ANSWER = 1
+
+
+def changed_nothing(status):
+    return status in (NOT_SENT, 503) or 400 <= status < 500
+
+
+class Record:
+    def __init__(self, path):
+        self._file = open(path, "a", buffering=1)
+        self._lock = threading.Lock()
+
+    def add(self, op, **fields):
+        line = json.dumps({"op": op, "t": time.monotonic(), **fields}, separators=(",", ":"))
+        with self._lock:
+            self._file.write(line + "\n")
+
+
+def load(*paths):
+    entries = []
+    for path in paths:
+        with open(path) as file:
+            entries += map(json.loads, file)
+    formats = [entry["format"] for entry in entries if entry["op"] == "start"]
+    if formats != [FORMAT]:
+        raise SystemExit(f"expected one run in record format {FORMAT}, but found formats {formats}")
+    return entries
