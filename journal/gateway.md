@@ -51,3 +51,4 @@ that fewer, fuller packets would remove much of that. Two ways were tried:
 
 The guess was wrong for this machine, probably because threads that wait for a core already find several requests each time they
 run. Resting saves little more than the noise, and halves the rate of callers that wait for each answer. Neither is in the product.
+Resting was tried only on cores that were contended, so it may yet pay on a quiet machine, where packets are emptier.
