@@ -40,9 +40,24 @@ public sealed interface Request {
      * node takes it. Answered by {@link Reply.Committed} or {@link Reply.Conflict}. Batches may be pipelined to one node.
      * A batch that covers no offsets asks for the stream's position. One that covers more offsets than it has events
      * cannot be trimmed, so an overlap is a conflict.
+     *
+     * @param queuedMillis for how long back-pressure kept the batch at its producer, which makes reads stale as a backlog does
      */
-    record Produce(long id, long cluster, int source, String stream, long from, long to, int count, byte[] events)
-            implements Request {}
+    record Produce(
+            long id,
+            long cluster,
+            int source,
+            String stream,
+            long from,
+            long to,
+            int count,
+            byte[] events,
+            int queuedMillis)
+            implements Request {
+        public Produce(long id, long cluster, int source, String stream, long from, long to, int count, byte[] events) {
+            this(id, cluster, source, stream, from, to, count, events, 0);
+        }
+    }
 
     /** Answered by {@link Reply.AtEpoch} with an epoch that holds everything acknowledged before this request was sent. */
     record Sync(long id, int waitMillis) implements Request {}

@@ -1,6 +1,7 @@
 package io.tidetable.wire;
 
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -32,7 +33,10 @@ final class Samples {
 
     private static Object make(Class<?> record, Object[] components) {
         try {
-            return record.getDeclaredConstructors()[0].newInstance(components);
+            Class<?>[] types = Arrays.stream(record.getRecordComponents())
+                    .map(RecordComponent::getType)
+                    .toArray(Class<?>[]::new);
+            return record.getDeclaredConstructor(types).newInstance(components);
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }

@@ -203,6 +203,7 @@ final class Pipeline {
     private static final class Slot {
         final StreamBatch batch;
         final CompletableFuture<Long> committed;
+        final long addedNanos = System.nanoTime();
         /** Set just while the slot is among the sent. */
         @Nullable
         Try current;
@@ -230,7 +231,7 @@ final class Pipeline {
 
         @Override
         public Request request(long id) {
-            return slot.batch.request(id, dispatcher.view().topology().cluster());
+            return slot.batch.request(id, dispatcher.view().topology().cluster(), slot.sentNanos - slot.addedNanos);
         }
 
         @Override

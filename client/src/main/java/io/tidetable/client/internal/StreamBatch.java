@@ -5,6 +5,7 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Request;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
 
 /** Packed events at their place in a stream. */
 record StreamBatch(int source, String stream, long from, long to, int count, byte[] events) {
@@ -28,6 +29,11 @@ record StreamBatch(int source, String stream, long from, long to, int count, byt
     }
 
     Request request(long id, long cluster) {
-        return new Request.Produce(id, cluster, source, stream, from, to, count, events);
+        return request(id, cluster, 0);
+    }
+
+    Request request(long id, long cluster, long queuedNanos) {
+        int queuedMillis = (int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(queuedNanos));
+        return new Request.Produce(id, cluster, source, stream, from, to, count, events, queuedMillis);
     }
 }

@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves partitions while they serve, between epochs. A seat moves by replacing an heir, which a base checkpoint then
@@ -25,11 +27,14 @@ final class Balancer {
     /** Ownership starts to move when two nodes' loads are this far apart, and goes on until they are level. */
     private static final double TOLERANCE = 1.25;
 
+    private record SeatsSeen(long generation, List<Member> fit) {}
+
     private final Office office;
     private final ClusterState state;
     private final Roster roster;
     private final Stragglers stragglers;
     private final Map<Integer, Long> groomedNanos = new HashMap<>();
+    private @Nullable SeatsSeen level;
     private boolean levelling;
     private long lookedNanos;
 
@@ -56,7 +61,15 @@ final class Balancer {
         promote(heartbeats, fit, moves);
         if (fit.size() < Trio.SIZE) return List.copyOf(moves.values());
         boolean forLoad = office.tuning().balance();
-        new SeatMoves(state, new Seating(state, office.tuning().heirSpread()), fit, forLoad).plan(moves);
+        // Looking at every seat holds up this node's updates, so it is not done again while the answer stands.
+        var seats = new SeatsSeen(state.generation(), fit);
+        if (!seats.equals(level)) {
+            new SeatMoves(state, new Seating(state, office.tuning().heirSpread()), fit, forLoad).plan(moves);
+            boolean still = IntStream.range(0, state.partitions())
+                    .mapToObj(state::placement)
+                    .allMatch(p -> p.fullyCopied() && !p.hasSuccessor());
+            level = still && moves.isEmpty() ? seats : null;
+        }
         List<Decision.Groom> grooms = new OwnerMoves(state, fit, stragglers.costs())
                 .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? 1.05 : TOLERANCE);
         levelling = !grooms.isEmpty() || (levelling && !groomedNanos.isEmpty());

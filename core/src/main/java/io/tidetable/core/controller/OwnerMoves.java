@@ -38,6 +38,10 @@ final class OwnerMoves {
     /** @param tolerance how many times the heir's load after the move the owner's must be before it */
     List<Decision.Groom> plan(Set<Integer> busy, double tolerance) {
         List<Decision.Groom> grooms = new ArrayList<>();
+        var spread =
+                weights.keySet().stream().mapToDouble(node -> load(node, 0)).summaryStatistics();
+        if (weights.keySet().containsAll(loads.keySet()) && spread.getMax() <= tolerance * spread.getMin())
+            return grooms;
         int warming = (int) IntStream.range(0, costs.length)
                 .filter(p -> state.placement(p).hasSuccessor() && !busy.contains(p))
                 .count();

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One stream's unanswered batches on this node, and the attempts made of them (R1). */
@@ -27,6 +28,7 @@ final class Backlog {
     private long furthest;
 
     private long heldBytes;
+    private long queuedNanos;
 
     Backlog(StreamPosition position, int rangeBytes) {
         this.rangeBytes = rangeBytes;
@@ -41,6 +43,7 @@ final class Backlog {
 
     void add(Submission submission, StreamPosition position) {
         waiting.add(submission);
+        queuedNanos = TimeUnit.MILLISECONDS.toNanos(submission.request().queuedMillis());
         heldBytes += submission.request().events().length;
         furthest = Math.max(furthest, submission.to());
         if (take(submission, position)) takeAll(position);
@@ -99,7 +102,8 @@ final class Backlog {
         });
     }
 
-    private boolean answer(Submission submission, StreamPosition position, long epoch, boolean upToDate) {
+    /** Returns whether the batch could be answered. */
+    boolean answer(Submission submission, StreamPosition position, long epoch, boolean upToDate) {
         boolean asksPosition = submission.from() == submission.to();
         if (asksPosition && !upToDate) return false;
         if (submission.from() < committed && submission.differsFrom(position)) {
@@ -145,6 +149,11 @@ final class Backlog {
 
     boolean idle() {
         return attempts.isEmpty();
+    }
+
+    /** R11: about how old the input is that the producer has been made to hold back. */
+    long queuedNanos() {
+        return queuedNanos;
     }
 
     long heldBytes() {

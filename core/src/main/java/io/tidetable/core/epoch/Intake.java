@@ -69,12 +69,13 @@ public final class Intake {
             caller.reply(refusal.get());
             return;
         }
+        var submission = new Submission(request, caller, arrivalNanos);
+        if (request.from() < position.next() && stream.answer(submission, position, state.committed(), false)) return;
         streams.put(position.stream(), stream);
         heldBytes += request.events().length;
         heldBatches++;
-        stream.add(new Submission(request, caller, arrivalNanos), position);
+        stream.add(submission, position);
         route(stream, false);
-        if (request.from() < position.next()) answer();
     }
 
     private Optional<Reply.Refused> refusal(Request.Produce request, StreamPosition position, Backlog stream) {
@@ -182,6 +183,8 @@ public final class Intake {
         long now = context.now();
         long oldest = now;
         for (Backlog stream : streams.values()) oldest = Math.min(oldest, stream.unsentSinceNanos(now));
+        long queuedNanos =
+                streams.values().stream().mapToLong(Backlog::queuedNanos).max().orElse(0);
         List<ToController.Range> ranges = new ArrayList<>();
         long bytes = 0;
         for (Attempt attempt : sealed) {
@@ -196,7 +199,7 @@ public final class Intake {
                 answered.tick(),
                 ranges,
                 now - oldest,
-                context.ports().sources().backlogNanos(),
+                Math.max(context.ports().sources().backlogNanos(), queuedNanos),
                 hasUpdates.getAsBoolean(),
                 context.memoryFull()));
     }

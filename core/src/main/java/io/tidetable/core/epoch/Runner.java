@@ -1,7 +1,6 @@
 package io.tidetable.core.epoch;
 
 import io.tidetable.core.history.Keeper;
-import io.tidetable.core.history.Lineage;
 import io.tidetable.core.history.Replica;
 import io.tidetable.core.history.Replicas;
 import io.tidetable.core.log.Updates;
@@ -14,8 +13,8 @@ import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Lane;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Piece;
-import io.tidetable.core.port.PieceId;
 import io.tidetable.core.port.Program;
+import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Layout;
 import java.util.ArrayList;
@@ -211,44 +210,39 @@ public final class Runner {
         advance();
     }
 
-    /** The median over the partitions, because a task that lost its core for a while says nothing of what a replay would take. */
-    private static double nanosPerRecord(List<EpochRun.Outcome> outcomes) {
-        double[] rates = outcomes.stream()
-                .mapToDouble(o -> o.busyNanos() / (o.records() + 1.0))
-                .sorted()
-                .toArray();
-        return rates.length == 0 ? 0 : rates[(rates.length - 1) / 2];
-    }
-
     private void prepare(Run current) {
         EpochRun.Result result = current.work.result();
-        double nanosPerRecord = nanosPerRecord(result.outcomes());
-        List<Piece> pieces = new ArrayList<>();
+        List<EpochLineage.Change> changes = new ArrayList<>();
         List<ToController.Touched> touched = new ArrayList<>();
         for (EpochRun.Outcome outcome : result.outcomes()) {
             int partition = outcome.partition();
             Replica replica = Objects.requireNonNull(replicas.serving(partition));
-            List<LogEntry> applied = current.updates.getOrDefault(partition, List.of());
-            var id = new PieceId(
-                    partition,
-                    state.placement(partition).assigned().term(),
-                    PieceId.Kind.LINEAGE,
-                    replica.head(),
-                    current.epoch(),
-                    0,
-                    true);
-            Piece piece = new Lineage(current.jobVersion, current.open.epoch().timeMillis(), applied, outcome.digests())
-                    .toPiece(id, outcome.inputs());
-            pieces.add(piece);
+            changes.add(new EpochLineage.Change(
+                    replica, state.placement(partition).assigned().term(), replica.head(), outcome));
             touched.add(new ToController.Touched(partition, outcome.records()));
-            long bytes = piece.bytes();
-            long busyNanos = (long) (nanosPerRecord * (outcome.records() + 1));
-            current.onCommit.add(() -> replica.committed(current.epoch(), applied, busyNanos, bytes, context.now()));
         }
         long updateCount =
                 current.updates.values().stream().mapToLong(List::size).sum();
         var prepared = new ToController.Prepared(
                 current.epoch(), touched, updateCount, result.deadLetters(), result.hotKeys());
+        var lineage = new EpochLineage(current.open.epoch(), current.jobVersion, current.updates);
+        context.workers().run(Workers.Urgency.BARRIER, () -> lineage.write(changes), written -> {
+            if (!current.aborting) save(current, written, prepared);
+        });
+    }
+
+    private void save(Run current, List<EpochLineage.Written> written, ToController.Prepared prepared) {
+        List<Piece> pieces = new ArrayList<>(written.size());
+        for (EpochLineage.Written one : written) {
+            pieces.add(one.piece());
+            current.onCommit.add(() -> one.replica()
+                    .committed(
+                            current.epoch(),
+                            one.updates(),
+                            one.busyNanos(),
+                            one.piece().bytes(),
+                            context.now()));
+        }
         keeper.replicate(pieces, () -> {
             if (!current.aborting) context.tellController(prepared);
         });
