@@ -3,9 +3,11 @@ package io.tidetable.core.controller;
 import io.tidetable.core.NodeConfig;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
+import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Proposal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -36,6 +38,7 @@ final class Controller {
     private @Nullable Proposal inFlight;
     private ToMember.@Nullable State image;
     private boolean installed;
+    private boolean resigned;
 
     Controller(Office office) {
         this.office = office;
@@ -114,7 +117,18 @@ final class Controller {
         roster.age();
         admissions.invite();
         step();
+        resignIfDraining();
         office.after(POLL.toNanos(), this::poll);
+    }
+
+    /** A draining node is about to be stopped, and a handover between epochs is far quicker than an election. */
+    private void resignIfDraining() {
+        Member self = state.member(office.self().name());
+        if (resigned || self == null || !self.draining() || inFlight != null || !barrier.betweenEpochs()) return;
+        ControlLog controlLog = office.ports().controlLog();
+        resigned = state.members().stream()
+                .anyMatch(member -> !member.draining() && controlLog.voters().contains(member.name()));
+        if (resigned) controlLog.resign();
     }
 
     void receive(Peer from, ToController message) {
