@@ -15,6 +15,8 @@ import org.slf4j.LoggerFactory;
 final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
     private static final Duration POLL = Duration.ofMillis(100);
+    /** How long there may be no controller. One that drains hands over its office too. */
+    private static final Duration CONTROLLER_CHANGE = Duration.ofSeconds(3);
 
     private final String id;
     private final BiConsumer<Request, Caller> node;
@@ -31,15 +33,18 @@ final class Handover {
         LOG.info("handing partitions over");
         Reply reply = ask(new Request.Drain(0, id, true));
         boolean moving = reply instanceof Reply.Done;
+        long patienceEndsNanos = System.nanoTime() + CONTROLLER_CHANGE.toNanos();
         while (moving) {
             reply = ask(new Request.GetStatus(0));
-            if (!(reply instanceof Reply.StatusReport(long _, Status status))) break;
-            if (status.nodes().stream().noneMatch(member -> member.id().equals(id) && member.owned() > 0)) {
-                LOG.info("handed all partitions over");
-                return;
+            if (reply instanceof Reply.StatusReport(long _, Status status)) {
+                if (status.nodes().stream().noneMatch(member -> member.id().equals(id) && member.owned() > 0)) {
+                    LOG.info("handed all partitions over");
+                    return;
+                }
+                if (!status.controller().isEmpty()) patienceEndsNanos = System.nanoTime() + CONTROLLER_CHANGE.toNanos();
             }
-            moving = !status.controller().isEmpty();
             Thread.sleep(POLL);
+            moving = System.nanoTime() - patienceEndsNanos < 0 && System.nanoTime() - deadlineNanos < 0;
         }
         String why = switch (reply) {
             case Reply.Refused refused -> refused.message();
