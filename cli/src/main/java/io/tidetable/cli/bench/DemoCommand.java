@@ -50,9 +50,8 @@ public final class DemoCommand implements Callable<Integer> {
         try (ScratchCluster scratch = new ScratchCluster(ScratchCluster.defaultParent(), Optional.empty())) {
             forPeople.println("Starting five nodes in " + scratch.dir());
             // In so short a run, workers of a low priority would wait for the compilers most of the time.
-            LocalCluster cluster = scratch.start(LocalCluster.Options.DEFAULTS
-                    .with("partitions", 64 * cores)
-                    .with("worker-priority", "normal"));
+            LocalCluster cluster = scratch.start(
+                    LocalCluster.Options.DEFAULTS.with("partitions", 64 * cores).with("worker-priority", "normal"));
             forPeople.println(
                     "Dashboard: http://" + cluster.nodes().getFirst().address().http() + "/");
             Report report = new Bench(cluster.clientOptions(), plan, Share.ONLY, forPeople::println)
