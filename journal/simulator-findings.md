@@ -1,0 +1,47 @@
+# What the simulator found
+
+The protocol was written first and then run under seeded faults. Each test below was seen to fail without its fix.
+Seed numbers are left out, since any change to the code gives a seed another history.
+
+| found by | what went wrong | fix | test |
+| --- | --- | --- | --- |
+| `Settled`, 5 of the first 200 seeds | Owners repeated their new segments and checkpoints only to a *different* controller. One that took office again in the same incarnation had forgotten them, so recovery or checkpoints stopped for good. | The state counts takeovers, and every role that repeats itself compares that count. | `ScenariosTest`, two cases |
+| `Settled`, 3 of 6,000 | A member asked each controller for the state once. If the request came between two terms of office it was dropped. Other members are expelled for their silence and start afresh, but the controller's own node hung, and the cluster with it. | A takeover makes it ask again. | `ScenariosTest` |
+| `Settled`, 1 of 4,000 | Lineage from a deposed owner arrived after the checkpoint that covered it, and stayed until the partition was next written. | A piece is checked against the checkpoints when it is stored. | `ScenariosTest` |
+| `Settled`, 1 of 6,000 | A checkpoint reached its trio, but power failed before it was recorded. Recovery loaded it, saw no debt, and never wrote another, so the lineage stayed. | A replica whose head is above the recorded checkpoint has debt. | `ScenariosTest` |
+| `P6Fresh`, 1 of 20,000 | After an abort, a later and wider resend became the attempt, and the age of the first batch was forgotten. A read lacked an event of 1,012 ms before, and was not marked stale. | An attempt is as old as the oldest waiting batch that holds any of its events. | `BacklogTest` |
+| `P7Majority`, 4 of 100,000 | A controller was held up, and cut off meanwhile. It then took the heartbeats in its queue for fresh contact with the majority, and its side took writes for another second. | What is heard just after a hold-up is dated at the hold-up's start. | `ScenariosTest` |
+| `Settled`, 3 of 100,000 | Storage found a rotten piece while running and forgot it. The node still counted as a whole copy, so status showed three where there were two, and nothing repaired it. | With each heartbeat a node checks one of its copies against the store's index, and restarts if it is broken. | `ScenariosTest` |
+| `Settled`, 3 of 100,000 | A report that came after the grace was thrown away. A member that was always that late never had its input admitted, and kept every read stale. | The barrier waits for a member that it left out last time, and when it has nothing else to do. | `ScenariosTest` |
+| `Settled`, 1 of 100,000 | With fewer than three fit nodes the balancer did nothing, so a warm-up never ended and held back its partition's checkpoints. | Warm-ups are ended before that test. | `ScenariosTest` |
+| `P6Fresh`, 1 of 4,000 | A batch's age began when the protocol thread got to it, not when it arrived. | It is dated at the front door. | `ScenariosTest` |
+| a profile at 300 nodes | Each shuffle block that arrived made its receiver list all senders again. | It counts first. | none: it costs only time |
+
+No seed has shown a lost, doubled or misordered write.
+
+## What the mutants taught about the simulator
+
+The first simulator passed thousands of seeds at once, which said little. Three mutants showed where it was weak.
+
+- **A skipped fence survived 3,000 seeds.** The first guess was that partitions too rarely moved between live nodes
+  while news was late. Drains, random retransmission delays and faults aimed at decisions were added, and it still
+  survived. The real cause is that the protocol fences twice: an heir's answer carries its generation, and the old owner
+  holds that answer back until it has learned that it was replaced. The mutant now removes both guards.
+- **An ignored lease took 241 seeds, and a lease without a majority 2,431.** `P7Majority` looked only at answers, and a
+  node that is cut off from its heirs too never answers. It now also looks at what the node logs.
+
+The simulator was wrong four times itself. Twice `P7Majority` missed a link that was mended between two of its looks.
+Once an "old disk" was a backup of another cluster's. And the closing loss of two disks could come on top of a machine
+that had been given up but still held seats, which made three. In each case the trace showed that the nodes had been right.
+
+The first run of 100,000 seeds had 14 failures: the 11 that the table counts out of 100,000, and 3 of that last kind.
+At such rates, the 300 seeds in CI guard only against gross breaks, and a change to the protocol needs a long run.
+
+## Choices
+
+- **P1 is checked on the disks' bytes.** Surviving faults alone would catch a missing copy only when the right two disks
+  are lost within milliseconds of an acknowledgement. Each write carries an eight-byte token, and the fake disk reports
+  the tokens in what it makes durable. Acknowledging at two copies then fails within the first three seeds.
+- **The control log is a model.** Ratis has its own threads and clock, so it cannot run in virtual time. The model is
+  harsher than Ratis where the port allows it: a proposal in doubt may commit under another leader.
+- **Regressions are scripts, not pinned seeds,** because a pinned seed goes on passing after it has stopped reaching the race.
