@@ -5,6 +5,9 @@ import time
 from . import disks
 from .local import kill
 
+FAULTS = ("crash", "crash_three_voters", "crash_all", "crash_during_recovery", "pause", "pause_majority", "harm_disks",
+          "crash_all_and_harm_disks")
+
 
 class Nemesis:
     def __init__(self, nodes, recorder, seed):
@@ -12,20 +15,22 @@ class Nemesis:
         self.random = random.Random(seed)
         self.status = None
 
-    def run(self, seconds):
-        """Deals the faults like a deck of cards, so that a short run repeats none."""
+    def deal(self, seconds):
+        """Yields faults like cards from a shuffled deck, so that a short run has many kinds."""
         deadline = time.monotonic() + seconds
-        deck = []
-        while time.monotonic() < deadline:
+        while True:
+            for fault in self.random.sample(FAULTS, len(FAULTS)):
+                if time.monotonic() > deadline:
+                    return
+                yield fault
+
+    def run(self, faults):
+        for fault in faults:
             self.status = self.recorder.await_whole()
             if not self.status:
                 return
             self._wait(0.5, 2)
-            if not deck:
-                deck = [self.crash, self.pause, self.pause_majority, self.crash_during_recovery, self.crash_all,
-                        self.harm_disks, self.harm_disks, self.crash_all_and_harm_disks, self.crash_three_voters]
-                self.random.shuffle(deck)
-            deck.pop()()
+            getattr(self, fault)()
 
     def crash(self):
         victims = self._victims(self.random.randint(1, 2))
