@@ -48,6 +48,9 @@ public final class BackupCommand extends DataCommand {
                     BackupManifest.checksum(job.jar()),
                     job.parameters(),
                     tables,
+                    snapshot.catalog().sources().stream()
+                            .filter(Catalog.Source::live)
+                            .toList(),
                     streams);
             manifest.write(folder);
             report("backed up " + manifest.summary(), manifest.summaryJson());
@@ -60,7 +63,8 @@ public final class BackupCommand extends DataCommand {
         for (Reply.StreamOffset stream : snapshot.streams()) {
             Catalog.Source source = snapshot.catalog().sources().get(stream.source());
             if (source.live() && !source.name().startsWith(Catalog.IMPORT_PREFIX))
-                offsets.add(new BackupManifest.Offset(source.name(), stream.stream(), stream.nextOffset()));
+                offsets.add(new BackupManifest.Offset(
+                        RestoredSources.role(source.name()), stream.stream(), stream.nextOffset()));
         }
         return offsets;
     }

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -17,6 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
  * What a backup folder holds. It is written last, so a folder without it is no backup.
  *
  * @param id names the streams of a restore, so that one can be run again
+ * @param sources the live ones, whose fields say how the records of dead letters are packed
  */
 record BackupManifest(
         int format,
@@ -25,6 +27,7 @@ record BackupManifest(
         int jarCrc32c,
         List<JobSpec.Parameter> parameters,
         List<Table> tables,
+        List<Catalog.Source> sources,
         List<Offset> streams) {
     static final int FORMAT = 1;
     static final String JAR = "job.jar";
@@ -36,6 +39,7 @@ record BackupManifest(
 
     record Table(String name, long rows) {}
 
+    /** @param source as {@link RestoredSources#role} names it */
     record Offset(String source, String stream, long nextOffset) {}
 
     static BackupManifest read(Path dir) throws IOException {

@@ -53,15 +53,16 @@ public final class RestoreCommand extends DataCommand {
                         job.parameters().stream()
                                 .filter(parameter -> !parameter.name().startsWith(KAFKA_PARAMETERS))
                                 .toList()));
+        var sources = new RestoredSources(manifest.sources(), client.map().catalog());
         List<Spool> spools = new ArrayList<>();
         try {
             for (int i = 0; i < manifest.tables().size(); i++)
-                check(client, manifest.tables().get(i), BackupManifest.tableFile(folder, i), spools);
+                check(client, manifest.tables().get(i), BackupManifest.tableFile(folder, i), sources, spools);
             for (Spool spool : spools) spool.sendRows(client, stream, false);
         } finally {
             for (Spool spool : spools) spool.close();
         }
-        restoreOffsets(client, manifest.streams());
+        restoreOffsets(client, manifest.streams(), sources);
         deploy(client, job);
         report("restored " + manifest.summary(), manifest.summaryJson());
     }
@@ -72,8 +73,8 @@ public final class RestoreCommand extends DataCommand {
             Set<BackupManifest.Offset> restored = new HashSet<>(manifest.streams());
             boolean begun = false;
             for (Reply.StreamOffset stream : snapshot.streams()) {
-                String source =
-                        snapshot.catalog().sources().get(stream.source()).name();
+                String source = RestoredSources.role(
+                        snapshot.catalog().sources().get(stream.source()).name());
                 if (stream.stream().startsWith(ownStream)) begun = true;
                 else if (!restored.contains(new BackupManifest.Offset(source, stream.stream(), stream.nextOffset())))
                     throw notEmpty("it has taken events from stream '" + printable(stream.stream()) + "'");
@@ -101,7 +102,9 @@ public final class RestoreCommand extends DataCommand {
         Futures.await(client.refresh());
     }
 
-    private void check(Tidetable client, BackupManifest.Table table, Path file, List<Spool> spools) throws IOException {
+    private void check(
+            Tidetable client, BackupManifest.Table table, Path file, RestoredSources sources, List<Spool> spools)
+            throws IOException {
         if (table.rows() == 0) return;
         Remarks remarks = new Remarks(this::remark, false);
         if (ignoreUnknown && client.map().catalog().tableIndex(table.name()) < 0) {
@@ -111,22 +114,30 @@ public final class RestoreCommand extends DataCommand {
         var lines = new ExportJson(
                 client.table(table.name()),
                 ignoreUnknown ? EventJson.ignoringUnknown(remarks::unknownField) : EventJson.strict());
+        JsonLinesReader.LineFormat letters = (text, from, to, batch) -> {
+            byte[] letter = sources.redirect(text, from, to);
+            lines.add(letter, 0, letter.length, batch);
+        };
+        JsonLinesReader.LineFormat format = table.name().equals(Catalog.DEAD_LETTERS) ? letters : lines::add;
         Spool spool = new Spool(client.source(Catalog.IMPORT_PREFIX + table.name()));
         spools.add(spool);
         new InputOptions()
-                .read(file.toString(), input -> new JsonLinesReader(lines::add, spool, remarks).read(input.text()));
+                .read(file.toString(), input -> new JsonLinesReader(format, spool, remarks).read(input.text()));
         if (spool.records() != table.rows())
             throw new IOException(file + " is damaged: it has " + spool.records() + " rows, not " + table.rows()
                     + ". Nothing was sent.");
     }
 
     /** A batch that covers offsets but holds no events moves its stream on. */
-    private static void restoreOffsets(Tidetable client, List<BackupManifest.Offset> streams) {
+    private static void restoreOffsets(Tidetable client, List<BackupManifest.Offset> streams, RestoredSources sources) {
         inGroups(
                 streams,
                 OFFSETS_AT_ONCE,
                 offset -> client.send(
-                        offset.stream(), 0, offset.nextOffset(), new EventBatch(client.source(offset.source()))));
+                        offset.stream(),
+                        0,
+                        offset.nextOffset(),
+                        new EventBatch(client.source(sources.name(offset.source())))));
     }
 
     private static IllegalStateException notEmpty(String why) {

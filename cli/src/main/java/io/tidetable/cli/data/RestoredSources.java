@@ -1,0 +1,62 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.wire.Catalog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Matches a backup's sources with those of the cluster that restores it. The job is the same, but a retry source's name
+ * and the order of a source's fields also depend on the jobs that a cluster ran before.
+ */
+final class RestoredSources {
+    /** No source has it, so a letter that would be misread is kept, and never sent. */
+    private static final String SET_ASIDE_PREFIX = "backup:";
+
+    private final Map<String, Catalog.Source> byRole;
+    private final Map<String, String> takerOfLetters = new HashMap<>();
+
+    RestoredSources(List<Catalog.Source> backedUp, Catalog catalog) {
+        byRole = catalog.sources().stream()
+                .filter(Catalog.Source::live)
+                .collect(Collectors.toMap(source -> role(source.name()), source -> source));
+        for (Catalog.Source old : backedUp) {
+            Catalog.Source now = byRole.get(role(old.name()));
+            if (now != null && packAlike(old.fields(), now.fields())) takerOfLetters.put(old.name(), now.name());
+        }
+    }
+
+    /** A name that holds in any cluster: that of a retry source lacks the number that changed inputs gave it. */
+    static String role(String source) {
+        return source.startsWith(Catalog.RETRY_PREFIX) ? source.replaceFirst(":\\d+$", "") : source;
+    }
+
+    String name(String role) {
+        Catalog.Source source = byRole.get(role);
+        return source == null ? role : source.name();
+    }
+
+    /** Gives an exported dead letter the source that takes its record here. */
+    byte[] redirect(byte[] letter, int from, int to) {
+        var line = JsonMapper.shared().readTree(letter, from, to - from);
+        if (line.get("row") instanceof ObjectNode row) {
+            String source = row.path("source").asString("");
+            String setAside = source.startsWith(SET_ASIDE_PREFIX) ? source : SET_ASIDE_PREFIX + source;
+            row.put("source", takerOfLetters.getOrDefault(source, setAside));
+        }
+        return JsonMapper.shared().writeValueAsBytes(line);
+    }
+
+    private static boolean packAlike(List<Catalog.Field> old, List<Catalog.Field> now) {
+        return old.size() <= now.size() && layout(old).equals(layout(now.subList(0, old.size())));
+    }
+
+    private static List<List<Object>> layout(List<Catalog.Field> fields) {
+        return fields.stream()
+                .map(field -> List.<Object>of(field.name(), field.type(), field.choices()))
+                .toList();
+    }
+}
