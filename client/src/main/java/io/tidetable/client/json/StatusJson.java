@@ -1,18 +1,25 @@
 package io.tidetable.client.json;
 
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Status;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The cluster's status as JSON, with names in snake case. */
+/** The cluster's status and catalog as JSON, with names in snake case. */
 public final class StatusJson {
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
             .build();
 
     private StatusJson() {}
 
     public static String toText(Status status) {
         return MAPPER.writeValueAsString(status);
+    }
+
+    public static String toText(Catalog catalog) {
+        return MAPPER.writeValueAsString(catalog);
     }
 }

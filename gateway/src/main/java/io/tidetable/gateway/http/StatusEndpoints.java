@@ -3,35 +3,31 @@ package io.tidetable.gateway.http;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.json.StatusJson;
 import io.tidetable.gateway.serve.Failure;
 import io.tidetable.gateway.serve.HeavyWork;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.cfg.EnumFeature;
-import tools.jackson.databind.json.JsonMapper;
+import java.util.function.Supplier;
 
 /** Status, metrics, probes and the dashboard's files. */
 record StatusEndpoints(HeavyWork work, NodeView node) {
-    private static final JsonMapper JSON = JsonMapper.builder()
-            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
-            .build();
-
     /** Well inside a scrape's deadline, so that the node's own metrics still arrive when the cluster is down. */
     private static final long STATUS_WAIT_SECONDS = 2;
 
     CompletableFuture<Response> status(Tidetable client) {
-        return client.status().thenCompose(this::json);
+        return client.status().thenCompose(status -> json(() -> StatusJson.toText(status)));
     }
 
     CompletableFuture<Response> tables(Tidetable client) {
-        return client.refresh().thenCompose(_ -> json(client.map().catalog()));
+        return client.refresh()
+                .thenCompose(_ -> json(() -> StatusJson.toText(client.map().catalog())));
     }
 
     CompletableFuture<Response> metrics(CompletableFuture<Tidetable> client) {
@@ -67,7 +63,8 @@ record StatusEndpoints(HeavyWork work, NodeView node) {
         });
     }
 
-    private CompletableFuture<Response> json(Object value) {
-        return work.run(() -> Response.ok(HttpHeaderValues.APPLICATION_JSON, JSON.writeValueAsBytes(value)));
+    private CompletableFuture<Response> json(Supplier<String> text) {
+        return work.run(
+                () -> Response.ok(HttpHeaderValues.APPLICATION_JSON, text.get().getBytes(StandardCharsets.UTF_8)));
     }
 }
