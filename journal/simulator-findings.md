@@ -15,6 +15,7 @@ Seed numbers are left out, since any change to the code gives a seed another his
 | `Settled`, 3 of 100,000 | A report that came after the grace was thrown away. A member that was always that late never had its input admitted, and kept every read stale. | The barrier waits for a member that it left out last time, and when it has nothing else to do. | `ScenariosTest` |
 | `Settled`, 1 of 100,000 | With fewer than three fit nodes the balancer did nothing, so a warm-up never ended and held back its partition's checkpoints. | Warm-ups are ended before that test. | `ScenariosTest` |
 | `P6Fresh`, 1 of 4,000 | A batch's age began when the protocol thread got to it, not when it arrived. | It is dated at the front door. | `ScenariosTest` |
+| `Settled`, 2 of 8,000 | A draining controller resigned at once. With only draining voters fit to be elected, the office went round for ever and no epoch ran. | It holds the office for the stall limit first. | `ScenariosTest` |
 | a profile at 300 nodes | Each shuffle block that arrived made its receiver list all senders again. | It counts first. | none: it costs only time |
 
 No seed has shown a lost, doubled or misordered write.

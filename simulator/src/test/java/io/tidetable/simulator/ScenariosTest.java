@@ -167,6 +167,22 @@ class ScenariosTest {
         assertThat(Collections.min(arrivals)).isBetween(sentAt, sentAt + 10 * MILLI);
     }
 
+    @Test
+    void aDrainingNodeThatIsElectedHoldsTheOfficeForAWhile() {
+        work();
+        Server draining = follower();
+        trial.operator.drain(draining, true);
+        world.timeline.runFor(SECOND);
+        while (!draining.equals(leader())) {
+            world.control.depose();
+            assertThat(world.timeline.runUntil(() -> world.control.leader().isPresent(), 5 * SECOND))
+                    .isTrue();
+        }
+
+        assertThat(world.timeline.runUntil(() -> world.control.leader().isEmpty(), SECOND))
+                .isFalse();
+    }
+
     @AfterEach
     void settles() {
         try (trial) {

@@ -125,6 +125,8 @@ final class Controller {
     private void resignIfDraining() {
         Member self = state.member(office.self().name());
         if (resigned || self == null || !self.draining() || inFlight != null || !barrier.betweenEpochs()) return;
+        // The office may go to another draining voter. If each passed it on at once, nothing would get done.
+        if (office.sinceNanos() < office.tuning().stallAfter().toNanos()) return;
         ControlLog controlLog = office.ports().controlLog();
         resigned = state.members().stream()
                 .anyMatch(member -> !member.draining() && controlLog.voters().contains(member.name()));
