@@ -7,13 +7,18 @@ import java.util.function.Consumer;
 
 /** All tables and streams at one epoch, which every node keeps readable until this is closed. Its calls block. */
 public interface Snapshot extends AutoCloseable {
+    /** Work on one snapshot. It may be run again on another, so it must keep nothing from a run that failed. */
+    interface Reader<T, E extends Exception> {
+        T read(Snapshot snapshot) throws E;
+    }
+
     long epoch();
 
     Catalog catalog();
 
     /**
-     * Hands over a table's rows, page by page in no particular order, on that many threads at once. If an owner is lost
-     * meanwhile, it fails with {@link RefusedException}: take a new snapshot and start again.
+     * Hands over a table's rows, page by page in no particular order, on that many threads at once. If a partition moves
+     * or loses its owner meanwhile, it fails with {@link RefusedException}; {@link Tidetable#withSnapshot} starts again then.
      */
     void scan(String table, int threads, Consumer<RowPage> pages);
 

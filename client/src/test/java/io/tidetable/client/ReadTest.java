@@ -189,6 +189,25 @@ class ReadTest {
         assertThat(rows).isEqualTo(Map.of(0, 3L, 1, 3L));
     }
 
+    @Test
+    void aReaderStartsAgainOnANewerSnapshotIfAPartitionMovesButNotForEver() {
+        AtomicLong epoch = new AtomicLong(20);
+        AtomicInteger moves = new AtomicInteger(2);
+        cluster.script = got -> {
+            if (got.request() instanceof Request.Sync) got.reply(id -> new Reply.AtEpoch(id, epoch.getAndIncrement()));
+            else if (!(got.request() instanceof Request.Scan)) got.reply(Reply.Done::new);
+            else if (moves.getAndDecrement() > 0) got.refuse(Refusal.NOT_OWNER);
+            else got.reply(id -> new Reply.Page(id, new byte[0], true));
+        };
+        Snapshot.Reader<Long, RuntimeException> reader = snapshot -> {
+            snapshot.scan("t", 1, page -> {});
+            return snapshot.epoch();
+        };
+        assertThat(client.withSnapshot(reader)).isEqualTo(22);
+        moves.set(5);
+        assertThatThrownBy(() -> client.withSnapshot(reader)).isInstanceOf(RefusedException.class);
+    }
+
     private long leastEpoch(Session reader, RowKey key) throws InterruptedException {
         var reading = reader.getAsync(key);
         var got = cluster.next();

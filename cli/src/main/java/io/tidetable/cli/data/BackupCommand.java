@@ -28,33 +28,34 @@ public final class BackupCommand extends DataCommand {
         if (Files.exists(folder) && !(Files.isDirectory(folder) && PathUtils.isEmptyDirectory(folder)))
             throw new IOException(folder + " is not an empty folder");
         int versionBefore = client.admin().job().version();
-        try (Snapshot snapshot = client.snapshot()) {
-            Reply.CurrentJob current = client.admin().job();
-            if (current.version() != versionBefore) throw new IOException("a job was being deployed; run this again");
-            Files.setPosixFilePermissions(
-                    Files.createDirectories(folder), PosixFilePermissions.fromString("rwx------"));
-            List<BackupManifest.Offset> streams = offsets(snapshot);
-            List<BackupManifest.Table> tables = new ArrayList<>();
-            for (Catalog.Table table : snapshot.catalog().tables())
-                tables.add(new BackupManifest.Table(
-                        table.name(),
-                        TableExport.toFile(snapshot, table.name(), BackupManifest.tableFile(folder, tables.size()))));
-            JobSpec job = current.job();
-            BackupManifest.writeDurably(folder.resolve(BackupManifest.JAR), job.jar());
-            var manifest = new BackupManifest(
-                    BackupManifest.FORMAT,
-                    UUID.randomUUID().toString(),
-                    snapshot.epoch(),
-                    BackupManifest.checksum(job.jar()),
-                    job.parameters(),
-                    tables,
-                    snapshot.catalog().sources().stream()
-                            .filter(Catalog.Source::live)
-                            .toList(),
-                    streams);
-            manifest.write(folder);
-            report("backed up " + manifest.summary(), manifest.summaryJson());
-        }
+        BackupManifest manifest = client.withSnapshot(snapshot -> copy(client, snapshot, versionBefore));
+        manifest.write(folder);
+        report("backed up " + manifest.summary(), manifest.summaryJson());
+    }
+
+    private BackupManifest copy(Tidetable client, Snapshot snapshot, int versionBefore) throws IOException {
+        Reply.CurrentJob current = client.admin().job();
+        if (current.version() != versionBefore) throw new IOException("a job was being deployed; run this again");
+        Files.setPosixFilePermissions(Files.createDirectories(folder), PosixFilePermissions.fromString("rwx------"));
+        List<BackupManifest.Offset> streams = offsets(snapshot);
+        List<BackupManifest.Table> tables = new ArrayList<>();
+        for (Catalog.Table table : snapshot.catalog().tables())
+            tables.add(new BackupManifest.Table(
+                    table.name(),
+                    TableExport.toFile(snapshot, table.name(), BackupManifest.tableFile(folder, tables.size()))));
+        JobSpec job = current.job();
+        BackupManifest.writeDurably(folder.resolve(BackupManifest.JAR), job.jar());
+        return new BackupManifest(
+                BackupManifest.FORMAT,
+                UUID.randomUUID().toString(),
+                snapshot.epoch(),
+                BackupManifest.checksum(job.jar()),
+                job.parameters(),
+                tables,
+                snapshot.catalog().sources().stream()
+                        .filter(Catalog.Source::live)
+                        .toList(),
+                streams);
     }
 
     /** Imports' streams are never sent again, and those of sources that the job has dropped cannot be. */

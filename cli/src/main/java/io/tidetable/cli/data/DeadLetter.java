@@ -29,25 +29,23 @@ record DeadLetter(String key, long timeMillis, String stage, String source, Stri
     private static final int SCAN_THREADS = 8;
 
     /** Visits those of one stage, or all, one at a time. */
-    static void scan(Tidetable client, @Nullable String stage, Consumer<DeadLetter> visitor) {
+    static void scan(Snapshot snapshot, @Nullable String stage, Consumer<DeadLetter> visitor) {
         Object lock = new Object();
-        try (Snapshot snapshot = client.snapshot()) {
-            snapshot.scan(
-                    Catalog.DEAD_LETTERS,
-                    SCAN_THREADS,
-                    page -> page.forEach((key, row) -> {
-                        DeadLetter letter = new DeadLetter(
-                                new String(key, StandardCharsets.UTF_8),
-                                row.getLong("time"),
-                                row.getString("stage"),
-                                row.getString("source"),
-                                row.getString("cause"),
-                                row.getBytes("record"));
-                        synchronized (lock) {
-                            if (stage == null || stage.equals(letter.stage)) visitor.accept(letter);
-                        }
-                    }));
-        }
+        snapshot.scan(
+                Catalog.DEAD_LETTERS,
+                SCAN_THREADS,
+                page -> page.forEach((key, row) -> {
+                    DeadLetter letter = new DeadLetter(
+                            new String(key, StandardCharsets.UTF_8),
+                            row.getLong("time"),
+                            row.getString("stage"),
+                            row.getString("source"),
+                            row.getString("cause"),
+                            row.getBytes("record"));
+                    synchronized (lock) {
+                        if (stage == null || stage.equals(letter.stage)) visitor.accept(letter);
+                    }
+                }));
     }
 
     /** The record is given by its fields if it can be decoded, and otherwise as its bytes. */

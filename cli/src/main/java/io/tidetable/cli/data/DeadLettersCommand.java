@@ -5,6 +5,7 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Session;
+import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
 import io.tidetable.wire.Catalog;
@@ -25,6 +26,8 @@ import picocli.CommandLine.Option;
 public final class DeadLettersCommand {
     @Command(name = "list", description = "Shows the newest dead letters with their cause.")
     static final class ListLetters extends DataCommand {
+        private record Listing(TreeSet<DeadLetter> newest, long total) {}
+
         @Option(names = "--stage", paramLabel = "NAME", description = "Only those of this stage.")
         private @Nullable String stage;
 
@@ -33,14 +36,10 @@ public final class DeadLettersCommand {
 
         @Override
         void run(Tidetable client) {
-            TreeSet<DeadLetter> newest = new TreeSet<>(DeadLetter.OLDEST_FIRST);
-            LongAdder total = new LongAdder();
-            DeadLetter.scan(client, stage, letter -> {
-                total.increment();
-                newest.add(letter);
-                if (newest.size() > limit) newest.pollFirst();
-            });
-            var json = object().put("total", total.sum());
+            Listing listing = client.withSnapshot(this::list);
+            TreeSet<DeadLetter> newest = listing.newest;
+            long total = listing.total;
+            var json = object().put("total", total);
             var letters = json.putArray("letters");
             StringBuilder text = new StringBuilder();
             for (DeadLetter letter : newest) {
@@ -57,11 +56,20 @@ public final class DeadLettersCommand {
             }
             report(
                     text
-                            + (total.sum() + " dead letters")
-                            + (newest.size() < total.sum()
-                                    ? ", of which the newest " + newest.size() + " are shown"
-                                    : ""),
+                            + (total + " dead letters")
+                            + (newest.size() < total ? ", of which the newest " + newest.size() + " are shown" : ""),
                     json);
+        }
+
+        private Listing list(Snapshot snapshot) {
+            TreeSet<DeadLetter> newest = new TreeSet<>(DeadLetter.OLDEST_FIRST);
+            LongAdder total = new LongAdder();
+            DeadLetter.scan(snapshot, stage, letter -> {
+                total.increment();
+                newest.add(letter);
+                if (newest.size() > limit) newest.pollFirst();
+            });
+            return new Listing(newest, total.sum());
         }
     }
 
@@ -83,13 +91,7 @@ public final class DeadLettersCommand {
 
         @Override
         void run(Tidetable client) {
-            Map<List<String>, List<DeadLetter>> byStage = new HashMap<>();
-            DeadLetter.scan(
-                    client,
-                    stage,
-                    letter -> byStage.computeIfAbsent(
-                                    List.of(letter.source(), letter.stage()), key -> new ArrayList<>())
-                            .add(letter));
+            Map<List<String>, List<DeadLetter>> byStage = client.withSnapshot(this::byStage);
             Session session = client.session();
             long total = 0;
             for (List<DeadLetter> letters : byStage.values()) {
@@ -103,6 +105,17 @@ public final class DeadLettersCommand {
                 total += letters.size();
             }
             report("sent " + total + " dead letters again", object().put("resent", total));
+        }
+
+        private Map<List<String>, List<DeadLetter>> byStage(Snapshot snapshot) {
+            Map<List<String>, List<DeadLetter>> byStage = new HashMap<>();
+            DeadLetter.scan(
+                    snapshot,
+                    stage,
+                    letter -> byStage.computeIfAbsent(
+                                    List.of(letter.source(), letter.stage()), key -> new ArrayList<>())
+                            .add(letter));
+            return byStage;
         }
 
         private static void send(Tidetable client, List<DeadLetter> letters) {

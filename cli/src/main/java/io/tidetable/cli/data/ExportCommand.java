@@ -15,6 +15,8 @@ import picocli.CommandLine.Parameters;
         name = "export",
         description = "Writes every row of a table at one epoch, as JSON Lines in no particular order.")
 public final class ExportCommand extends DataCommand {
+    private record Written(long rows, long epoch) {}
+
     @Parameters(paramLabel = "TABLE")
     private String table = "";
 
@@ -27,15 +29,18 @@ public final class ExportCommand extends DataCommand {
     @Override
     void run(Tidetable client) throws IOException {
         String name = client.table(table).name();
-        try (Snapshot snapshot = client.snapshot()) {
+        Path file = output;
+        if (file == null) {
             // System.out would swallow a failed write, and a full disk would pass for a whole export.
-            if (output == null) TableExport.toStream(snapshot, name, new FileOutputStream(FileDescriptor.out));
-            else {
-                long rows = TableExport.toFile(snapshot, name, output);
-                report(
-                        "exported " + rows + " rows at epoch " + snapshot.epoch(),
-                        object().put("table", name).put("rows", rows).put("epoch", snapshot.epoch()));
+            try (Snapshot snapshot = client.snapshot()) {
+                TableExport.toStream(snapshot, name, new FileOutputStream(FileDescriptor.out));
             }
+            return;
         }
+        Written written = client.withSnapshot(
+                snapshot -> new Written(TableExport.toFile(snapshot, name, file), snapshot.epoch()));
+        report(
+                "exported " + written.rows + " rows at epoch " + written.epoch,
+                object().put("table", name).put("rows", written.rows).put("epoch", written.epoch));
     }
 }

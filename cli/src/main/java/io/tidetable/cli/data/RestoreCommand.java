@@ -44,7 +44,7 @@ public final class RestoreCommand extends DataCommand {
         BackupManifest manifest = BackupManifest.read(folder);
         JobSpec job = manifest.job(folder);
         String stream = "restore-" + manifest.id();
-        requireEmpty(client, manifest, stream);
+        client.withSnapshot(snapshot -> requireEmpty(snapshot, manifest, stream));
         // Kafka must not be read before the rows and offsets are back.
         deploy(
                 client,
@@ -67,24 +67,23 @@ public final class RestoreCommand extends DataCommand {
         report("restored " + manifest.summary(), manifest.summaryJson());
     }
 
-    /** Only what an earlier run of this same restore left may be there. */
-    private static void requireEmpty(Tidetable client, BackupManifest manifest, String ownStream) {
-        try (Snapshot snapshot = client.snapshot()) {
-            Set<BackupManifest.Offset> restored = new HashSet<>(manifest.streams());
-            boolean begun = false;
-            for (Reply.StreamOffset stream : snapshot.streams()) {
-                String source = RestoredSources.role(
-                        snapshot.catalog().sources().get(stream.source()).name());
-                if (stream.stream().startsWith(ownStream)) begun = true;
-                else if (!restored.contains(new BackupManifest.Offset(source, stream.stream(), stream.nextOffset())))
-                    throw notEmpty("it has taken events from stream '" + printable(stream.stream()) + "'");
-            }
-            if (begun) return;
-            for (Catalog.Table table : snapshot.catalog().tables())
-                snapshot.scan(table.name(), 8, page -> {
-                    throw notEmpty("table '" + table.name() + "' has rows");
-                });
+    /** Only what an earlier run of this same restore left may be there. Returns whether there was one. */
+    private static boolean requireEmpty(Snapshot snapshot, BackupManifest manifest, String ownStream) {
+        Set<BackupManifest.Offset> restored = new HashSet<>(manifest.streams());
+        boolean begun = false;
+        for (Reply.StreamOffset stream : snapshot.streams()) {
+            String source = RestoredSources.role(
+                    snapshot.catalog().sources().get(stream.source()).name());
+            if (stream.stream().startsWith(ownStream)) begun = true;
+            else if (!restored.contains(new BackupManifest.Offset(source, stream.stream(), stream.nextOffset())))
+                throw notEmpty("it has taken events from stream '" + printable(stream.stream()) + "'");
         }
+        if (begun) return true;
+        for (Catalog.Table table : snapshot.catalog().tables())
+            snapshot.scan(table.name(), 8, page -> {
+                throw notEmpty("table '" + table.name() + "' has rows");
+            });
+        return false;
     }
 
     private static void deploy(Tidetable client, JobSpec job) {

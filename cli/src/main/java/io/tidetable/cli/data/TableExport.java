@@ -2,7 +2,6 @@ package io.tidetable.cli.data;
 
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.TidetableException;
-import io.tidetable.client.UnknownNameException;
 import io.tidetable.client.json.ExportJson;
 import io.tidetable.client.json.RowJson;
 import java.io.ByteArrayOutputStream;
@@ -46,7 +45,12 @@ final class TableExport {
     }
 
     static long toStream(Snapshot snapshot, String table, OutputStream out) {
-        return write(snapshot, table, out, UnaryOperator.identity());
+        try {
+            return write(snapshot, table, out, UnaryOperator.identity());
+        } catch (TidetableException e) {
+            throw new IllegalStateException(
+                    "the export of " + table + " is incomplete; run it again: " + e.getMessage(), e);
+        }
     }
 
     private static long write(Snapshot snapshot, String table, OutputStream out, UnaryOperator<byte[]> finish) {
@@ -65,10 +69,6 @@ final class TableExport {
                 rows.add(count[0]);
                 progress.add(count[0]);
             });
-        } catch (TidetableException e) {
-            if (e instanceof UnknownNameException) throw e;
-            throw new IllegalStateException(
-                    "the export of " + table + " is incomplete; run it again: " + e.getMessage(), e);
         }
         return rows.sum();
     }

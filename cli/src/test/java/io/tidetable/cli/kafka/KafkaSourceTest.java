@@ -125,10 +125,11 @@ class KafkaSourceTest {
     }
 
     private List<Row> deadLetters() {
-        List<Row> letters = new ArrayList<>();
-        try (Snapshot snapshot = client.snapshot()) {
-            snapshot.scan(Catalog.DEAD_LETTERS, 1, page -> page.forEach((_, row) -> letters.add(row)));
-        }
+        List<Row> letters = client.withSnapshot(snapshot -> {
+            List<Row> rows = new ArrayList<>();
+            snapshot.scan(Catalog.DEAD_LETTERS, 1, page -> page.forEach((_, row) -> rows.add(row)));
+            return rows;
+        });
         return letters.stream()
                 .filter(row -> row.getString("cause").contains(topic))
                 .toList();

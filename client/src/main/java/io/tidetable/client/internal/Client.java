@@ -98,6 +98,11 @@ public final class Client implements Tidetable {
     }
 
     @Override
+    public <T, E extends Exception> T withSnapshot(Snapshot.Reader<T, E> reader) throws E {
+        return PinnedSnapshot.read(this, reader);
+    }
+
+    @Override
     public Snapshot snapshot() {
         return PinnedSnapshot.take(this, dispatcher);
     }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class PinnedSnapshot implements Snapshot {
     private static final Duration LEASE = Duration.ofSeconds(30);
     private static final int TRIES = 10;
+    private static final int READS = 5;
 
     private final Dispatcher dispatcher;
     private final Topology topology;
@@ -61,6 +62,18 @@ final class PinnedSnapshot implements Snapshot {
             } catch (RefusedException e) {
                 snapshot.close();
                 if (e.reason() != Refusal.EPOCH_GONE || tries == TRIES) throw e;
+            }
+        }
+    }
+
+    /** A new owner holds no epoch from before its takeover, so a reader that a move cuts off needs a new snapshot. */
+    static <T, E extends Exception> T read(Tidetable client, Reader<T, E> reader) throws E {
+        for (int reads = 1; ; reads++) {
+            try (Snapshot snapshot = client.snapshot()) {
+                return reader.read(snapshot);
+            } catch (RefusedException e) {
+                boolean moved = e.reason() == Refusal.NOT_OWNER || e.reason() == Refusal.EPOCH_GONE;
+                if (!moved || reads == READS) throw e;
             }
         }
     }
