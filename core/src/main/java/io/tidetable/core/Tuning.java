@@ -40,7 +40,7 @@ public record Tuning(
     public static final Tuning DEFAULTS = new Tuning(
             Duration.ofMillis(1500),
             Duration.ofSeconds(3),
-            Duration.ofMillis(5),
+            Duration.ofMillis(2),
             1 << 20,
             48L << 20,
             128L << 20,

@@ -15,7 +15,6 @@ import io.tidetable.node.link.Admission;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.link.TcpLinks;
 import io.tidetable.node.net.Transport;
-import io.tidetable.node.threads.PromptThreads;
 import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -42,7 +41,7 @@ public final class Doorway implements AutoCloseable {
 
     private Doorway(PeerTrust trust, int threads) {
         this.trust = trust;
-        loops = Transport.loops(new PromptThreads("clients"), threads);
+        loops = Transport.loops("clients", threads);
     }
 
     /** @throws IOException if the port cannot be bound */

@@ -12,7 +12,6 @@ import io.tidetable.node.client.ClientPolicy;
 import io.tidetable.node.client.ClientPort;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.link.TcpLinks;
-import io.tidetable.node.threads.PromptThreads;
 import io.tidetable.node.threads.ProtocolThread;
 import io.tidetable.node.threads.WorkerPool;
 import io.tidetable.storage.Storage;
@@ -75,8 +74,7 @@ final class Incarnation implements AutoCloseable {
         ProtocolThread host = new ProtocolThread(nanos -> longTasks.record(nanos, TimeUnit.NANOSECONDS));
         Storage storage;
         try {
-            storage = Storage.open(
-                    around.config.folder().resolve("store"), new PromptThreads("journal"), host::execute, host::fail);
+            storage = Storage.open(around.config.folder().resolve("store"), host::execute, host::fail);
         } catch (IOException | RuntimeException e) {
             host.close();
             throw e;

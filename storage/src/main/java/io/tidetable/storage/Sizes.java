@@ -8,7 +8,7 @@ package io.tidetable.storage;
  * @param stepBytes the most that one read or write moves; a long write is synced every few steps
  */
 public record Sizes(int journalBytes, int fileBytes, int stepBytes) {
-    public static final Sizes DEFAULTS = new Sizes(16 << 20, 64 << 20, 1 << 20);
+    public static final Sizes DEFAULTS = new Sizes(16 << 20, 64 << 20, 256 << 10);
 
     public Sizes {
         if (journalBytes <= 0 || fileBytes <= 0 || stepBytes <= 0) {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -44,10 +43,9 @@ public final class Storage implements Closeable {
     }
 
     /** Opens a real folder, with threads of its own that end at {@link #close}. */
-    public static Storage open(Path folder, ThreadFactory journalThread, Executor protocol, Consumer<Throwable> failed)
-            throws IOException {
+    public static Storage open(Path folder, Executor protocol, Consumer<Throwable> failed) throws IOException {
         FileDisk disk = FileDisk.lock(folder);
-        ExecutorService journal = pool(journalThread, 1);
+        ExecutorService journal = pool("journal", 1);
         ExecutorService lineage = pool("lineage", 1);
         ExecutorService checkpoints = pool("checkpoints", 1);
         ExecutorService readers = pool("piece-reader", READERS);
@@ -66,17 +64,13 @@ public final class Storage implements Closeable {
     }
 
     private static ExecutorService pool(String name, int threads) {
-        return pool(Thread.ofPlatform().name(name + "-", 0).daemon().factory(), threads);
-    }
-
-    private static ExecutorService pool(ThreadFactory factory, int threads) {
         var pool = new ThreadPoolExecutor(
                 threads,
                 threads,
                 IDLE_THREAD_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                factory,
+                Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
                 new ThreadPoolExecutor.DiscardPolicy());
         pool.allowCoreThreadTimeOut(true);
         return pool;

@@ -28,7 +28,7 @@ class RealFolderTest {
     private final BlockingQueue<Runnable> protocol = new LinkedBlockingQueue<>();
 
     private Storage open() throws IOException {
-        return Storage.open(folder.resolve("data/storage"), Thread::new, protocol::add, failure -> {
+        return Storage.open(folder.resolve("data/storage"), protocol::add, failure -> {
             throw new AssertionError(failure);
         });
     }

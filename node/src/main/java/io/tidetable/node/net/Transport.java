@@ -13,7 +13,6 @@ import io.netty.util.concurrent.Future;
 import io.tidetable.gateway.serve.Sockets;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /** Netty's transport for this platform: epoll on Linux, NIO elsewhere. */
@@ -25,11 +24,7 @@ public final class Transport {
     private Transport() {}
 
     public static EventLoopGroup loops(String name, int threads) {
-        return loops(new DefaultThreadFactory(name, true), threads);
-    }
-
-    public static EventLoopGroup loops(ThreadFactory factory, int threads) {
-        return new MultiThreadIoEventLoopGroup(threads, factory, SOCKETS.io());
+        return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), SOCKETS.io());
     }
 
     public static Class<? extends Channel> socket() {

@@ -19,7 +19,7 @@ public final class ProtocolThread implements Host, AutoCloseable {
     private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final LongConsumer longTasks;
-    private final EventLoopGroup group = Transport.loops(new PromptThreads("protocol"), 1);
+    private final EventLoopGroup group = Transport.loops("protocol", 1);
     private final EventLoop loop = group.next();
     private final CompletableFuture<Ending> ending = new CompletableFuture<>();
     private final SecureRandom random = new SecureRandom();
