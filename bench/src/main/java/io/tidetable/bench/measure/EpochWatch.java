@@ -16,9 +16,6 @@ import java.util.function.ToLongFunction;
 public final class EpochWatch {
     private static final long NEVER = Long.MAX_VALUE / 4;
 
-    /** Allowed for an event to get from its producer to a node, where the two intervals of P6 begin. */
-    private static final long TRANSIT_MILLIS = 50;
-
     private static final class Sightings {
         final long epoch;
         final AtomicLong firstSeen = new AtomicLong(NEVER);
@@ -96,12 +93,7 @@ public final class EpochWatch {
      * be held up on its way, so this misses a service level without proving a wrong answer.
      */
     public void findReadsOlderThanEvents(int intervalMillis, long fromMillis, Findings into) {
-        findOldReads(
-                sightings -> sightings.firstEventSent.get() + TRANSIT_MILLIS,
-                "an event due at a node",
-                intervalMillis,
-                fromMillis,
-                into);
+        findOldReads(sightings -> sightings.firstEventSent.get(), "an event sent", intervalMillis, fromMillis, into);
     }
 
     /** The same for acknowledged updates. Those had certainly reached the cluster, so this breaks promise P6. */

@@ -26,6 +26,9 @@ public final class Reads {
     private static final int MOST_WAITING = 50_000;
     private static final int LONGEST_WAIT_MILLIS = 60_000;
 
+    /** Reads are marked stale this share of an interval early: a producer counts from sending, and a node from arrival. */
+    private static final int TRANSIT_DIVISOR = 20;
+
     private record Waiter(Request request, Caller caller, BooleanSupplier ready, Runnable then, long deadlineNanos) {}
 
     private final Context context;
@@ -81,7 +84,7 @@ public final class Reads {
                 served,
                 layout.routing().nodeOfPartition(),
                 layout.owners().indexOf(context.self()),
-                lease.freshNanos() + 2 * state.intervalNanos());
+                lease.freshNanos() + 2 * state.intervalNanos() - state.intervalNanos() / TRANSIT_DIVISOR);
     }
 
     public long oldestReadable() {

@@ -14,15 +14,15 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * A read that is not marked stale holds all that reached the cluster two intervals before it. Without faults, no read
- * is stale or refused.
+ * A read that is not marked stale holds all that reached the cluster two intervals before it, less the twentieth of
+ * an interval that is allowed for the way there. Without faults, no read is stale or refused.
  */
 public final class P6Fresh implements Invariant {
     private final long boundNanos;
     private final boolean calm;
 
     public P6Fresh(long intervalNanos, boolean calm) {
-        this.boundNanos = 2 * intervalNanos;
+        this.boundNanos = 2 * intervalNanos - intervalNanos / 20;
         this.calm = calm;
     }
 
