@@ -131,6 +131,7 @@ final class Roles {
                 context.now(),
                 stalled,
                 keeper.diskStalled() || copies.diskStalled(),
+                keeper.diskLate(),
                 replicas.warm(),
                 membership.retiring(),
                 checkpointer.load(intake.backlogBytes()),

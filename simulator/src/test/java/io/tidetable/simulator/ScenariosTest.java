@@ -10,6 +10,7 @@ import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToKeeper;
 import io.tidetable.core.port.Lane;
+import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.Placement;
 import io.tidetable.simulator.job.Write;
 import io.tidetable.simulator.time.Dice;
@@ -30,7 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Races that seeds have found, each as the shortest script that shows it. Every one must settle and keep every promise. */
+/** Faults that seeds and reviews have found, each as the shortest script that shows it. Every one must settle and keep every promise. */
 class ScenariosTest {
     private final Trial trial = new Trial(Mode.FAULTS, new Dice(1), setup(), null);
     private final World world = trial.world;
@@ -183,12 +184,74 @@ class ScenariosTest {
                 .isFalse();
     }
 
+    @Test
+    void theControllersClockAloneDoesNotMoveBatchTime() {
+        work();
+        long before = batchTimeMillis();
+
+        leader().handicaps.wallStepMillis = Duration.ofDays(1).toMillis();
+        world.timeline.runFor(3 * SECOND);
+
+        assertThat(batchTimeMillis() - before).isBetween(2000L, 4000L);
+    }
+
+    @Test
+    void aPartitionThatCannotBeRebuiltDoesNotHoldUpTheRepairOfOthers() {
+        work();
+        quieten();
+        var state = trial.epochs.state();
+        Server owner = world.serverAt(state.placement(0).assigned().owner().address());
+
+        owner.kill();
+        for (Server server : world.servers) {
+            if (server.running())
+                Objects.requireNonNull(server.incarnation()).pieces().drop(0, _ -> true);
+        }
+        world.timeline.runFor(20 * SECOND);
+
+        assertThat(state.layout().settled()).isFalse();
+        assertThat(IntStream.range(1, state.partitions()).filter(state::settled).mapToObj(state::placement))
+                .isNotEmpty()
+                .allMatch(Placement::fullyCopied);
+        owner.start();
+    }
+
+    @Test
+    void aDiskThatIsSlowButNeverStuckIsSetAside() {
+        work();
+        Server slow = follower();
+        Peer before =
+                Objects.requireNonNull(trial.epochs.state().member(slow.name)).peer();
+
+        slow.handicaps.diskSlowdown = 1500;
+
+        assertThat(world.timeline.runUntil(() -> trial.epochs.state().wasExpelled(before), 8 * SECOND))
+                .isTrue();
+        slow.handicaps.diskSlowdown = 1;
+    }
+
+    @Test
+    void whenAllDisksAreSlowNoneIsSetAsideForIt() {
+        work();
+        var state = trial.epochs.state();
+
+        world.servers.forEach(server -> server.handicaps.diskSlowdown = 1500);
+
+        assertThat(world.timeline.runUntil(() -> state.members().size() < world.servers.size(), 10 * SECOND))
+                .isFalse();
+        world.servers.forEach(server -> server.handicaps.diskSlowdown = 1);
+    }
+
     @AfterEach
     void settles() {
         try (trial) {
             trial.settle(Set.of());
             trial.judge();
         }
+    }
+
+    private long batchTimeMillis() {
+        return trial.epochs.state().recent(1).getFirst().timeMillis();
     }
 
     private void delayLineage(long nanos) {

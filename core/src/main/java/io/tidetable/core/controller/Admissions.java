@@ -131,7 +131,8 @@ final class Admissions {
         if (office.now() < since || state.members().size() <= Trio.SIZE) return Optional.empty();
         Map<Peer, Integer> blame = new LinkedHashMap<>();
         List<Peer> stalledDisks = new ArrayList<>(0);
-        roster.heartbeatsSince(since).forEach((peer, heartbeat) -> {
+        var heartbeats = roster.heartbeatsSince(since);
+        heartbeats.forEach((peer, heartbeat) -> {
             if (heartbeat.diskStalled()) stalledDisks.add(peer);
             for (Peer other : heartbeat.stalled()) {
                 if (!state.isMember(other)) continue;
@@ -139,8 +140,12 @@ final class Admissions {
                 blame.merge(other, 3, Integer::sum);
             }
         });
-        // When most disks stall they are overloaded, and one fewer would not help.
-        if (!stalledDisks.isEmpty() && stalledDisks.size() * 2 < state.members().size())
+        // When most disks struggle they are overloaded, and one fewer would not help. They do not all stall at one
+        // instant.
+        long struggling = heartbeats.values().stream()
+                .filter(heartbeat -> heartbeat.diskStalled() || heartbeat.diskLate())
+                .count();
+        if (!stalledDisks.isEmpty() && struggling * 2 < state.members().size())
             return Optional.of(stalledDisks.getFirst());
         blame.computeIfPresent(office.self(), (_, count) -> count - 2);
         return blame.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);

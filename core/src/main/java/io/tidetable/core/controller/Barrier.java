@@ -142,13 +142,23 @@ final class Barrier {
         openNanos = now;
         prepared.clear();
         stragglers.opened();
-        epoch = new CommittedEpoch(
-                state.nextEpoch(),
-                Math.max(
-                        office.ports().host().wallMillis(),
-                        state.recent(1).getFirst().timeMillis() + 1));
+        epoch = new CommittedEpoch(state.nextEpoch(), batchTimeMillis());
         var message = new ToRunner.Open(state.version(), epoch, manifest.attempts());
         state.layout().owners().forEach(owner -> office.send(owner, message));
+    }
+
+    /**
+     * Batch time never goes back, so one clock that ran ahead would expire rows for good. It follows the lower median of
+     * a majority's clocks, and all but stands still for an epoch that fewer reported to.
+     */
+    private long batchTimeMillis() {
+        long least = state.recent(1).getFirst().timeMillis() + 1;
+        if (reports.size() <= state.members().size() / 2) return least;
+        long[] clocks = reports.values().stream()
+                .mapToLong(ToController.Report::wallMillis)
+                .sorted()
+                .toArray();
+        return Math.max(least, clocks[(clocks.length - 1) / 2]);
     }
 
     void ran(Peer from, long number) {

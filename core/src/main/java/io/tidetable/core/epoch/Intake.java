@@ -201,7 +201,8 @@ public final class Intake {
                 now - oldest,
                 Math.max(context.ports().sources().backlogNanos(), queuedNanos),
                 hasUpdates.getAsBoolean(),
-                context.memoryFull()));
+                context.memoryFull(),
+                context.host().wallMillis()));
     }
 
     public long backlogBytes() {

@@ -46,6 +46,7 @@ public final class Checkpointer {
     private final Map<Integer, Job> jobs = new LinkedHashMap<>();
     private long toldTakeover;
     private long paceNanos;
+    private long settledNanos;
     private long written;
     private long writtenBytes;
 
@@ -56,6 +57,7 @@ public final class Checkpointer {
         this.keeper = keeper;
         toldTakeover = state.takeovers();
         paceNanos = context.now();
+        settledNanos = context.now();
     }
 
     /** Call before the replicas look at a new state, since an accepted replay moves a head. */
@@ -91,6 +93,7 @@ public final class Checkpointer {
     }
 
     public void startDue() {
+        if (state.layout().settled()) settledNanos = context.now();
         while (jobs.values().stream().filter(job -> !job.written).count() < MOST_WRITING) {
             Optional<Replica> due = mostDue();
             if (due.isEmpty()) return;
@@ -103,10 +106,12 @@ public final class Checkpointer {
             Optional<Replica> accepted = replicas.all().filter(this::accepted).findFirst();
             if (accepted.isPresent()) return accepted;
         }
-        // Recovery gets the processors and the disks first.
-        if (!state.layout().settled()) return Optional.empty();
         Tuning tuning = context.tuning();
         long now = context.now();
+        boolean settled = state.layout().settled();
+        // Recovery gets the processors and the disks first, but one stuck partition must not leave the rest short of
+        // copies.
+        if (!settled && now - settledNanos < tuning.stallAfter().toNanos()) return Optional.empty();
         long nanos = 0;
         long bytes = 0;
         Replica costliest = null;
@@ -118,7 +123,8 @@ public final class Checkpointer {
             nanos += replica.debt.nanos();
             bytes += replica.debt.bytes();
             if (replica.head == 0 || replica.head > state.committed() || jobs.containsKey(partition)) continue;
-            if (!placement.fullyCopied()) return Optional.of(replica);
+            if (!placement.fullyCopied() && state.settled(partition)) return Optional.of(replica);
+            if (!settled) continue;
             // A warm-up needs the lineage that a checkpoint would cover.
             if (placement.hasSuccessor()
                     || replica.head == state.checkpoints(partition).newest()) continue;

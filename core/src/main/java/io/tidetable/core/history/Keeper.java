@@ -161,8 +161,13 @@ public final class Keeper {
         }
     }
 
+    /** No epoch or update waits for a checkpoint, so those may be slow. */
     public boolean diskStalled() {
-        return lineageDisk.stalled() || checkpointDisk.stalled();
+        return lineageDisk.stalled() || checkpointDisk.stuck();
+    }
+
+    public boolean diskLate() {
+        return lineageDisk.late();
     }
 
     public void reconcile() {

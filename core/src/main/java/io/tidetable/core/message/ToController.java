@@ -24,12 +24,15 @@ public sealed interface ToController extends Message {
     /**
      * @param sentNanos the sender's clock
      * @param stalled members to which its messages do not get through
+     * @param diskStalled whether its disk is stuck, or has long been too slow for epochs
+     * @param diskLate whether a sync of lineage has lately taken over an interval
      * @param warm partitions that it is ready to take over
      */
     record Heartbeat(
             long sentNanos,
             List<Peer> stalled,
             boolean diskStalled,
+            boolean diskLate,
             List<Integer> warm,
             List<String> retiring,
             Status.NodeLoad load,
@@ -44,9 +47,16 @@ public sealed interface ToController extends Message {
      * @param unfetchedNanos the age of the oldest input that may still wait outside, in Kafka
      * @param hasUpdates whether logged updates wait for an epoch
      * @param full whether its memory is at the limit
+     * @param wallMillis its calendar clock
      */
     record Report(
-            long tick, List<Range> ranges, long backlogNanos, long unfetchedNanos, boolean hasUpdates, boolean full)
+            long tick,
+            List<Range> ranges,
+            long backlogNanos,
+            long unfetchedNanos,
+            boolean hasUpdates,
+            boolean full,
+            long wallMillis)
             implements ToController {}
 
     /** One attempt of a read task. */

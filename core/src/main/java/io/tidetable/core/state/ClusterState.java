@@ -341,6 +341,12 @@ public final class ClusterState implements ControlLog.Machine {
         return streams.values();
     }
 
+    /** Whether the partition has an active segment on three members. */
+    public boolean settled(int partition) {
+        Placement placement = placements[partition];
+        return placement.activated() && placement.assigned().peers().stream().allMatch(this::isMember);
+    }
+
     /** The same object for as long as no term, segment or member has changed. */
     public Layout layout() {
         if (layout == null) layout = Layout.of(this);

@@ -19,11 +19,10 @@ public record Layout(List<Peer> owners, Routing routing, int unsettled) {
         int[] nodeOfPartition = new int[state.partitions()];
         int unsettled = 0;
         for (int partition = 0; partition < nodeOfPartition.length; partition++) {
-            Placement placement = state.placement(partition);
-            Trio trio = placement.assigned();
+            Trio trio = state.placement(partition).assigned();
             nodeOfPartition[partition] =
                     trio.term() == 0 ? -1 : indexes.computeIfAbsent(trio.owner(), _ -> indexes.size());
-            if (!placement.activated() || !trio.peers().stream().allMatch(state::isMember)) unsettled++;
+            if (!state.settled(partition)) unsettled++;
         }
         return new Layout(List.copyOf(indexes.keySet()), new Routing(nodeOfPartition, indexes.size()), unsettled);
     }
