@@ -39,7 +39,7 @@ final class Planner {
         awaited.clear();
         if (state.layout().settled()) return List.of();
         boolean enough = state.members().size() >= (state.layout().owners().isEmpty() ? founders : Trio.SIZE);
-        Seating seating = new Seating(state, spread);
+        Seating seating = null;
         List<Decision> decisions = new ArrayList<>();
         for (int partition = 0; partition < state.partitions(); partition++) {
             Placement placement = state.placement(partition);
@@ -48,6 +48,7 @@ final class Planner {
             boolean intact = placement.assigned().term() > 0
                     && placement.assigned().peers().stream().allMatch(state::isMember);
             if (intact || !absent.isEmpty() || !enough) continue;
+            if (seating == null) seating = new Seating(state, spread);
             seating.count(placement.assigned().names(), -1);
             List<String> trio = trio(placement, seating);
             seating.count(trio, 1);

@@ -13,6 +13,9 @@ import java.util.Map;
 
 /** One node's lineage for one epoch. It is put together on a worker, since updates would wait for the protocol thread. */
 record EpochLineage(CommittedEpoch epoch, int jobVersion, Map<Integer, List<LogEntry>> updates) {
+    /** Each piece takes a read of its own, which under light load is most of a replay. */
+    private static final long PIECE_NANOS = 50_000;
+
     /** A partition that the epoch changed, as it stood before. */
     record Change(Replica replica, long term, long head, EpochRun.Outcome outcome) {}
 
@@ -29,7 +32,8 @@ record EpochLineage(CommittedEpoch epoch, int jobVersion, Map<Integer, List<LogE
                     outcome.partition(), change.term, PieceId.Kind.LINEAGE, change.head, epoch.epoch(), 0, true);
             Piece piece = new Lineage(jobVersion, epoch.timeMillis(), applied, outcome.digests())
                     .toPiece(id, outcome.inputs());
-            written.add(new Written(change.replica, piece, applied, (long) (nanosPerRecord * (outcome.records() + 1))));
+            written.add(new Written(
+                    change.replica, piece, applied, PIECE_NANOS + (long) (nanosPerRecord * (outcome.records() + 1))));
         }
         return written;
     }

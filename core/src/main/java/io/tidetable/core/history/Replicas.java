@@ -21,6 +21,9 @@ public final class Replicas {
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
     private static final Duration RETRY = Duration.ofMillis(500);
 
+    /** A small partition's load is mostly waiting for the disk, so more are under way than there are workers. */
+    private static final int LOADS_AHEAD = 16;
+
     private final Context context;
     private final ClusterState state;
     private final Keeper keeper;
@@ -85,7 +88,7 @@ public final class Replicas {
     }
 
     private void startLoads() {
-        while (loads < 2 * context.workers().count() && !waiting.isEmpty() && programs.ready()) {
+        while (loads < LOADS_AHEAD + 2 * context.workers().count() && !waiting.isEmpty() && programs.ready()) {
             Replica replica = waiting.removeFirst();
             loads++;
             var replay = new Replay(replica, state.job().catalog(), programs.all(), context.host());
@@ -113,12 +116,12 @@ public final class Replicas {
         startLoads();
     }
 
-    /** Many loads end at about the same time, and one pass over the partitions serves them all. */
+    /** Many loads end at about the same time, and each pass over the partitions costs every node a decision. */
     private void release(Replica replica) {
         replica.loading = false;
         if (changePending) return;
         changePending = true;
-        context.host().after(TimeUnit.MILLISECONDS.toNanos(10), () -> {
+        context.host().after(TimeUnit.MILLISECONDS.toNanos(loads == 0 && waiting.isEmpty() ? 5 : 100), () -> {
             changePending = false;
             changed.run();
         });
