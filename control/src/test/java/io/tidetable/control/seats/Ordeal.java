@@ -134,14 +134,19 @@ final class Ordeal {
         return world.chance(0.5) ? cut : new ModelMachine.Disk(Ledger.EMPTY, true, cut.seats());
     }
 
-    /** Before the first commit there is no cluster to keep, and once no seed has a trace of it a new one is right. */
+    /** Before the first commit there is no cluster to keep, and once no seed knows of it a new one is right. */
     private boolean mayHarm(ModelMachine machine) {
         if (world.history().isEmpty()) return false;
-        ModelMachine spared = world.machines.getFirst();
-        if (!withinPromise)
-            return !machine.equals(spared) && spared.disk.ledger().known().exists();
+        if (!withinPromise) return anotherSeedKnowsTheCluster(machine);
         if (harmed.size() < 2) harmed.add(machine);
         return harmed.contains(machine);
+    }
+
+    private boolean anotherSeedKnowsTheCluster(ModelMachine victim) {
+        return world.machines.stream()
+                .limit(Roster.SEATS)
+                .filter(seed -> !seed.equals(victim) && !destroyed.contains(seed))
+                .anyMatch(seed -> seed.disk.ledger().known().exists());
     }
 
     private void failDisk(ModelMachine machine) {
