@@ -60,6 +60,10 @@ public final class Gateway implements AutoCloseable {
         return respAddress;
     }
 
+    Budgets budgets() {
+        return budgets;
+    }
+
     @Override
     public void close() {
         clients.close();

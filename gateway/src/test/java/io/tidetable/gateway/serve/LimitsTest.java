@@ -115,6 +115,26 @@ class LimitsTest {
     }
 
     @Test
+    void aFullBudgetForLargeRepliesRefusesThemOnEveryConnectionButNotSmallOnes() throws IOException {
+        String note = "x".repeat(2 * GatewayLimits.SMALL_REPLY_BYTES);
+        assertThat(gateway.post(ROW, "{\"set\": {\"note\": \"" + note + "\"}}").status())
+                .isEqualTo(200);
+        Budget budget = gateway.budgets().largeReplies();
+        assertThat(budget.tryTake(GatewayLimits.LARGE_REPLY_BYTES)).isTrue();
+
+        TestGateway.Reply refused = gateway.get(ROW);
+        String overResp = TestGateway.talk(gateway.respPort(), "HGETALL viewers:a\r\nPING\r\n");
+        TestGateway.Reply small = gateway.get("/v1/tables/viewers/rows/c");
+        budget.giveBack(GatewayLimits.LARGE_REPLY_BYTES);
+
+        assertThat(refused.status()).isEqualTo(503);
+        assertThat(refused.body()).contains("too many large replies");
+        assertThat(overResp).startsWith("-").contains("too many large replies").endsWith("+PONG\r\n");
+        assertThat(small.status()).isEqualTo(404);
+        assertThat(gateway.get(ROW).body()).contains(note);
+    }
+
+    @Test
     void pastTheLimitOnConnectionsComesARefusal() throws IOException {
         for (int i = 0; i < GatewayLimits.CONNECTIONS; i++) sockets.add(TestGateway.open(gateway.httpPort()));
         await().atMost(LONG).until(() -> gateway.gauge("connections") == GatewayLimits.CONNECTIONS);
