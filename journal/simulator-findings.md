@@ -20,6 +20,27 @@ Seed numbers are left out, since any change to the code gives a seed another his
 
 No seed has shown a lost, doubled or misordered write.
 
+## Found by review
+
+The seeds had stepped clocks and slow disks, and passed, because no check asked what time a batch had, or how soon a cluster
+recovers while a fault lasts. An independent review of the code found these. Each has a case in `ScenariosTest` that fails without its fix.
+
+| what went wrong | fix |
+| --- | --- |
+| Batch time came from the controller's clock alone, and never goes back. One clock stepped forward expired rows for good. | Reports carry each node's clock, and batch time is their lower median. With reports from no majority, it moves on by 1 ms. |
+| No repair ran while any partition was unsettled, so one that was stuck left the others on two copies. | After the stall limit, partitions that are active on three members are repaired anyway. |
+| Only a disk that finished nothing counted as stalled. One that took 2 s for each sync held up every epoch, and was never set aside. | A disk also stalls when its journal or lineage syncs have each taken over an interval, for the stall limit on end. |
+
+We expected the rule that spares a cluster when most disks stall to cover the last fix. It did not, because slow disks reach the limit
+at different times, and the first is always a minority. Heartbeats now also say whether a disk has lately been late at all, and
+those count towards "most". In one scripted minute with all five disks at about 750 ms a task, and one task in 64 eight times slower:
+
+| rule | expulsions |
+| --- | --- |
+| only disks that finish nothing | 7 |
+| slow disks too | 18 |
+| slow disks too, unless most are late | 7 |
+
 ## What the mutants taught about the simulator
 
 The first simulator passed thousands of seeds at once, which said little. Three mutants showed where it was weak.
