@@ -57,6 +57,7 @@ public final class Admission {
         }
         TcpLinks links = running.orElseThrow();
         moveTo(links.loop(knock.from(), knock.lane()), () -> {
+            if (!channel.isOpen()) return;
             LinkSockets.configure(channel);
             exchange.expect(Handshake.HELLO, hello -> welcome(links, knock, answer, hello, admitted));
             var _ = exchange.send(Handshake.ANSWER, answer);
