@@ -1,0 +1,27 @@
+# The baseline
+
+`baseline` is commit `64bbb2c`, the first that was seen to hold a quarter of Tidewater and to survive the two faults below. Later
+versions are measured against it, so its `bench` options must keep working.
+
+Hardware: a 32-processor AMD EPYC virtual machine with one virtual disk. The five nodes shared 16 processors. Other work ran on the rest.
+
+## A quarter of Tidewater
+
+    SERVER_CORES=16 bench/per-core --scale 0.25 --warmup 40 --seconds 180
+
+One run. It held, with no wrong answer, no stale or failed request, and every partition checkpointed.
+
+| ms | p50 | p99 | p99.9 | worst 10 s |
+| --- | --- | --- | --- | --- |
+| read | 1.1 | 5.6 | 9.2 | p99 8.1 |
+| update | 4.7 | 16.9 | 44.5 | p99 48.6 |
+| event to readable | 350 | 610 | 639 | p99.9 655 |
+
+The worst window's updates are over the limit, which the whole run's are not. The nodes used 5.6 cores. On eight shared cores no version
+has held the updates' 20 ms: see [speed.md](speed.md).
+
+## Faults under that load
+
+One run of 70 s. The controller and one more node were killed at once and their folders deleted, and both were started again 14 s later.
+Then all five were killed and started again. 461,805 sampled reads and all 11,000,000 rows equalled the model, and no request failed.
+Epochs resumed by themselves about 5 s after the first fault, and 25 s after the second.
