@@ -74,8 +74,8 @@ None is a wrong answer.
   For a resend it is only an upper bound: one batch was answered with 5 and with 8. Comparing totals alone would have hidden
   errors of order. Instead each batch now writes a mark row, its epoch is found from reads, and every field is still compared.
 - The first short run for CI restarted all five nodes on two cores. On two cores shared with other work, the JVMs took 52 s to start
-  and the run missed its two-minute limit for recovery, with no wrong answer. On two free cores it passed in 125 s. CI therefore
-  leaves that fault out, and runs without the optimising compiler.
+  and the run missed its two-minute limit for recovery, with no wrong answer. On two free cores it passed in 125 s. That fault was
+  then left out of CI, which was wrong, and it is back. CI's run does without the optimising compiler.
 
 ## What this does not show
 

@@ -59,6 +59,13 @@ that had been given up but still held seats, which made three. In each case the 
 The first run of 100,000 seeds had 14 failures: the 11 that the table counts out of 100,000, and 3 of that last kind.
 At such rates, the 300 seeds in CI guard only against gross breaks, and a change to the protocol needs a long run.
 
+## An expired row, read at an earlier epoch
+
+A later run of 100,000 seeds, on `87857b0`, failed once, under P3 (seed 85,959). A partition last changed in epoch 11. In epoch 12 a row's time
+ran out and the sweeper removed it, which counts as no change. A checkpoint was then read at 12 and named 11, after the head. The partition was rebuilt from it,
+and a read at exactly 11 missed the row that an earlier read at 11 had seen. The wrong guess was that an unchanged partition reads the same at every epoch.
+A rebuilt partition now answers only from the epoch that was committed when it began to serve. Its test is still the pinned seed, not a script.
+
 ## Choices
 
 - **P1 is checked on the disks' bytes.** Surviving faults alone would catch a missing copy only when the right two disks

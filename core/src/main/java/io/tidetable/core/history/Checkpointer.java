@@ -87,7 +87,6 @@ public final class Checkpointer {
             replica.diverged = false;
             replica.problem = "";
             replica.head = job.checkpoint.epoch();
-            replica.readableFrom = replica.head;
         }
         return true;
     }

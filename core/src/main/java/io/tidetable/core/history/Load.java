@@ -96,7 +96,6 @@ final class Load {
         if (reading || applying) return;
         if (!broken) {
             replica.head = head;
-            replica.readableFrom = head;
             // A checkpoint that was written but never recorded saves the replay, but frees nothing until another is.
             if (head > recorded.newest()) replica.debt.add(0, 1, context.now());
         }

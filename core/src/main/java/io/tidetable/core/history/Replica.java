@@ -22,7 +22,7 @@ public final class Replica {
     /** The last epoch that changed it. */
     long head;
 
-    /** Earlier epochs were replayed in place, and cannot be read. */
+    /** The first epoch that can be read: the committed one when it began to serve. */
     long readableFrom;
 
     boolean loading;

@@ -82,7 +82,9 @@ public final class Replicas {
             replica.loading = true;
             if (owned) waiting.addFirst(replica);
             else waiting.addLast(replica);
-        } else if (owned && !replica.diverged) {
+        } else if (owned && !replica.diverged && !replica.serving) {
+            // A checkpoint may have been read at any epoch since the head, and lacks the rows that had expired by then.
+            replica.readableFrom = Math.max(head, state.committed());
             replica.serving = true;
         }
     }
