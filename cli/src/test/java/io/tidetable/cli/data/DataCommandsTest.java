@@ -3,13 +3,10 @@ package io.tidetable.cli.data;
 import static java.nio.charset.StandardCharsets.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.cli.Main;
 import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.wire.Catalog;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -27,24 +24,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** The data commands against five node processes that run {@link LedgerJob}. Each test has users of its own. */
 @Timeout(180)
 class DataCommandsTest {
-    private record Run(int exitCode, String out, String err) {
-        JsonNode json() {
-            assertThat(exitCode).as(err).isZero();
-            return JsonMapper.shared().readTree(out);
-        }
-
-        String error() {
-            assertThat(exitCode).isEqualTo(1);
-            assertThat(out).isEmpty();
-            return err;
-        }
-    }
-
     @TempDir
     static Path folder;
 
@@ -197,9 +180,9 @@ class DataCommandsTest {
         try (var second = LocalCluster.start(
                 folder.resolve("second"),
                 LocalCluster.Options.DEFAULTS.withNodes(6).with("partitions", 23))) {
-            runOn(second, "restore", backup).json();
-            runOn(second, "restore", backup).json();
-            assertThat(runOn(second, "ingest", events).json().get("applied").asInt())
+            Run.on(second, "restore", backup).json();
+            Run.on(second, "restore", backup).json();
+            assertThat(Run.on(second, "ingest", events).json().get("applied").asInt())
                     .isZero();
             assertThat(rows(second)).hasSizeGreaterThan(500).isEqualTo(rows(cluster));
         }
@@ -213,7 +196,7 @@ class DataCommandsTest {
 
     private static List<String> rows(LocalCluster of) throws IOException {
         Path export = Files.createTempFile(folder, "export", "");
-        runOn(of, "export", "totals", "-o", export).json();
+        Run.on(of, "export", "totals", "-o", export).json();
         return Files.readAllLines(export).stream()
                 .map(line -> line.replaceFirst("\"epoch\":\\d+", ""))
                 .sorted()
@@ -245,20 +228,6 @@ class DataCommandsTest {
     }
 
     private static Run run(Object... arguments) {
-        return runOn(cluster, arguments);
-    }
-
-    private static Run runOn(LocalCluster target, Object... arguments) {
-        var out = new StringWriter();
-        var err = new StringWriter();
-        String[] all = Stream.concat(
-                        Arrays.stream(arguments), Stream.of("--dir", target.dir(), "--json", "--timeout", 60))
-                .map(String::valueOf)
-                .toArray(String[]::new);
-        int exitCode = Main.commandLine()
-                .setOut(new PrintWriter(out))
-                .setErr(new PrintWriter(err))
-                .execute(all);
-        return new Run(exitCode, out.toString(), err.toString());
+        return Run.on(cluster, arguments);
     }
 }

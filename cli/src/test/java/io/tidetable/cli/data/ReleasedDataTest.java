@@ -1,0 +1,116 @@
+package io.tidetable.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.cli.cluster.LocalCluster;
+import io.tidetable.wire.Catalog;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Opens what each release stored. {@code src/test/fixtures/make} shows what is in an archive. */
+@Timeout(180)
+class ReleasedDataTest {
+    private static final List<String> TABLES = List.of(Catalog.DEAD_LETTERS, "customers", "products", "visits");
+
+    @TempDir
+    Path folder;
+
+    static List<Path> archives() throws IOException {
+        try (Stream<Path> files = Files.list(Path.of("src/test/fixtures"))) {
+            return files.filter(file -> file.toString().endsWith(".tar.xz")).toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("archives")
+    void theNodesFoldersOpenWholeAndGoOn(Path archive) throws Exception {
+        unpack(archive);
+        try (var cluster = LocalCluster.start(folder, LocalCluster.Options.DEFAULTS)) {
+            for (String key : List.of("in-base", "in-delta", "in-lineage", "in-journal"))
+                Run.on(cluster, "update", "customers", key, "--add", "spent=5", "--id", "once-" + key, "--no-wait")
+                        .json();
+            assertNothingIsLeftToIngest(cluster);
+            for (String table : TABLES)
+                assertThat(export(cluster, table))
+                        .as(table)
+                        .isEqualTo(rows(Files.newInputStream(folder.resolve("rows/" + table + ".jsonl"))));
+
+            Path order = Files.writeString(
+                    folder.resolve("order.jsonl"),
+                    "{\"customer\": \"in-base\", \"product\": \"new\", \"cents\": 10, \"kind\": \"buy\"}");
+            Run.on(cluster, "ingest", order).json();
+            // What this version wrote on top of the old files must open too.
+            cluster.stop();
+            cluster.revive();
+            assertThat(Run.on(cluster, "get", "customers", "in-base", "--sync")
+                            .json()
+                            .at("/rows/0/spent")
+                            .asInt())
+                    .as("5 from before, and 10 that the second edition of the job doubles")
+                    .isEqualTo(25);
+            assertThat(export(cluster, "products"))
+                    .containsAll(rows(Files.newInputStream(folder.resolve("rows/products.jsonl"))));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("archives")
+    void theBackupIsRestoredWhole(Path archive) throws Exception {
+        unpack(archive);
+        Path backup = folder.resolve("backup");
+        try (var cluster =
+                LocalCluster.start(folder.resolve("new"), LocalCluster.Options.DEFAULTS.with("partitions", 7))) {
+            Run.on(cluster, "restore", backup).json();
+            assertNothingIsLeftToIngest(cluster);
+            // The rows of the last table last for a second only.
+            for (int table = 0; table < TABLES.size() - 1; table++) {
+                Path file = backup.resolve("table-" + table + ".jsonl.gz");
+                assertThat(export(cluster, TABLES.get(table)))
+                        .isEqualTo(rows(new GZIPInputStream(Files.newInputStream(file))));
+            }
+        }
+    }
+
+    private void assertNothingIsLeftToIngest(LocalCluster cluster) {
+        Run again = Run.on(cluster, "ingest", folder.resolve("orders.jsonl"), "--stream", "orders");
+        assertThat(again.json().get("applied").asInt()).isZero();
+    }
+
+    private void unpack(Path archive) throws IOException, InterruptedException {
+        Process tar = new ProcessBuilder("tar", "-xf", archive.toString(), "-C", folder.toString())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(tar.getInputStream().readAllBytes(), UTF_8);
+        assertThat(tar.waitFor()).as(output).isZero();
+    }
+
+    private Set<JsonNode> export(LocalCluster cluster, String table) throws IOException {
+        Path file = folder.resolve("export.jsonl");
+        Run.on(cluster, "export", table, "-o", file).json();
+        return rows(Files.newInputStream(file));
+    }
+
+    private static Set<JsonNode> rows(InputStream export) throws IOException {
+        try (export) {
+            return new String(export.readAllBytes(), UTF_8)
+                    .lines()
+                    .<JsonNode>map(line ->
+                            JsonMapper.shared().readTree(line).asObject().without("epoch"))
+                    .collect(Collectors.toSet());
+        }
+    }
+}
