@@ -3,6 +3,7 @@ package io.tidetable.bench;
 import io.tidetable.bench.check.Checker;
 import io.tidetable.bench.check.Evidence;
 import io.tidetable.bench.check.Findings;
+import io.tidetable.bench.check.Portion;
 import io.tidetable.bench.drive.Driver;
 import io.tidetable.bench.drive.Rows;
 import io.tidetable.bench.drive.Run;
@@ -33,12 +34,13 @@ public final class Bench {
     private final ClientOptions options;
     private final Plan plan;
     private final Workload workload;
+    private final long vectorBytes;
     private final Share share;
     private final Consumer<String> progress;
 
     /** @param progress takes a line for each phase, and each second's figures */
     public Bench(ClientOptions options, Plan plan, Share share, Consumer<String> progress) {
-        if (share.index() == 0) Checker.requireMemory(plan);
+        this.vectorBytes = Checker.vectorBytes(plan);
         this.options = options;
         this.plan = plan;
         this.workload = new Workload(plan);
@@ -80,7 +82,9 @@ public final class Bench {
                         token,
                         scripts.stream().map(each -> playing(each, stage)).toList());
             }
-            if (share.index() > 0) return meeting.handIn(own);
+            int partitions = client.map().owners().size();
+            Portion portion = new Portion(share.index(), plan.clients().shares(), partitions);
+            if (share.index() > 0) return meeting.handIn(check(client, portion, startMillis, meeting.handIn(own)));
 
             List<ShareRecord> records = new ArrayList<>(meeting.collect());
             for (ShareRecord other : records) run.meter().add(other.readings());
@@ -89,7 +93,15 @@ public final class Bench {
             records.forEach(record -> oldReads.addAll(record.oldReads()));
             double busiest =
                     records.stream().mapToDouble(ShareRecord::busy).max().orElseThrow();
-            Checker.Outcome check = check(client, startMillis, records);
+            List<Evidence> evidence =
+                    records.stream().map(ShareRecord::evidence).toList();
+            meeting.deal(evidence, partitions);
+            Checker.Outcome first = check(
+                    client,
+                    portion,
+                    startMillis,
+                    evidence.stream().map(each -> each.about(portion)).toList());
+            Checker.Outcome check = meeting.outcomes().stream().reduce(first, Checker.Outcome::plus);
             return meeting.announce(new Judge(plan, run.meter(), run.watch())
                     .report(check, oldReads.summary(), busiest, cluster.figures(), stage.notes()));
         } catch (DataFormatException e) {
@@ -104,16 +116,14 @@ public final class Bench {
         return session.token();
     }
 
-    private Checker.Outcome check(Tidetable client, long startMillis, List<ShareRecord> records)
+    private Checker.Outcome check(Tidetable client, Portion portion, long startMillis, List<Evidence> evidence)
             throws InterruptedException {
         progress.accept("Replaying the run on the model");
-        List<Evidence> evidence = records.stream().map(ShareRecord::evidence).toList();
-        long vectorBytes = Runtime.getRuntime().maxMemory() / 4;
-        Checker checker = new Checker(workload, Rows.modelSize(client), startMillis, evidence, vectorBytes);
+        Checker checker = new Checker(workload, portion, Rows.modelSize(client), startMillis, evidence, vectorBytes);
         progress.accept("Comparing every row");
         return Patience.retry("an export", RECOVERY, () -> {
             checker.restartExport();
-            Rows.export(client, plan.keys(), checker::checkFinalRow);
+            Rows.export(client, plan.keys(), portion, checker::checkFinalRow);
             return Optional.of(checker.finish());
         });
     }

@@ -1,6 +1,10 @@
 package io.tidetable.bench;
 
+import io.tidetable.bench.check.Checker;
+import io.tidetable.bench.check.Evidence;
+import io.tidetable.bench.check.Portion;
 import io.tidetable.bench.drive.ShareRecord;
+import io.tidetable.bench.drive.Threads;
 import io.tidetable.bench.load.Plan;
 import io.tidetable.bench.measure.Report;
 import java.io.DataInputStream;
@@ -12,17 +16,19 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
 
 /**
  * How the shares of a run start together and reach one verdict. Each of the others keeps one connection to share 0,
- * which carries four records in turn: its plan, the start time, what it measured, and the report.
+ * which carries in turn: its plan, the start time, what it measured, all shares' evidence about its portion of the rows,
+ * what its check found, and the report.
  */
 final class Meeting implements AutoCloseable {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final Duration PATIENCE = Duration.ofMinutes(30);
 
     record Ready(int version, int share, Plan plan) {}
@@ -46,9 +52,15 @@ final class Meeting implements AutoCloseable {
         }
     }
 
+    private interface Talk<T> {
+        T with(int share, Link link) throws IOException;
+    }
+
     private final Share share;
     private final Plan plan;
     private final List<Link> links = new ArrayList<>();
+    /** On share 0: the other shares by their number. */
+    private final Map<Integer, Link> others = new TreeMap<>();
 
     Meeting(Share share, Plan plan) {
         this.share = share;
@@ -69,10 +81,22 @@ final class Meeting implements AutoCloseable {
     }
 
     /** On share 0: what the others measured. */
-    List<ShareRecord> collect() throws IOException {
-        List<ShareRecord> records = new ArrayList<>();
-        for (Link link : links) records.add(link.receive(ShareRecord.class));
-        return records;
+    List<ShareRecord> collect() throws InterruptedException {
+        return withEach((_, link) -> link.receive(ShareRecord.class));
+    }
+
+    /** On share 0: gives each of the others what it needs to check its portion. */
+    void deal(List<Evidence> evidence, int partitions) throws InterruptedException {
+        withEach((other, link) -> {
+            Portion portion = new Portion(other, plan.clients().shares(), partitions);
+            for (Evidence each : evidence) link.send(each.about(portion));
+            return portion;
+        });
+    }
+
+    /** On share 0: what the others' checks found. */
+    List<Checker.Outcome> outcomes() throws InterruptedException {
+        return withEach((_, link) -> link.receive(Checker.Outcome.class));
     }
 
     /** On share 0. */
@@ -81,26 +105,42 @@ final class Meeting implements AutoCloseable {
         return report;
     }
 
-    /** On the other shares: waits for the verdict. */
-    Report handIn(ShareRecord record) throws IOException {
+    /** On the other shares: waits for all shares' evidence about this one's portion. */
+    List<Evidence> handIn(ShareRecord record) throws IOException {
         links.getFirst().send(record);
+        List<Evidence> evidence = new ArrayList<>();
+        while (evidence.size() < plan.clients().shares())
+            evidence.add(links.getFirst().receive(Evidence.class));
+        return evidence;
+    }
+
+    /** On the other shares: waits for the verdict. */
+    Report handIn(Checker.Outcome outcome) throws IOException {
+        links.getFirst().send(outcome);
         return links.getFirst().receive(Report.class);
+    }
+
+    private <T> List<T> withEach(Talk<T> talk) throws InterruptedException {
+        return Threads.all(others.entrySet().stream()
+                .<Callable<T>>map(other -> () -> talk.with(other.getKey(), other.getValue()))
+                .toList());
     }
 
     private void admitOthers() throws IOException {
         try (ServerSocket server = new ServerSocket()) {
             server.bind(share.collector(), plan.clients().shares());
             server.setSoTimeout((int) PATIENCE.toMillis());
-            Set<Integer> present = new HashSet<>(Set.of(0));
-            while (present.size() < plan.clients().shares()) {
-                Ready ready = link(server.accept()).receive(Ready.class);
+            while (others.size() < plan.clients().shares() - 1) {
+                Link link = link(server.accept());
+                Ready ready = link.receive(Ready.class);
                 if (ready.version != VERSION)
                     throw new IOException(
                             "share " + ready.share + " speaks version " + ready.version + ", not " + VERSION);
                 if (!ready.plan.equals(plan))
                     throw new IOException(
                             "share " + ready.share + " has other options: " + ready.plan + ", not " + plan);
-                if (!present.add(ready.share)) throw new IOException("two processes claim share " + ready.share);
+                if (ready.share == 0 || others.put(ready.share, link) != null)
+                    throw new IOException("two processes claim share " + ready.share);
             }
         }
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidetable.bench.check.Checker;
 import io.tidetable.bench.check.Evidence;
 import io.tidetable.bench.check.Findings;
+import io.tidetable.bench.check.Portion;
 import io.tidetable.bench.drive.ShareRecord;
 import io.tidetable.bench.load.Plan;
 import io.tidetable.bench.load.Plans;
@@ -56,10 +57,15 @@ class MeetingTest {
                 Meeting second = new Meeting(new Share(1, collector), PLAN);
                 ExecutorService other = Executors.newSingleThreadExecutor()) {
             Future<Long> start = other.submit(second::start);
-            Future<Report> verdict = other.submit(() -> second.handIn(sent));
+            Future<List<Evidence>> dealt = other.submit(() -> second.handIn(sent));
+            Future<Report> verdict = other.submit(() -> second.handIn(report.check()));
 
             assertThat(first.start()).isEqualTo(start.get());
             assertThat(first.collect()).usingRecursiveComparison().isEqualTo(List.of(sent));
+            first.deal(List.of(evidence, evidence), 64);
+            Evidence part = evidence.about(new Portion(1, 2, 64));
+            assertThat(dealt.get()).usingRecursiveComparison().isEqualTo(List.of(part, part));
+            assertThat(first.outcomes()).containsExactly(report.check());
             assertThat(first.announce(report)).isEqualTo(verdict.get());
         }
     }

@@ -4,6 +4,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** All tables and streams at one epoch, which every node keeps readable until this is closed. Its calls block. */
 public interface Snapshot extends AutoCloseable {
@@ -20,7 +21,12 @@ public interface Snapshot extends AutoCloseable {
      * Hands over a table's rows, page by page in no particular order, on that many threads at once. If a partition moves
      * or loses its owner meanwhile, it fails with {@link RefusedException}; {@link Tidetable#withSnapshot} starts again then.
      */
-    void scan(String table, int threads, Consumer<RowPage> pages);
+    default void scan(String table, int threads, Consumer<RowPage> pages) {
+        scan(table, partition -> true, threads, pages);
+    }
+
+    /** The same for some of the partitions, so that several machines can share a table. */
+    void scan(String table, IntPredicate partitions, int threads, Consumer<RowPage> pages);
 
     /** Where every stream stood. */
     List<Reply.StreamOffset> streams();

@@ -10,21 +10,32 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Compares a run's answers with the {@link Model}: first the sampled reads, then every row at the end. */
+/** Compares one portion of a run's answers with the {@link Model}: first the sampled reads, then every row at the end. */
 public final class Checker {
     /**
      * @param wrong answers that differ from the model, or that broke a promise
      * @param gaps what could not be checked, because a client never learned its outcome
      */
-    public record Outcome(long readsChecked, long rowsChecked, Findings.Summary wrong, Findings.Summary gaps) {}
+    public record Outcome(long readsChecked, long rowsChecked, Findings.Summary wrong, Findings.Summary gaps) {
+        /** With that of another portion. Every portion finds the same gaps. */
+        public Outcome plus(Outcome other) {
+            Findings both = new Findings();
+            both.addAll(wrong);
+            both.addAll(other.wrong);
+            return new Outcome(
+                    readsChecked + other.readsChecked, rowsChecked + other.rowsChecked, both.summary(), gaps);
+        }
+    }
 
     private static final int NUMBERS_PER_UPDATE = 4;
 
     private final Workload workload;
     private final long startMillis;
-    private final int sliceViewers;
+    private final Map<Side, int[]> portionKeys = new EnumMap<>(Side.class);
     private final Findings wrong = new Findings();
     private final Findings gaps = new Findings();
     private final History history;
@@ -35,32 +46,55 @@ public final class Checker {
     /**
      * Replays the whole run and checks the sampled reads, which may take minutes.
      *
+     * @param evidence of all shares, each cut down by {@link Evidence#about}
      * @param vectorBytes memory for model vectors; if they need more, the run is replayed once for each slice that fits
      */
-    public Checker(Workload workload, int modelSize, long startMillis, List<Evidence> evidence, long vectorBytes) {
-        int viewers = workload.plan().keys().viewers();
+    public Checker(
+            Workload workload,
+            Portion portion,
+            int modelSize,
+            long startMillis,
+            List<Evidence> evidence,
+            long vectorBytes) {
         this.workload = workload;
         this.startMillis = startMillis;
-        sliceViewers = Math.clamp(Math.min(vectorBytes / Float.BYTES, Integer.MAX_VALUE - 16) / modelSize, 1, viewers);
+        for (Side side : Side.values()) {
+            IntStream numbers = IntStream.range(0, workload.plan().keys().of(side));
+            portionKeys.put(
+                    side,
+                    numbers.filter(number -> portion.has(new Target(side, number)))
+                            .toArray());
+        }
+        int[] viewers = Objects.requireNonNull(portionKeys.get(Side.VIEWERS));
+        long fitting = Math.min(vectorBytes / Float.BYTES, Integer.MAX_VALUE - 16) / modelSize;
+        int slice = Math.max(1, (int) Math.min(fitting, viewers.length));
         history = new History(workload, evidence, gaps);
-        model = new Model(workload, modelSize, sliceViewers);
+        model = new Model(workload, modelSize, viewers, slice);
         evidence.forEach(share -> wrong.addAll(share.brokenPromises()));
-        for (int from = 0; from < viewers; from += sliceViewers) replay(from, Math.min(viewers, from + sliceViewers));
+        for (int from = 0; from == 0 || from < viewers.length; from += slice)
+            replay(from, Math.min(viewers.length, from + slice));
     }
 
-    /** Fails before a run, rather than after it, if this process could not check it. */
-    public static void requireMemory(Plan plan) {
-        long numbers = plan.updateSchedule().total() * plan.clients().shares() * NUMBERS_PER_UPDATE;
-        for (Side side : Side.values())
-            numbers += (long) plan.keys().of(side) * Column.of(side).size();
+    /**
+     * The memory that this process has left for model vectors.
+     *
+     * @throws IllegalArgumentException if it could not check the run, so ask beforehand
+     */
+    public static long vectorBytes(Plan plan) {
+        int shares = plan.clients().shares();
+        long numbers = plan.updateSchedule().total() * shares * NUMBERS_PER_UPDATE
+                + (long) plan.keys().viewers() * (Column.of(Side.VIEWERS).size() + shares) / shares
+                + (long) plan.keys().videos() * Column.of(Side.VIDEOS).size();
         long heapBytes = 2 * numbers * Long.BYTES;
-        if (heapBytes > Runtime.getRuntime().maxMemory())
+        long mostBytes = Runtime.getRuntime().maxMemory();
+        if (heapBytes > mostBytes)
             throw new IllegalArgumentException("checking this run needs a larger heap: set TIDETABLE_JAVA_OPTS=-Xmx"
                     + Math.ceilDiv(heapBytes, 1L << 30) + "g, or use fewer viewers");
+        return Math.max(mostBytes / 4, (mostBytes - heapBytes) * 3 / 4);
     }
 
-    private void replay(int fromViewer, int toViewer) {
-        model.restart(fromViewer, toViewer);
+    private void replay(int fromSlot, int toSlot) {
+        model.restart(fromSlot, toSlot);
         Events events = new Events();
         for (History.Epoch epoch : history.epochs()) {
             for (History.Saved saved : history.updates(epoch)) model.apply(saved.update());
@@ -72,7 +106,7 @@ public final class Checker {
             }
             for (Evidence.Sample sample : epoch.samples) {
                 Target target = sample.target();
-                if (target.side() == Side.VIEWERS ? model.inSlice(target.number()) : fromViewer == 0) {
+                if (target.side() == Side.VIEWERS ? model.hasVector(target.number()) : fromSlot == 0) {
                     readsChecked++;
                     compare("a read", sample);
                 }
@@ -90,7 +124,8 @@ public final class Checker {
             seen.set(target.number());
         }
         if (again) wrong.add(() -> "the export holds " + target + " twice");
-        compare("the export", row);
+        if (target.side() == Side.VIDEOS || model.keeps(target.number())) compare("the export", row);
+        else wrong.add(() -> "the export holds " + target + " in another partition than its own");
     }
 
     /** Forgets which rows an export that broke off has shown. */
@@ -103,12 +138,9 @@ public final class Checker {
         long rowsChecked = 0;
         for (Side side : Side.values()) {
             BitSet seen = exported(side);
-            int keys = workload.plan().keys().of(side);
             rowsChecked += seen.cardinality();
-            for (int number = seen.nextClearBit(0); number < keys; number = seen.nextClearBit(number + 1)) {
-                Target missing = new Target(side, number);
-                wrong.add(() -> "the export lacks " + missing);
-            }
+            for (int number : Objects.requireNonNull(portionKeys.get(side)))
+                if (!seen.get(number)) wrong.add(() -> "the export lacks " + new Target(side, number));
         }
         return new Outcome(readsChecked, rowsChecked, wrong.summary(), gaps.summary());
     }

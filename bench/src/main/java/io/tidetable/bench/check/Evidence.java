@@ -28,4 +28,15 @@ public record Evidence(
 
     /** @param columns the row's {@link Column}s; empty if there was no row */
     public record Sample(Target target, long epoch, long[] columns) {}
+
+    /** What the checker of that portion needs: all that was written, and the reads of its own rows. */
+    public Evidence about(Portion portion) {
+        return new Evidence(
+                share,
+                streams,
+                stamps,
+                positions,
+                samples.stream().filter(sample -> portion.has(sample.target)).toList(),
+                portion.share() == share ? brokenPromises : new Findings().summary());
+    }
 }

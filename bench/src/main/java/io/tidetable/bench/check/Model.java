@@ -20,20 +20,26 @@ import io.tidetable.bench.load.Target;
 import io.tidetable.bench.load.Workload;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.zip.CRC32C;
 
 /**
  * The Tidewater job on one thread, in arrays by key number. It shares no code with the job or the engine.
  *
- * <p>A cluster's model vectors may not fit one machine, so they are kept for one slice of the viewers at a time. No other
- * field depends on them.
+ * <p>A cluster's viewers may not fit one machine, so it keeps rows for some, and of the others only who is banned. Even
+ * their model vectors may not fit, so those are kept for one slice of the rows at a time. No other field depends on them.
  */
 final class Model {
+    private static final int NO_SLOT = -1;
     private static final int VIEWER_WIDTH = Column.of(Side.VIEWERS).size();
     private static final int VIDEO_WIDTH = Column.of(Side.VIDEOS).size();
 
     private final Workload workload;
     private final int modelSize;
+    private final int[] viewerInSlot;
+    private final int[] slotOfViewer;
+    private final int[] slotOfEvent = new int[Events.CAPACITY];
+    private final BitSet banned = new BitSet();
     private final long[] viewers;
     private final long[] videos;
     private final int[] elementOfVideo;
@@ -44,11 +50,16 @@ final class Model {
     @SuppressWarnings("unused") // Keeps the compiler from dropping the loads of prefetch().
     private long prefetched;
 
-    Model(Workload workload, int modelSize, int sliceViewers) {
+    /** @param kept the viewers whose rows it keeps, each in the slot of its index */
+    Model(Workload workload, int modelSize, int[] kept, int sliceViewers) {
         Plan.Keys keys = workload.plan().keys();
         this.workload = workload;
         this.modelSize = modelSize;
-        viewers = new long[keys.viewers() * VIEWER_WIDTH];
+        viewerInSlot = kept;
+        slotOfViewer = new int[keys.viewers()];
+        Arrays.fill(slotOfViewer, NO_SLOT);
+        for (int slot = 0; slot < kept.length; slot++) slotOfViewer[kept[slot]] = slot;
+        viewers = new long[kept.length * VIEWER_WIDTH];
         videos = new long[keys.videos() * VIDEO_WIDTH];
         vectors = new float[sliceViewers * modelSize];
         elementOfVideo = new int[keys.videos()];
@@ -60,22 +71,27 @@ final class Model {
     }
 
     /** Goes back to the rows as they were loaded, with vectors for this slice. Earlier slices keep their last digests. */
-    void restart(int fromViewer, int toViewer) {
-        for (int viewer = sliceFrom; viewer < sliceTo; viewer++)
-            viewers[viewer * VIEWER_WIDTH + MODEL.ordinal()] = digest(viewer);
+    void restart(int fromSlot, int toSlot) {
+        for (int slot = sliceFrom; slot < sliceTo; slot++)
+            viewers[slot * VIEWER_WIDTH + MODEL.ordinal()] = digest(slot);
         for (int row = 0; row < viewers.length; row += VIEWER_WIDTH)
             Arrays.fill(viewers, row, row + MODEL.ordinal(), 0);
         Arrays.fill(videos, 0);
-        sliceFrom = fromViewer;
-        sliceTo = toViewer;
-        for (int viewer = fromViewer; viewer < toViewer; viewer++)
-            for (int i = 0; i < modelSize; i++) vectors[vectorAt(viewer) + i] = workload.firstModelElement(viewer, i);
+        banned.clear();
+        sliceFrom = fromSlot;
+        sliceTo = toSlot;
+        for (int slot = fromSlot; slot < toSlot; slot++)
+            for (int i = 0; i < modelSize; i++)
+                vectors[vectorAt(slot) + i] = workload.firstModelElement(viewerInSlot[slot], i);
     }
 
     void apply(Moderation update) {
         boolean viewer = update.target().side() == Side.VIEWERS;
+        int number = update.target().number();
+        if (viewer && update instanceof Moderation.Verdict verdict) banned.set(number, verdict.flag());
+        if (viewer && !keeps(number)) return;
         long[] table = viewer ? viewers : videos;
-        int row = update.target().number() * (viewer ? VIEWER_WIDTH : VIDEO_WIDTH);
+        int row = viewer ? slotOfViewer[number] * VIEWER_WIDTH : number * VIDEO_WIDTH;
         switch (update) {
             case Moderation.Verdict verdict -> {
                 table[row + LABEL.ordinal()] = verdict.label();
@@ -89,26 +105,30 @@ final class Model {
     }
 
     void apply(Events events) {
+        for (int i = 0; i < events.count; i++) slotOfEvent[i] = slotOfViewer[events.viewer[i]];
         prefetch(events);
-        for (int i = 0; i < events.count; i++)
-            apply(events.viewer[i], events.video[i], events.type[i], events.watchMillis[i], events.timestamp[i]);
+        for (int i = 0; i < events.count; i++) {
+            if (slotOfEvent[i] != NO_SLOT)
+                fold(slotOfEvent[i], events.video[i], events.type[i], events.watchMillis[i], events.timestamp[i]);
+            if (!banned.get(events.viewer[i]))
+                count(videos, events.video[i] * VIDEO_WIDTH, events.type[i], events.watchMillis[i]);
+        }
     }
 
-    private void apply(int viewer, int video, int type, int watchMillis, long timestamp) {
-        int row = viewer * VIEWER_WIDTH;
+    private void fold(int slot, int video, int type, int watchMillis, long timestamp) {
+        int row = slot * VIEWER_WIDTH;
         if (!count(viewers, row, type, watchMillis)) return;
         viewers[row + LAST_TS.ordinal()] = timestamp;
         viewers[row + LAST_VIDEO.ordinal()] = video + 1L;
         if (type == Events.WATCH) {
             viewers[row + WATCH_AVG.ordinal()] += Math.floorDiv(watchMillis - viewers[row + WATCH_AVG.ordinal()], 8);
-            if (inSlice(viewer)) {
-                int element = vectorAt(viewer) + elementOfVideo[video];
+            if (inSlice(slot)) {
+                int element = vectorAt(slot) + elementOfVideo[video];
                 vectors[element] += (watchMillis - vectors[element]) / 8;
             }
         }
         int penalty = type == Events.REPORT ? 100 : type == Events.WATCH && watchMillis < 1000 ? 10 : 0;
         viewers[row + ABUSE_SCORE.ordinal()] += penalty - Math.floorDiv(viewers[row + ABUSE_SCORE.ordinal()], 16);
-        count(videos, video * VIDEO_WIDTH, type, watchMillis);
     }
 
     /** Counts the event, as dropped if the row is banned or blocked. Returns whether it went through. */
@@ -124,16 +144,17 @@ final class Model {
 
     /** Touches the rows in loops without branches, so that their cache misses overlap. */
     private void prefetch(Events events) {
+        if (sliceFrom == sliceTo) return;
         long sum = 0;
         for (int i = 0; i < events.count; i++) {
-            int viewer = events.viewer[i] * VIEWER_WIDTH;
+            int viewer = Math.max(0, slotOfEvent[i]) * VIEWER_WIDTH;
             int video = events.video[i] * VIDEO_WIDTH;
             sum += viewers[viewer] + viewers[viewer + DROPPED.ordinal()] + viewers[viewer + LAST_VIDEO.ordinal()];
             sum += videos[video] + videos[video + FLAG.ordinal()] + elementOfVideo[events.video[i]];
         }
         for (int i = 0; i < events.count; i++) {
-            int viewer = Math.clamp(events.viewer[i], sliceFrom, sliceTo - 1);
-            sum += Float.floatToRawIntBits(vectors[vectorAt(viewer) + elementOfVideo[events.video[i]]]);
+            int slot = Math.clamp(slotOfEvent[i], sliceFrom, sliceTo - 1);
+            sum += Float.floatToRawIntBits(vectors[vectorAt(slot) + elementOfVideo[events.video[i]]]);
         }
         prefetched += sum;
     }
@@ -143,20 +164,29 @@ final class Model {
         int number = target.number();
         if (target.side() == Side.VIDEOS)
             return Arrays.copyOfRange(videos, number * VIDEO_WIDTH, (number + 1) * VIDEO_WIDTH);
-        long[] row = Arrays.copyOfRange(viewers, number * VIEWER_WIDTH, (number + 1) * VIEWER_WIDTH);
-        if (inSlice(number)) row[MODEL.ordinal()] = digest(number);
+        int slot = slotOfViewer[number];
+        long[] row = Arrays.copyOfRange(viewers, slot * VIEWER_WIDTH, (slot + 1) * VIEWER_WIDTH);
+        if (inSlice(slot)) row[MODEL.ordinal()] = digest(slot);
         return row;
     }
 
-    boolean inSlice(int viewer) {
-        return viewer >= sliceFrom && viewer < sliceTo;
+    boolean keeps(int viewer) {
+        return slotOfViewer[viewer] != NO_SLOT;
     }
 
-    private long digest(int viewer) {
-        return Column.digest(vectors, vectorAt(viewer), modelSize);
+    boolean hasVector(int viewer) {
+        return inSlice(slotOfViewer[viewer]);
     }
 
-    private int vectorAt(int viewer) {
-        return (viewer - sliceFrom) * modelSize;
+    private boolean inSlice(int slot) {
+        return slot >= sliceFrom && slot < sliceTo;
+    }
+
+    private long digest(int slot) {
+        return Column.digest(vectors, vectorAt(slot), modelSize);
+    }
+
+    private int vectorAt(int slot) {
+        return (slot - sliceFrom) * modelSize;
     }
 }

@@ -2,6 +2,7 @@ package io.tidetable.bench.drive;
 
 import io.tidetable.bench.check.Column;
 import io.tidetable.bench.check.Evidence;
+import io.tidetable.bench.check.Portion;
 import io.tidetable.bench.load.Plan;
 import io.tidetable.bench.load.Side;
 import io.tidetable.bench.load.Target;
@@ -71,8 +72,8 @@ public final class Rows {
         }
     }
 
-    /** Hands over every row of the plan's keys at one epoch. Other rows are from other runs. */
-    public static void export(Tidetable client, Plan.Keys keys, Consumer<Evidence.Sample> rows) {
+    /** Hands over the portion's rows of the plan's keys at one epoch. Other rows are from other runs. */
+    public static void export(Tidetable client, Plan.Keys keys, Portion portion, Consumer<Evidence.Sample> rows) {
         try (Snapshot snapshot = client.snapshot()) {
             for (Side side : Side.values()) {
                 BiConsumer<byte[], Row> take = (key, row) -> {
@@ -80,7 +81,11 @@ public final class Rows {
                     if (number >= 0 && number < keys.of(side))
                         rows.accept(sample(new Target(side, number), snapshot.epoch(), row));
                 };
-                snapshot.scan(side.table(), Runtime.getRuntime().availableProcessors(), page -> page.forEach(take));
+                snapshot.scan(
+                        side.table(),
+                        portion::hasPartition,
+                        Runtime.getRuntime().availableProcessors(),
+                        page -> page.forEach(take));
             }
         }
     }

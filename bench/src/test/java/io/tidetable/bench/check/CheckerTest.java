@@ -29,6 +29,18 @@ class CheckerTest {
     }
 
     @ParameterizedTest
+    @EnumSource(NaiveCluster.Flaw.class)
+    void sharesTogetherFindWhatOneAloneDoes(NaiveCluster.Flaw flaw) {
+        NaiveCluster cluster = new NaiveCluster(Load.STANDARD, flaw);
+
+        for (int shares : new int[] {3, 20})
+            assertThat(cluster.checkInPortions(shares, 7L * NaiveCluster.MODEL_SIZE * Float.BYTES))
+                    .usingRecursiveComparison()
+                    .ignoringFields("wrong.examples")
+                    .isEqualTo(cluster.check(PLENTY));
+    }
+
+    @ParameterizedTest
     @EnumSource(value = NaiveCluster.Flaw.class, mode = EnumSource.Mode.MATCH_NONE, names = "NONE|UNKNOWN_.*")
     void catches(NaiveCluster.Flaw flaw) {
         NaiveCluster cluster = new NaiveCluster(Load.STANDARD, flaw);

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /** Stands in for a cluster and its clients: the job on plain maps of named fields, with one flaw if asked. */
@@ -76,16 +77,28 @@ final class NaiveCluster {
     }
 
     Checker.Outcome check(long vectorBytes) {
+        return checkInPortions(1, vectorBytes);
+    }
+
+    Checker.Outcome checkInPortions(int shares, long vectorBytes) {
+        return IntStream.range(0, shares)
+                .mapToObj(share -> check(new Portion(share, shares, 16), vectorBytes))
+                .reduce(Checker.Outcome::plus)
+                .orElseThrow();
+    }
+
+    private Checker.Outcome check(Portion portion, long vectorBytes) {
         List<Evidence.StreamLog> logs = STREAMS.stream()
                 .map(stream ->
                         new Evidence.StreamLog(stream, "s" + stream, EPOCHS * EVENTS_PER_EPOCH, marks.get(stream)))
                 .toList();
         Evidence evidence = new Evidence(0, logs, stamps, positions, samples, new Findings().summary());
-        Checker checker = new Checker(workload, MODEL_SIZE, START_MILLIS, List.of(evidence), vectorBytes);
+        Checker checker =
+                new Checker(workload, portion, MODEL_SIZE, START_MILLIS, List.of(evidence.about(portion)), vectorBytes);
         List<Evidence.Sample> export = new ArrayList<>(readAll(100));
         if (flaw == Flaw.MISSING_ROW) export.removeLast();
         if (flaw == Flaw.ROW_EXPORTED_TWICE) export.add(export.getFirst());
-        export.forEach(checker::checkFinalRow);
+        export.stream().filter(row -> portion.has(row.target())).forEach(checker::checkFinalRow);
         return checker.finish();
     }
 

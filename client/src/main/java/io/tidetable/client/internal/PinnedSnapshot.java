@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -89,14 +90,14 @@ final class PinnedSnapshot implements Snapshot {
     }
 
     @Override
-    public void scan(String table, int threads, Consumer<RowPage> pages) {
+    public void scan(String table, IntPredicate partitions, int threads, Consumer<RowPage> pages) {
         Schema schema = topology.table(table);
         AtomicInteger next = new AtomicInteger();
         AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
         Runnable worker = () -> {
             try {
                 for (int p; failure.get() == null && (p = next.getAndIncrement()) < topology.partitions(); )
-                    scanPartition(schema, p, pages);
+                    if (partitions.test(p)) scanPartition(schema, p, pages);
             } catch (RuntimeException e) {
                 failure.compareAndSet(null, e);
             }
