@@ -29,7 +29,7 @@ import java.util.zip.CRC32C;
  * <p>A cluster's viewers may not fit one machine, so it keeps rows for some, and of the others only who is banned. Even
  * their model vectors may not fit, so those are kept for one slice of the rows at a time. No other field depends on them.
  */
-final class Model {
+public final class Model {
     private static final int NO_SLOT = -1;
     private static final int VIEWER_WIDTH = Column.of(Side.VIEWERS).size();
     private static final int VIDEO_WIDTH = Column.of(Side.VIDEOS).size();
@@ -51,7 +51,7 @@ final class Model {
     private long prefetched;
 
     /** @param kept the viewers whose rows it keeps, each in the slot of its index */
-    Model(Workload workload, int modelSize, int[] kept, int sliceViewers) {
+    public Model(Workload workload, int modelSize, int[] kept, int sliceViewers) {
         Plan.Keys keys = workload.plan().keys();
         this.workload = workload;
         this.modelSize = modelSize;
@@ -71,7 +71,7 @@ final class Model {
     }
 
     /** Goes back to the rows as they were loaded, with vectors for this slice. Earlier slices keep their last digests. */
-    void restart(int fromSlot, int toSlot) {
+    public void restart(int fromSlot, int toSlot) {
         for (int slot = sliceFrom; slot < sliceTo; slot++)
             viewers[slot * VIEWER_WIDTH + MODEL.ordinal()] = digest(slot);
         for (int row = 0; row < viewers.length; row += VIEWER_WIDTH)
@@ -85,7 +85,7 @@ final class Model {
                 vectors[vectorAt(slot) + i] = workload.firstModelElement(viewerInSlot[slot], i);
     }
 
-    void apply(Moderation update) {
+    public void apply(Moderation update) {
         boolean viewer = update.target().side() == Side.VIEWERS;
         int number = update.target().number();
         if (viewer && update instanceof Moderation.Verdict verdict) banned.set(number, verdict.flag());
@@ -104,7 +104,7 @@ final class Model {
         }
     }
 
-    void apply(Events events) {
+    public void apply(Events events) {
         for (int i = 0; i < events.count; i++) slotOfEvent[i] = slotOfViewer[events.viewer[i]];
         prefetch(events);
         for (int i = 0; i < events.count; i++) {
@@ -160,7 +160,7 @@ final class Model {
     }
 
     /** The row's {@link Column}s. Outside the slice, a vector's digest is the one that its own slice ended with. */
-    long[] row(Target target) {
+    public long[] row(Target target) {
         int number = target.number();
         if (target.side() == Side.VIDEOS)
             return Arrays.copyOfRange(videos, number * VIDEO_WIDTH, (number + 1) * VIDEO_WIDTH);
