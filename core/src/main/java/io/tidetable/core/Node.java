@@ -13,7 +13,6 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Ports;
 import io.tidetable.core.serve.Forwarder;
 import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.Proposal;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -73,7 +72,7 @@ public final class Node {
         long incarnation = context.self().incarnation();
         switch (message) {
             case ToMember.Invite invite -> membership.invited(invite);
-            case ToMember.Decided(Proposal proposal) -> membership.decided(from, proposal);
+            case ToMember.Decided decided -> membership.decided(from, decided);
             case ToMember.State state -> membership.received(state);
             case ToMember.Answer(long ticket, Reply reply) -> forwarder.answered(ticket, reply);
             case ToMember.Expelled expelled -> {

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 /** What a node does as a member, and the order in which those roles follow each change of the state. */
 final class Roles {
     private static final Duration HEARTBEAT = Duration.ofMillis(100);
+    private static final int SMALL_CLUSTER = 10;
 
     private final Context context;
     private final Lease lease;
@@ -51,6 +52,7 @@ final class Roles {
     private final Reads reads;
     private final Scans scans;
     private final FrontDoor frontDoor;
+    private long beats;
     private long greetedTakeover;
     private long retainedFor = -1;
 
@@ -107,11 +109,22 @@ final class Roles {
     }
 
     private void beat() {
-        heartbeat();
+        if (beats++ % beatsPerHeartbeat() == 0) heartbeat();
         reads.publish();
         updates.reconcile();
         checkpointer.startDue();
         keeper.audit();
+    }
+
+    /** Heartbeats and their leases are most of what a large cluster's controller handles. Every lease rests on the voters'. */
+    private int beatsPerHeartbeat() {
+        return context.state().members().size() <= SMALL_CLUSTER
+                        || context.ports()
+                                .controlLog()
+                                .voters()
+                                .contains(context.self().name())
+                ? 1
+                : 3;
     }
 
     private void heartbeat() {
@@ -156,7 +169,8 @@ final class Roles {
     private void run(Peer from, ToRunner message) {
         switch (message) {
             case ToRunner.Tick tick -> intake.tick(tick);
-            case ToRunner.Open open -> runner.open(open);
+            case ToRunner.Opening opening ->
+                runner.open(opening.unpack(context.state().layout().owners()));
             case ToRunner.Block block -> runner.stage(from, block);
             case ToRunner.Shuffle shuffle -> runner.stage(from, shuffle);
         }

@@ -30,8 +30,8 @@ import java.util.Locale;
 import java.util.function.BooleanSupplier;
 
 /**
- * Counts what a large cluster sends, with default limits: idle, under load, and when a node dies. Every node has a
- * producer. Updates come at Tidewater's rate, since their messages depend on it; events only add bytes, and are few.
+ * Counts what a large cluster sends, with default limits: idle, under load, and when a node dies. The streams are
+ * spread over the nodes. Updates come at Tidewater's rate, since their messages depend on it; events only add bytes, and are few.
  */
 final class Scale implements Caller {
     private static final int INTERVAL_MILLIS = 500;
@@ -45,10 +45,12 @@ final class Scale implements Caller {
     private final World world;
     private final ClusterState state;
     private final TrafficMeter meter;
+    private final int streams;
     private long offset;
     private long requests;
 
-    Scale(int nodes, int partitions) {
+    Scale(int nodes, int partitions, int streams) {
+        this.streams = streams;
         var delays = new Setup.Delays(300 * MICRO, 300 * MICRO, MILLI, 2 * MILLI);
         var sizes = new Sizes(1 << 20, 1 << 20, 1 << 12);
         var setup = new Setup(nodes, 5, partitions, INTERVAL_MILLIS, Tuning.DEFAULTS, sizes, 8, delays, false);
@@ -82,6 +84,7 @@ final class Scale implements Caller {
 
         world.timeline.every(MILLI, this::update);
         world.timeline.every(INTERVAL_NANOS, this::produce);
+        await(() -> state.streams().size() == streams);
         awaitEpochs(2);
         meter.reset();
         long start = world.now();
@@ -113,15 +116,15 @@ final class Scale implements Caller {
 
     private void produce() {
         int source = state.job().catalog().sourceIndex("moves");
-        int count = EVENTS_PER_EPOCH / world.servers.size();
-        for (Server server : world.servers) {
+        int count = Math.max(1, EVENTS_PER_EPOCH / streams);
+        for (int stream = 0; stream < streams; stream++) {
+            Server server = world.servers.get(stream % world.servers.size());
+            // As long as a name that the Java client makes up.
+            String name = String.format(Locale.ROOT, "producer-%036d", stream);
             ByteArrayOutputStream events = new ByteArrayOutputStream();
             for (int i = 0; i < count; i++)
                 events.writeBytes(Ledger.event("e" + i, anyKey(Ledger.ACCOUNTS), anyKey(Ledger.TARGETS), 2));
-            send(
-                    server,
-                    new Request.Produce(
-                            0, 0, source, server.name, offset, offset + count, count, events.toByteArray()));
+            send(server, new Request.Produce(0, 0, source, name, offset, offset + count, count, events.toByteArray()));
         }
         offset += count;
     }

@@ -46,7 +46,7 @@ final class TrafficMeter implements Watcher {
     }
 
     private static boolean ordersOfController(Message message) {
-        return message instanceof ToMember || message instanceof ToRunner.Tick || message instanceof ToRunner.Open;
+        return message instanceof ToMember || message instanceof ToRunner.Tick || message instanceof ToRunner.Opening;
     }
 
     @Override

@@ -48,7 +48,7 @@ class SeedsTest {
     void theScaleRunCountsTheShuffle() {
         var report = new ByteArrayOutputStream();
 
-        new Scale(6, 12).measure(new PrintStream(report, true, StandardCharsets.UTF_8));
+        new Scale(6, 12, 6).measure(new PrintStream(report, true, StandardCharsets.UTF_8));
 
         assertThat(report.toString(StandardCharsets.UTF_8)).containsPattern("Shuffle +5\\.0 ");
     }

@@ -35,6 +35,7 @@ final class Admissions {
     private final Probation quarantine;
     private long setAsideNanos;
     private long invitedNanos;
+    private boolean reviewDue = true;
 
     Admissions(Office office, Roster roster) {
         this.office = office;
@@ -80,6 +81,11 @@ final class Admissions {
             joining.put(peer.name(), join.member());
     }
 
+    /** Has the next {@link #changes} look at every member, which is too much to do after each message. */
+    void review() {
+        reviewDue = true;
+    }
+
     void retire(List<String> nodes) {
         retiring.addAll(nodes);
     }
@@ -92,13 +98,16 @@ final class Admissions {
             decisions.add(new Decision.Admit(member));
         }
         joining.clear();
-        Set<Peer> leaving = new LinkedHashSet<>(roster.suspects());
+
         for (String node : retiring) {
             if (state.retired().contains(node)) continue;
             decisions.add(new Decision.Retire(node));
             office.ports().controlLog().retire(node);
         }
         retiring.clear();
+        if (!reviewDue) return decisions;
+        reviewDue = false;
+        Set<Peer> leaving = new LinkedHashSet<>(roster.suspects());
         for (String node : state.retired()) {
             Member member = state.member(node);
             if (member != null && mayExpel(member.peer())) leaving.add(member.peer());

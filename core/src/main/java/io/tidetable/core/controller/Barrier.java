@@ -143,7 +143,9 @@ final class Barrier {
         prepared.clear();
         stragglers.opened();
         epoch = new CommittedEpoch(state.nextEpoch(), batchTimeMillis());
-        var message = new ToRunner.Open(state.version(), epoch, manifest.attempts());
+        var message = ToRunner.Opening.of(
+                new ToRunner.Open(state.version(), epoch, manifest.attempts()),
+                state.layout().owners());
         state.layout().owners().forEach(owner -> office.send(owner, message));
     }
 

@@ -35,7 +35,7 @@ final class Controller {
     private final AdminDesk admin;
     private final List<Decision> activations = new ArrayList<>();
     private final List<Decision> checkpoints = new ArrayList<>();
-    private @Nullable Proposal inFlight;
+    private ToMember.@Nullable Decided inFlight;
     private ToMember.@Nullable State image;
     private boolean installed;
     private boolean resigned;
@@ -87,17 +87,19 @@ final class Controller {
     }
 
     private void propose(List<Decision> decisions) {
-        inFlight = new Proposal(state.version(), office.ports().host().randomLong(), decisions);
-        office.ports().controlLog().propose(Proposal.CODEC.encode(inFlight));
+        var proposal = new Proposal(state.version(), office.ports().host().randomLong(), decisions);
+        inFlight = ToMember.Decided.of(proposal, state);
+        office.ports().controlLog().propose(Proposal.CODEC.encode(proposal));
     }
 
     /** Takes a proposal that has changed the state. Returns false if it is not this controller's. */
     boolean decided(Proposal proposal) {
-        if (inFlight == null || inFlight.nonce() != proposal.nonce()) return false;
+        if (inFlight == null || inFlight.proposal().nonce() != proposal.nonce()) return false;
+        ToMember.Decided decided = inFlight;
         inFlight = null;
-        var decided = new ToMember.Decided(proposal);
         state.members().forEach(member -> office.send(member.peer(), decided));
         roster.follow();
+        admissions.review();
         barrier.decided(proposal);
         admin.decided();
         if (!installed) {
@@ -116,6 +118,7 @@ final class Controller {
     private void poll() {
         roster.age();
         admissions.invite();
+        admissions.review();
         step();
         resignIfDraining();
         office.after(POLL.toNanos(), this::poll);

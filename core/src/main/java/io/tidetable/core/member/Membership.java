@@ -75,14 +75,16 @@ public final class Membership {
         if (newer.version() > invite.version()) invite = newer;
     }
 
-    public void decided(Peer from, Proposal proposal) {
+    public void decided(Peer from, ToMember.Decided decided) {
+        Proposal proposal = decided.proposal();
         if (proposal.baseVersion() > state.version()) {
             // A request that found the controller out of office was dropped, and it may have taken office again.
             if (!from.equals(askedForState)
                     || proposal.decisions().stream().anyMatch(Decision.Takeover.class::isInstance))
                 context.ports().links().send(from, Lane.PROMPT, new Envelope(0, new ToController.WantState()));
             askedForState = from;
-        } else if (state.apply(proposal)) {
+        } else if (proposal.baseVersion() == state.version()) {
+            state.apply(decided.unpack(state));
             advanced();
         }
     }

@@ -1,7 +1,9 @@
 package io.tidetable.core.message;
 
+import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Proposal;
 import io.tidetable.wire.Reply;
+import java.util.List;
 
 /** Messages about a node's place in the cluster. */
 public sealed interface ToMember extends Message {
@@ -14,8 +16,17 @@ public sealed interface ToMember extends Message {
     /** Hailed: that node will never be admitted. */
     record Barred(long incarnation, String reason) implements ToMember {}
 
-    /** A committed record that took effect. */
-    record Decided(Proposal proposal) implements ToMember {}
+    /** A committed record that took effect. The input of its commit, if it has one, travels as a {@link PackedInput}. */
+    record Decided(Proposal proposal, byte[] input) implements ToMember {
+        /** @param before the state of the proposal's base version */
+        public static Decided of(Proposal proposal, ClusterState before) {
+            return new Decided(proposal.withInput(List.of()), PackedInput.pack(proposal.input(), before));
+        }
+
+        public Proposal unpack(ClusterState before) {
+            return proposal.withInput(PackedInput.unpack(input, before));
+        }
+    }
 
     record State(long version, byte[] snapshot) implements ToMember {}
 

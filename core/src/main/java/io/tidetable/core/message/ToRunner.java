@@ -1,5 +1,6 @@
 package io.tidetable.core.message;
 
+import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.StreamId;
 import java.util.List;
@@ -10,7 +11,18 @@ public sealed interface ToRunner extends Message {
     record Tick(long tick, long version) implements ToRunner {}
 
     /** @param manifest the admitted attempts, in the order in which their records are folded */
-    record Open(long version, CommittedEpoch epoch, List<AttemptId> manifest) implements ToRunner {}
+    record Open(long version, CommittedEpoch epoch, List<AttemptId> manifest) {}
+
+    /** An {@link Open} on its way, with a {@link PackedManifest}. */
+    record Opening(long version, CommittedEpoch epoch, byte[] manifest) implements ToRunner {
+        public static Opening of(Open open, List<Peer> owners) {
+            return new Opening(open.version, open.epoch, PackedManifest.pack(open.manifest, owners));
+        }
+
+        public Open unpack(List<Peer> owners) {
+            return new Open(version, epoch, PackedManifest.unpack(manifest, owners));
+        }
+    }
 
     record AttemptId(long reader, long attempt) {}
 

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,6 @@ public final class ClusterState implements ControlLog.Machine {
     public static final int MOST_STREAMS = 1_000_000;
     private static final int RECENT_EPOCHS = 16;
     private static final int REMEMBERED_EXPULSIONS = 4096;
-    private static final int IDLE_STREAM_EPOCHS = 2048;
 
     private long version;
     private long cluster;
@@ -40,7 +38,7 @@ public final class ClusterState implements ControlLog.Machine {
     private final LinkedHashSet<Long> expelled = new LinkedHashSet<>();
     private final Set<String> retired = new TreeSet<>();
     private final List<JobVersion> jobs = new ArrayList<>();
-    private final Map<StreamId, StreamPosition> streams = new LinkedHashMap<>();
+    private final Streams streams = new Streams();
     private Placement[] placements = {};
     private Checkpoints[] checkpoints = {};
     private long[] heads = {};
@@ -158,11 +156,7 @@ public final class ClusterState implements ControlLog.Machine {
         recent.add(commit.epoch());
         if (recent.size() > RECENT_EPOCHS) recent.removeFirst();
         BitSet.valueOf(commit.touched()).stream().forEach(partition -> heads[partition] = epoch);
-        for (Decision.Consumed consumed : commit.input())
-            streams.put(consumed.stream(), stream(consumed.stream()).advance(epoch, consumed.spans()));
-        if (epoch % IDLE_STREAM_EPOCHS == 0) {
-            streams.replaceAll((_, s) -> s.marks().getLast().epoch() < epoch - IDLE_STREAM_EPOCHS ? s.keeping(1) : s);
-        }
+        streams.commit(epoch, commit.input());
     }
 
     private boolean noLineageBefore(long epoch) {
@@ -190,7 +184,7 @@ public final class ClusterState implements ControlLog.Machine {
                         List.of(placements),
                         List.of(checkpoints),
                         LongStream.of(heads).boxed().toList(),
-                        List.copyOf(streams.values()))
+                        streams.all())
                 .encode();
     }
 
@@ -213,8 +207,7 @@ public final class ClusterState implements ControlLog.Machine {
         image.members().forEach(member -> members.put(member.name(), member));
         absent.clear();
         image.absent().forEach(peer -> absent.put(peer.name(), peer));
-        streams.clear();
-        image.streams().forEach(stream -> streams.put(stream.stream(), stream));
+        streams.restore(image.streams());
         placements = image.placements().toArray(Placement[]::new);
         checkpoints = image.checkpoints().toArray(Checkpoints[]::new);
         heads = image.heads().stream().mapToLong(Long::longValue).toArray();
@@ -333,12 +326,16 @@ public final class ClusterState implements ControlLog.Machine {
     }
 
     public StreamPosition stream(StreamId stream) {
-        StreamPosition known = streams.get(stream);
-        return known != null ? known : StreamPosition.start(stream);
+        return streams.get(stream);
     }
 
-    public Collection<StreamPosition> streams() {
-        return streams.values();
+    /** A stream's place in {@link #streams}, or -1. */
+    public int streamNumber(StreamId stream) {
+        return streams.number(stream);
+    }
+
+    public List<StreamPosition> streams() {
+        return streams.all();
     }
 
     /** Whether the partition has an active segment on three members. */

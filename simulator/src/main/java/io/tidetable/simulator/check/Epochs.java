@@ -27,7 +27,7 @@ public final class Epochs implements Watcher {
 
     @Override
     public void sent(Server from, Server to, Message message) {
-        if (message instanceof ToRunner.Open open)
+        if (message instanceof ToRunner.Opening open)
             openedAt.putIfAbsent(open.epoch().epoch(), world.now());
     }
 

@@ -1,0 +1,66 @@
+package io.tidetable.core.message;
+
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Span;
+import io.tidetable.core.state.StreamId;
+import io.tidetable.core.state.StreamPosition;
+import io.tidetable.wire.PackedReader;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A commit's input as it is sent to members, who hold the state that it was made for. The controller sends this to
+ * every node for every busy stream, so it leaves out what that state tells: names and starting offsets.
+ *
+ * <pre>
+ * stream: its number + 1, or 0, source and name | count of spans | spans
+ * span:   its overlap with what came before | length | checksum + 1
+ * </pre>
+ */
+final class PackedInput {
+    private PackedInput() {}
+
+    static byte[] pack(List<Decision.Consumed> input, ClusterState before) {
+        Varints out = new Varints();
+        for (Decision.Consumed consumed : input) {
+            StreamId stream = consumed.stream();
+            int number = before.streamNumber(stream);
+            out.add(number + 1L);
+            if (number < 0) out.add(stream.source()).add(stream.name().getBytes(StandardCharsets.UTF_8));
+            out.add(consumed.spans().size());
+            long next = before.stream(stream).next();
+            for (Span span : consumed.spans()) {
+                out.add(next - span.from()).add(span.to() - span.from()).add(span.checksum() + 1);
+                next = span.to();
+            }
+        }
+        return out.toBytes();
+    }
+
+    static List<Decision.Consumed> unpack(byte[] bytes, ClusterState before) {
+        List<Decision.Consumed> input = new ArrayList<>();
+        for (PackedReader in = new PackedReader(bytes, 0, bytes.length); in.hasMore(); ) {
+            int number = (int) in.varint() - 1;
+            StreamPosition position = number < 0
+                    ? before.stream(newStream(in, bytes))
+                    : before.streams().get(number);
+            List<Span> spans = new ArrayList<>();
+            long next = position.next();
+            for (int count = in.length(); count > 0; count--) {
+                long from = next - in.varint();
+                next = from + in.varint();
+                spans.add(new Span(from, next, in.varint() - 1));
+            }
+            input.add(new Decision.Consumed(position.stream(), spans));
+        }
+        return input;
+    }
+
+    private static StreamId newStream(PackedReader in, byte[] bytes) {
+        int source = (int) in.varint();
+        int length = in.length();
+        return new StreamId(source, new String(bytes, in.skip(length), length, StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,54 @@
+package io.tidetable.core.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Proposal;
+import io.tidetable.core.state.Span;
+import io.tidetable.core.state.StreamId;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PackingTest {
+    private final ClusterState state = new ClusterState();
+
+    private Proposal commit(List<Decision.Consumed> input) {
+        var commit = new Decision.Commit(new CommittedEpoch(state.nextEpoch(), 0), new byte[0], input);
+        return new Proposal(state.version(), 7, List.of(commit, new Decision.Retire("n9")));
+    }
+
+    private static List<Decision.Consumed> thousandStreams(long from) {
+        return IntStream.range(0, 1000)
+                .mapToObj(i -> new Decision.Consumed(
+                        new StreamId(i % 2, "a producer with a long name, né " + i),
+                        List.of(new Span(from, from + 1000, i == 0 ? Span.UNCHECKED : 0xffff_ffffL - i))))
+                .toList();
+    }
+
+    @Test
+    void aCommitCostsAMemberADozenBytesAKnownStream() {
+        for (long from = 0; from <= 1000; from += 1000) {
+            Proposal proposal = commit(thousandStreams(from));
+            ToMember.Decided sent = ToMember.Decided.of(proposal, state);
+
+            assertThat(Proposal.CODEC.encode(sent.unpack(state))).isEqualTo(Proposal.CODEC.encode(proposal));
+            if (from > 0) assertThat(Envelope.CODEC.size(new Envelope(0, sent))).isLessThan(12_000);
+            state.apply(proposal);
+        }
+    }
+
+    @Test
+    void aManifestNamesReadersThatOwnNothingToo() {
+        List<Peer> owners = List.of(new Peer("a", 5, "a"), new Peer("b", -6, "b"));
+        var open = new ToRunner.Open(
+                3,
+                new CommittedEpoch(4, 5),
+                List.of(new ToRunner.AttemptId(-6, 0), new ToRunner.AttemptId(Long.MIN_VALUE, 1L << 40)));
+
+        assertThat(ToRunner.Opening.of(open, owners).unpack(owners)).isEqualTo(open);
+    }
+}
