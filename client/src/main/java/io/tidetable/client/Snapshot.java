@@ -18,8 +18,8 @@ public interface Snapshot extends AutoCloseable {
     Catalog catalog();
 
     /**
-     * Hands over a table's rows, page by page in no particular order, on that many threads at once. If a partition moves
-     * or loses its owner meanwhile, it fails with {@link RefusedException}; {@link Tidetable#withSnapshot} starts again then.
+     * Hands over a table's rows, page by page in no particular order, on that many threads at once. Partitions may move
+     * meanwhile. If a node is lost, it fails with {@link RefusedException}; {@link Tidetable#withSnapshot} starts again then.
      */
     default void scan(String table, int threads, Consumer<RowPage> pages) {
         scan(table, partition -> true, threads, pages);

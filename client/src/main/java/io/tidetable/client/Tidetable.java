@@ -76,7 +76,7 @@ public interface Tidetable extends AutoCloseable {
     /** Pins an epoch that holds everything acknowledged so far, for scans. Blocks. */
     Snapshot snapshot();
 
-    /** Runs the reader on a snapshot, and again on a newer one whenever a partition moves under it, five times at most. */
+    /** Runs the reader on a snapshot, and again on a newer one whenever the loss of a node cuts it off, five times at most. */
     <T, E extends Exception> T withSnapshot(Snapshot.Reader<T, E> reader) throws E;
 
     CompletableFuture<Status> status();

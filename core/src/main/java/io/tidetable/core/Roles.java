@@ -85,6 +85,7 @@ final class Roles {
         checkpointer.reconcile();
         replicas.reconcile();
         reads.publish();
+        followScans();
         if (retainedFor != state.committed()) {
             retainedFor = state.committed();
             replicas.retain(reads.oldestReadable(), scans.pinned());
@@ -111,6 +112,7 @@ final class Roles {
     private void beat() {
         if (beats++ % beatsPerHeartbeat() == 0) heartbeat();
         reads.publish();
+        followScans();
         updates.reconcile();
         checkpointer.startDue();
         keeper.audit();
@@ -125,6 +127,11 @@ final class Roles {
                                 .contains(context.self().name())
                 ? 1
                 : 3;
+    }
+
+    private void followScans() {
+        scans.reconcile();
+        replicas.closeDeparted(scans::uses);
     }
 
     private void heartbeat() {

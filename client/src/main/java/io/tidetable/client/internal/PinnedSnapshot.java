@@ -26,7 +26,7 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** An epoch that every owner has pinned under a lease, which is renewed until it is closed. */
+/** An epoch that every node has pinned under a lease, which is renewed until it is closed. */
 final class PinnedSnapshot implements Snapshot {
     private static final Duration LEASE = Duration.ofSeconds(30);
     private static final int TRIES = 10;
@@ -34,7 +34,7 @@ final class PinnedSnapshot implements Snapshot {
 
     private final Dispatcher dispatcher;
     private final Topology topology;
-    private final List<String> owners;
+
     private final long epoch;
     private final long scan = ThreadLocalRandom.current().nextLong();
     private final Future<?> renewal;
@@ -43,10 +43,7 @@ final class PinnedSnapshot implements Snapshot {
         this.dispatcher = dispatcher;
         this.epoch = epoch;
         topology = dispatcher.view().topology();
-        owners = IntStream.range(0, topology.partitions())
-                .mapToObj(topology::owner)
-                .distinct()
-                .toList();
+
         long period = LEASE.toMillis() / 5;
         renewal = dispatcher.loop().scheduleAtFixedRate(() -> pinAll(LEASE), period, period, TimeUnit.MILLISECONDS);
     }
@@ -67,16 +64,19 @@ final class PinnedSnapshot implements Snapshot {
         }
     }
 
-    /** A new owner holds no epoch from before its takeover, so a reader that a move cuts off needs a new snapshot. */
+    /** An owner that is lost takes its old epochs with it, so a reader that this cuts off needs a new snapshot. */
     static <T, E extends Exception> T read(Tidetable client, Reader<T, E> reader) throws E {
         for (int reads = 1; ; reads++) {
             try (Snapshot snapshot = client.snapshot()) {
                 return reader.read(snapshot);
             } catch (RefusedException e) {
-                boolean moved = e.reason() == Refusal.NOT_OWNER || e.reason() == Refusal.EPOCH_GONE;
-                if (!moved || reads == READS) throw e;
+                if (!isCutOff(e) || reads == READS) throw e;
             }
         }
+    }
+
+    private static boolean isCutOff(RefusedException e) {
+        return e.reason() == Refusal.NOT_OWNER || e.reason() == Refusal.EPOCH_GONE || e.reason() == Refusal.UNAVAILABLE;
     }
 
     @Override
@@ -117,7 +117,7 @@ final class PinnedSnapshot implements Snapshot {
 
     @Override
     public List<Reply.StreamOffset> streams() {
-        return Futures.await(ask(owners.get(0), Reply.Streams.class, id -> new Request.ListStreams(id, scan)))
+        return Futures.await(ask(topology.owner(0), Reply.Streams.class, id -> new Request.ListStreams(id, scan)))
                 .streams();
     }
 
@@ -131,22 +131,37 @@ final class PinnedSnapshot implements Snapshot {
                 .join();
     }
 
+    /** A node keeps a partition that moves away for as long as it is pinned, but one may have moved just before the pins. */
     private void scanPartition(Schema table, int partition, Consumer<RowPage> pages) {
-        for (int page = 0; ; page++) {
-            int number = page;
-            Reply.Page reply = Futures.await(ask(
-                    topology.owner(partition),
-                    Reply.Page.class,
-                    id -> new Request.Scan(id, scan, table.number(), partition, number)));
+        String owner = topology.owner(partition);
+        Reply.Page reply;
+        try {
+            reply = page(owner, table, partition, 0);
+        } catch (RefusedException e) {
+            if (e.reason() != Refusal.NOT_OWNER) throw e;
+            Futures.await(dispatcher.submit(
+                    new NodeCall<>(dispatcher, Reply.ClusterMap.class, Request.GetMap::new).onlyTo(owner)));
+            String next = dispatcher.view().topology().owner(partition);
+            if (next.equals(owner)) throw e;
+            owner = next;
+            reply = page(owner, table, partition, 0);
+        }
+        for (int number = 1; ; number++) {
             if (reply.rows().length > 0) pages.accept(new RowPage(table, reply.rows()));
             if (reply.last()) return;
+            reply = page(owner, table, partition, number);
         }
     }
 
+    private Reply.Page page(String node, Schema table, int partition, int number) {
+        return Futures.await(
+                ask(node, Reply.Page.class, id -> new Request.Scan(id, scan, table.number(), partition, number)));
+    }
+
     private List<CompletableFuture<Reply.Done>> pinAll(Duration lease) {
-        return owners.stream()
-                .map(owner ->
-                        ask(owner, Reply.Done.class, id -> new Request.Pin(id, scan, epoch, (int) lease.toMillis())))
+        return topology.addresses().stream()
+                .map(node ->
+                        ask(node, Reply.Done.class, id -> new Request.Pin(id, scan, epoch, (int) lease.toMillis())))
                 .toList();
     }
 

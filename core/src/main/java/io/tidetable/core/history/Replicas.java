@@ -2,15 +2,18 @@ package io.tidetable.core.history;
 
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
+import io.tidetable.core.port.Rows;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Placement;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +34,7 @@ public final class Replicas {
     private final Runnable changed;
     private final @Nullable Replica[] replicas;
     private final Deque<Replica> waiting = new ArrayDeque<>();
+    private final List<Rows> departed = new ArrayList<>();
     private List<Replica> serving = List.of();
     private int loads;
     private boolean changePending;
@@ -71,7 +75,7 @@ public final class Replicas {
         }
         if (replica != null && (replica.loading || replica.inEpoch)) return;
         if (replica != null && (!wanted || replica.head < 0)) {
-            replica.rows.close();
+            departed.add(replica.rows);
             replica = null;
         }
         if (replica == null && wanted)
@@ -155,6 +159,15 @@ public final class Replicas {
             replica.rows.retain(oldest, pinned, replica.deltaFrom != 0 ? replica.deltaFrom : replica.head);
             replica.ledger.expire(state.committed());
         }
+    }
+
+    /** Frees the rows of partitions that have left, once no scan reads them. */
+    public void closeDeparted(Predicate<Rows> scanned) {
+        departed.removeIf(rows -> {
+            if (scanned.test(rows)) return false;
+            rows.close();
+            return true;
+        });
     }
 
     /** The partitions of others that this node follows closely enough to take over. */

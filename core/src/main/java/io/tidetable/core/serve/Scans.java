@@ -15,8 +15,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Reads whole tables at one epoch, which a lease keeps readable. */
+/** Reads whole tables at one epoch, which a lease keeps readable, even in a partition that has since moved away. */
 public final class Scans {
     private static final int MOST_SCANS = 16;
     private static final int MOST_CURSORS = 256;
@@ -33,13 +34,25 @@ public final class Scans {
         final CommittedEpoch epoch;
         final List<Reply.StreamOffset> streams;
         final Map<CursorId, Position> cursors = new HashMap<>();
+        /** By partition, the rows that this node has served at that epoch. */
+        final @Nullable Rows[] rows;
+
         int reading;
         long leaseNanos;
         long usedNanos;
 
-        Scan(CommittedEpoch epoch, List<Reply.StreamOffset> streams) {
+        Scan(CommittedEpoch epoch, List<Reply.StreamOffset> streams, View view) {
             this.epoch = epoch;
             this.streams = streams;
+            rows = new Rows[view.served().length];
+            adopt(view);
+        }
+
+        void adopt(View view) {
+            for (int partition = 0; partition < rows.length; partition++) {
+                View.Served served = view.served()[partition];
+                if (served != null && served.from() <= epoch.epoch()) rows[partition] = served.rows();
+            }
         }
     }
 
@@ -74,7 +87,8 @@ public final class Scans {
                             .map(s -> new Reply.StreamOffset(
                                     s.stream().source(), s.stream().name(), s.nextAt(request.epoch())))
                             .filter(stream -> stream.nextOffset() > 0)
-                            .toList());
+                            .toList(),
+                    reads.view());
             scans.put(request.scan(), scan);
         }
         if (scan.epoch.epoch() != request.epoch())
@@ -92,13 +106,16 @@ public final class Scans {
     void page(Request.Scan request, Caller caller) {
         Scan scan = scans.get(request.scan());
         View view = reads.view();
-        View.Served served = view.served()[request.partition()];
+        Rows rows = scan == null ? null : scan.rows[request.partition()];
         if (scan == null) caller.reply(ended(request.id()));
-        else if (served == null) caller.reply(view.unserved(request.id(), request.partition()));
-        else if (served.from() > scan.epoch.epoch()) caller.reply(Reads.gone(request.id(), scan.epoch.epoch()));
+        else if (rows == null)
+            caller.reply(
+                    view.served()[request.partition()] == null
+                            ? view.unserved(request.id(), request.partition())
+                            : Reads.gone(request.id(), scan.epoch.epoch()));
         else if (scan.cursors.size() + scan.reading >= MOST_CURSORS && request.page() == 0)
             caller.reply(new Reply.Refused(request.id(), Refusal.BUSY, "too many partitions are being scanned"));
-        else page(scan, served.rows(), request, caller);
+        else page(scan, rows, request, caller);
     }
 
     private void page(Scan scan, Rows rows, Request.Scan request, Caller caller) {
@@ -140,10 +157,18 @@ public final class Scans {
         return new Reply.Refused(id, Refusal.EPOCH_GONE, "the scan's lease has ended on this node");
     }
 
-    /** Ends the leases that have run out, and gives the epochs of the rest. */
-    public long[] pinned() {
+    /** Follows a new view, and ends the leases that have run out. */
+    public void reconcile() {
         long now = context.now();
         scans.values().removeIf(scan -> scan.reading == 0 && now - scan.usedNanos > scan.leaseNanos);
+        scans.values().forEach(scan -> scan.adopt(reads.view()));
+    }
+
+    public boolean uses(Rows rows) {
+        return scans.values().stream().anyMatch(scan -> rows.equals(scan.rows[rows.partition()]));
+    }
+
+    public long[] pinned() {
         return scans.values().stream()
                 .mapToLong(scan -> scan.epoch.epoch())
                 .distinct()
