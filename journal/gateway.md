@@ -17,8 +17,10 @@ would then get one read for each round trip to an owner. Running them side by si
 It cannot say what its client saw before, so it starts with the client's `sync`. On an idle cluster a one-shot `redis-cli` read
 took 0.25 to 0.49 s for that. The wait starts at connect time, so a pool pays it while it is idle.
 
-An account that cannot update needs only the newest epoch, not the wait. The one cheap source of that number is `status`, and a
-deposed controller can answer it with an old epoch. So such accounts wait too, until the control log offers a checked read.
+An account that cannot update needs only the newest epoch, not the wait. No single node can give that without a clock: a deposed
+controller, or an expelled member, does not know that it is behind. But whoever served the last read is a member, so the highest
+answer of all members will do, if each confirms the asker's generation and number of members. That is a packet to every node for each
+connection, so clusters of over 16 nodes sync instead, as does any poll that a node refuses or misses.
 
 ## Refusing without closing
 

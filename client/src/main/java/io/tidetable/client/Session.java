@@ -20,6 +20,12 @@ public interface Session {
     /** Moves this session to an epoch that holds everything that anyone had acknowledged before the call, and gives it. */
     CompletableFuture<Long> syncAsync();
 
+    /**
+     * Moves this session to an epoch no older than any that anyone had read before the call, and gives it. Unlike
+     * {@link #syncAsync}, it need not wait for the next epoch.
+     */
+    CompletableFuture<Long> catchUpAsync();
+
     default ReadResult get(String table, String key) {
         return get(RowKey.of(table, key));
     }

@@ -15,6 +15,7 @@ import io.tidetable.node.client.RequestMeters;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.net.Address;
 import io.tidetable.node.net.Transport;
+import io.tidetable.node.security.AccountsWatcher;
 import io.tidetable.node.security.PrivateFiles;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.SourcesAccount;
@@ -50,7 +51,7 @@ public final class Server {
     }
 
     /** Serves until {@link #stop}, or throws the reason why it cannot. */
-    @SuppressWarnings("try") // the lock and the gateway only need to be open
+    @SuppressWarnings("try") // the lock, the watcher and the gateway only need to be open
     public void run() throws IOException {
         SecretsFolder secrets = config.secrets().checked();
         Optional<Tls> tls = config.isSecured() ? Optional.of(Tls.load(secrets)) : Optional.empty();
@@ -59,6 +60,7 @@ public final class Server {
         Accounts accounts = own.addTo(Accounts.load(secrets.accounts(), tls.isEmpty()));
         ClientPolicy policy = new ClientPolicy(accounts, tls, config.clients(), new RequestMeters(registry));
         try (FileChannel lock = lockFolder();
+                AccountsWatcher watcher = new AccountsWatcher(accounts, secrets.accounts());
                 Doorway doorway = Doorway.open(
                         config.bound(config.advertised()),
                         trust,

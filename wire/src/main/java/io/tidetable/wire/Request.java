@@ -63,6 +63,12 @@ public sealed interface Request {
     record Sync(long id, int waitMillis) implements Request {}
 
     /**
+     * Answered at once by {@link Reply.AtEpoch} with the newest epoch that this node knows of. It is refused unless the node
+     * has that generation and that many members, as the asker's map does.
+     */
+    record GetEpoch(long id, long generation, int members) implements Request {}
+
+    /**
      * Keeps a recent committed epoch readable on this node for a scan, or renews that lease, which each page does too.
      * A lease of 0 ends it. Answered by {@link Reply.Done}.
      */

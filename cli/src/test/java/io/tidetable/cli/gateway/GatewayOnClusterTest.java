@@ -1,9 +1,13 @@
 package io.tidetable.cli.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.tidetable.cli.cluster.ClusterFolder;
 import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.cli.cluster.LocalNode;
+import io.tidetable.gateway.access.AccountsFile;
+import io.tidetable.gateway.access.Right;
 import io.tidetable.node.net.Address;
 import java.io.IOException;
 import java.net.URI;
@@ -12,7 +16,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -27,6 +33,7 @@ import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.RedisProtocol;
+import redis.clients.jedis.exceptions.JedisAccessControlException;
 import redis.clients.jedis.exceptions.JedisDataException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -100,6 +107,34 @@ class GatewayOnClusterTest {
             try (Jedis jedis = redis(round % nodes.size())) {
                 assertThat(strikes(jedis, "roamer")).isEqualTo(round == 1 ? null : String.valueOf(round - 1));
                 send(jedis, "TT.UPDATE", "viewers:roamer", "round-" + round, "ADD", "strikes", "1");
+            }
+        }
+    }
+
+    @Test
+    void aReadOnlyAccountNeedsNoRestartAndNeverGoesBackAcrossNodes() throws IOException {
+        Path accounts = new ClusterFolder(cluster.dir()).secrets().accounts();
+        String secret = AccountsFile.add(accounts, "viewer", Set.of(Right.READ));
+        var credentials = DefaultJedisClientConfig.builder()
+                .user("viewer")
+                .password(secret).protocol(RedisProtocol.RESP3)
+                .timeoutMillis(60_000)
+                .build();
+        for (int node = 0; node < nodes.size(); node++) {
+            long seen = json(call(
+                            0,
+                            "/v1/sources/events/events?stream=ro&offset=" + node,
+                            "{\"viewer\": \"ro\", \"video\": \"ro\", \"type\": \"view\"}"))
+                    .get("epoch")
+                    .asLong();
+            Address address = nodes.get(node).address().resp();
+            await().atMost(Duration.ofMinutes(1))
+                    .ignoreException(JedisAccessControlException.class)
+                    .untilAsserted(
+                            () -> new Jedis(new HostAndPort(address.host(), address.port()), credentials).close());
+            try (Jedis jedis = new Jedis(new HostAndPort(address.host(), address.port()), credentials)) {
+                assertThat((Long) ((List<?>) send(jedis, "TT.GET", "viewers:ro")).getFirst())
+                        .isGreaterThanOrEqualTo(seen);
             }
         }
     }

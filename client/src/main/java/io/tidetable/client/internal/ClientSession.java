@@ -92,6 +92,16 @@ final class ClientSession implements Session {
     }
 
     @Override
+    public CompletableFuture<Long> catchUpAsync() {
+        return NewestEpoch.poll(dispatcher)
+                .thenApply(epoch -> {
+                    state.onRead(epoch);
+                    return epoch;
+                })
+                .exceptionallyCompose(unanswered -> syncAsync());
+    }
+
+    @Override
     public long sync() {
         return dispatcher.await(this::syncAsync);
     }

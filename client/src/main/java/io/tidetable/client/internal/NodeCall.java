@@ -16,6 +16,7 @@ final class NodeCall<T extends Reply> extends Call<T> {
     private Links.Lane lane = Links.Lane.POINT;
     private long expectedNanos;
     private boolean writes;
+    private boolean once;
 
     /** Goes to the first seed that is not suspected, and on to another node if that one fails or is late. */
     NodeCall(Dispatcher dispatcher, Class<T> answer, LongFunction<Request> request) {
@@ -28,6 +29,13 @@ final class NodeCall<T extends Reply> extends Call<T> {
     NodeCall<T> onlyTo(String address) {
         node = address;
         lane = Links.Lane.BULK;
+        return this;
+    }
+
+    /** Goes to this node alone, and is tried once. */
+    NodeCall<T> onceTo(String address) {
+        node = address;
+        once = true;
         return this;
     }
 
@@ -71,7 +79,7 @@ final class NodeCall<T extends Reply> extends Call<T> {
 
     @Override
     boolean retries(Refusal reason) {
-        return passes(reason) && (node == null || reason != Refusal.NOT_OWNER);
+        return !once && passes(reason) && (node == null || reason != Refusal.NOT_OWNER);
     }
 
     @Override

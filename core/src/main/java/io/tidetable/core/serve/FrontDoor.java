@@ -83,6 +83,7 @@ public final class FrontDoor {
             case Request.Pin pin -> () -> scans.pin(pin, caller);
             case Request.ListStreams list -> () -> scans.listStreams(list, caller);
             case Request.Sync sync -> () -> reads.sync(sync, caller);
+            case Request.GetEpoch get -> () -> caller.reply(epoch(get));
             case Request.GetMap get -> () -> caller.reply(map(get.id()));
             case Request.Hello _, Request.Read _, Request.Update _, Request.ForController _ ->
                 throw new MalformedException("unexpected " + request.getClass().getSimpleName());
@@ -123,6 +124,14 @@ public final class FrontDoor {
 
     private static void require(boolean holds, String problem) {
         if (!holds) throw new MalformedException(problem);
+    }
+
+    private Reply epoch(Request.GetEpoch request) {
+        ClusterState state = context.state();
+        return request.generation() == state.generation()
+                        && request.members() == state.members().size()
+                ? new Reply.AtEpoch(request.id(), state.committed())
+                : new Reply.Refused(request.id(), Refusal.NOT_OWNER, "this node has another map");
     }
 
     private Reply map(long id) {

@@ -1,27 +1,37 @@
 package io.tidetable.gateway.access;
 
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Who may call a node, on any of its ports. Immutable. */
+/** Who may call a node, on any of its ports. Safe to share between threads. */
 public final class Accounts {
     private static final byte[] NO_HASH = new byte[32];
 
-    private final Map<String, AccountsFile.Entry> entries;
-    private final boolean open;
+    private record Watch(String account, Channel connection) {}
 
-    private Accounts(Map<String, AccountsFile.Entry> entries, boolean open) {
-        this.entries = entries;
+    private final boolean open;
+    private final Map<String, AccountsFile.Entry> builtIn = new HashMap<>();
+    private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
+    private volatile Map<String, AccountsFile.Entry> entries = Map.of();
+
+    private Accounts(boolean open) {
         this.open = open;
     }
 
     /** No accounts: every caller is {@link Account#ANONYMOUS}. Only for a node that listens on loopback alone. */
     public static Accounts openOnLoopback() {
-        return new Accounts(Map.of(), true);
+        return new Accounts(true);
     }
 
     /**
@@ -30,14 +40,46 @@ public final class Accounts {
      * @throws IOException naming the line, if the file is not an {@link AccountsFile}
      */
     public static Accounts load(Path file, boolean openOnLoopback) throws IOException {
-        return new Accounts(AccountsFile.read(file), openOnLoopback);
+        Accounts accounts = new Accounts(openOnLoopback);
+        accounts.reload(file);
+        return accounts;
     }
 
-    /** These accounts, and one that is in no file. */
-    public Accounts with(Account account, String secret) {
-        Map<String, AccountsFile.Entry> more = new HashMap<>(entries);
-        more.put(account.name(), new AccountsFile.Entry(account, AccountsFile.hash(secret)));
-        return new Accounts(Map.copyOf(more), open);
+    /** Adds an account that is in no file. */
+    public synchronized Accounts with(Account account, String secret) {
+        builtIn.put(account.name(), new AccountsFile.Entry(account, AccountsFile.hash(secret)));
+        replace(entries);
+        return this;
+    }
+
+    /**
+     * Takes the file as it is now, and ends the connections of each account that is gone or changed.
+     *
+     * @return the names of the accounts that are new, gone or changed
+     * @throws IOException naming the line, if the file is not an {@link AccountsFile}; nothing then changes
+     */
+    public synchronized Set<String> reload(Path file) throws IOException {
+        Map<String, AccountsFile.Entry> before = entries;
+        replace(AccountsFile.read(file));
+        Set<String> changed = Stream.concat(before.keySet().stream(), entries.keySet().stream())
+                .filter(name -> !Objects.equals(before.get(name), entries.get(name)))
+                .collect(Collectors.toCollection(TreeSet::new));
+        for (Watch watch : watches) {
+            if (changed.contains(watch.account)) {
+                var _ = watch.connection.close();
+            }
+        }
+        return changed;
+    }
+
+    /** As {@link #authenticate(String, String)}, for a connection that stays logged in: it is closed if its account changes. */
+    public Optional<Account> authenticate(String name, String secret, Channel connection) {
+        Optional<Account> account = authenticate(name, secret);
+        if (account.isEmpty() || name.isEmpty()) return account;
+        Watch watch = new Watch(name, connection);
+        if (watches.add(watch)) connection.closeFuture().addListener(_ -> watches.remove(watch));
+        // A reload since the first look may have missed the watch.
+        return authenticate(name, secret);
     }
 
     /** Whether callers need no credentials. */
@@ -51,5 +93,11 @@ public final class Accounts {
         AccountsFile.Entry entry = entries.get(name);
         boolean matches = MessageDigest.isEqual(AccountsFile.hash(secret), entry == null ? NO_HASH : entry.hash());
         return matches && entry != null ? Optional.of(entry.account()) : Optional.empty();
+    }
+
+    private void replace(Map<String, AccountsFile.Entry> listed) {
+        Map<String, AccountsFile.Entry> all = new HashMap<>(listed);
+        all.putAll(builtIn);
+        entries = Map.copyOf(all);
     }
 }

@@ -30,7 +30,17 @@ public final class AccountsFile {
     private static final int SECRET_BYTES = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    record Entry(Account account, byte[] hash) {}
+    record Entry(Account account, byte[] hash) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Entry that && account.equals(that.account) && Arrays.equals(hash, that.hash);
+        }
+
+        @Override
+        public int hashCode() {
+            return account.hashCode();
+        }
+    }
 
     private AccountsFile() {}
 

@@ -15,7 +15,7 @@ public enum Right {
     /** The right that a request needs, or none if any account may send it. */
     public static Optional<Right> neededFor(Request request) {
         return switch (request) {
-            case Request.Hello _, Request.GetMap _, Request.Sync _ -> Optional.empty();
+            case Request.Hello _, Request.GetMap _, Request.GetEpoch _, Request.Sync _ -> Optional.empty();
             case Request.Read _, Request.Pin _, Request.Scan _, Request.ListStreams _, Request.GetStatus _ ->
                 Optional.of(READ);
             case Request.Update _ -> Optional.of(UPDATE);

@@ -74,7 +74,8 @@ final class Connection {
 
     /** @throws Failure if the credentials are wrong; the connection then stays what it was */
     Login check(String account, String secret) {
-        return Login.check(accounts, account, secret)
+        return accounts.authenticate(account, secret, channel)
+                .map(known -> Login.of(known, secret))
                 .orElseThrow(() -> Failure.Kind.WRONG_CREDENTIALS.because("the account or its secret is wrong"));
     }
 

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
+import io.tidetable.gateway.access.Right;
 import io.tidetable.gateway.serve.Clients;
 import io.tidetable.gateway.serve.Failure;
 import io.tidetable.gateway.serve.GatewayLimits;
@@ -49,8 +50,10 @@ final class SharedSessions {
         return new Open(client, shared.session.through(client));
     }
 
-    private static CompletableFuture<Open> catchUp(Open open) {
-        return open.session().syncAsync().handle((_, error) -> {
+    /** An account that cannot update has no updates of its own to wait for. */
+    private static CompletableFuture<Open> catchUp(Open open, Login login) {
+        Session session = open.session();
+        return (login.account().may(Right.UPDATE) ? session.syncAsync() : session.catchUpAsync()).handle((_, error) -> {
             if (error == null) return open;
             throw Failure.Kind.UNAVAILABLE.because(
                     "a new connection's first read waits for the newest epoch, and none came: "
@@ -91,7 +94,7 @@ final class SharedSessions {
         /** The caller may have read and updated through another node before it came here, so this first catches up. */
         CompletableFuture<Open> forReads() {
             if (caughtUp == null || caughtUp.isCompletedExceptionally())
-                caughtUp = forUpdates().thenCompose(SharedSessions::catchUp);
+                caughtUp = forUpdates().thenCompose(open -> catchUp(open, login));
             return caughtUp;
         }
 

@@ -10,8 +10,13 @@ import java.util.Optional;
 public record Login(Account account, Credentials credentials) {
     /** An empty name means no credentials. */
     public static Optional<Login> check(Accounts accounts, String name, String secret) {
-        return accounts.authenticate(name, secret)
-                .map(account -> new Login(account, name.isEmpty() ? Credentials.NONE : new Credentials(name, secret)));
+        return accounts.authenticate(name, secret).map(account -> of(account, secret));
+    }
+
+    public static Login of(Account account, String secret) {
+        return new Login(
+                account,
+                account.equals(Account.ANONYMOUS) ? Credentials.NONE : new Credentials(account.name(), secret));
     }
 
     /** @throws Failure if the account lacks the right */

@@ -1,12 +1,16 @@
 package io.tidetable.gateway.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.gateway.FakeNode;
 import io.tidetable.gateway.TestGateway;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,6 +101,57 @@ class AccountsTest {
                             "-NOAUTH", "-NOAUTH", "-NOAUTH", "-WRONGPASS", "+OK", "-NOPERM", "+OK", "*2", ":2", ":2");
             assertThat(updaters(gateway)).containsExactly("moderator");
         }
+    }
+
+    @Test
+    void aReloadAdmitsNewAccountsAndHangsUpOnRemovedOnes() throws IOException {
+        Accounts accounts = Accounts.load(file, false);
+        try (TestGateway gateway = new TestGateway(accounts);
+                Socket removed = logIn(gateway, "reader", reader);
+                Socket kept = logIn(gateway, "moderator", moderator)) {
+            String added = AccountsFile.add(file, "added", Set.of(Right.READ));
+            Files.writeString(file, Files.readString(file).replaceAll("reader .*\n", ""));
+            assertThat(accounts.reload(file)).containsExactly("added", "reader");
+
+            assertThat(removed.getInputStream().read()).isEqualTo(-1);
+            assertThat(gateway.get("/v1/status", basic("reader", reader)).status())
+                    .isEqualTo(401);
+            assertThat(gateway.get("/v1/status", basic("added", added)).status())
+                    .isEqualTo(200);
+
+            Files.writeString(file, "damaged");
+            assertThatThrownBy(() -> accounts.reload(file)).isInstanceOf(IOException.class);
+            assertThat(accounts.authenticate("added", added)).isPresent();
+            kept.getOutputStream().write("PING\r\n".getBytes(UTF_8));
+            assertThat(kept.getInputStream().readNBytes(5)).asString().isEqualTo("+PONG");
+        }
+    }
+
+    @Test
+    void anAccountThatCannotUpdateSyncsOnlyIfANodeDoesNotGiveItsEpoch() throws IOException {
+        String read = "AUTH reader " + reader + "\r\nEXISTS viewers:a\r\n";
+        try (TestGateway gateway = new TestGateway(Accounts.load(file, false))) {
+            gateway.node.interceptor =
+                    request -> request instanceof Request.GetEpoch ? new Reply.AtEpoch(request.id(), 7) : null;
+            assertThat(TestGateway.talk(gateway.respPort(), read)).endsWith(":0\r\n");
+            assertThat(gateway.node.received(Request.Read.class))
+                    .singleElement()
+                    .returns(7L, Request.Read::epoch);
+            assertThat(gateway.node.received(Request.Sync.class)).isEmpty();
+
+            gateway.node.interceptor = request -> request instanceof Request.GetEpoch
+                    ? new Reply.Refused(request.id(), Refusal.NOT_OWNER, "another map")
+                    : null;
+            assertThat(TestGateway.talk(gateway.respPort(), read)).endsWith(":0\r\n");
+            assertThat(gateway.node.received(Request.Sync.class)).hasSize(1);
+        }
+    }
+
+    private static Socket logIn(TestGateway gateway, String account, String secret) throws IOException {
+        Socket socket = TestGateway.open(gateway.respPort());
+        socket.getOutputStream().write(TestGateway.resp("AUTH", account, secret).getBytes(UTF_8));
+        assertThat(socket.getInputStream().readNBytes(5)).asString().isEqualTo("+OK\r\n");
+        return socket;
     }
 
     private static Stream<String> updaters(TestGateway gateway) {

@@ -47,7 +47,7 @@ public final class ClientPort implements AutoCloseable {
         if (encrypted)
             channel.pipeline().addLast(policy.tls().orElseThrow().server().newHandler(channel.alloc()));
         ClientSession session = new ClientSession(channel, this, hello -> {
-            Greeting greeting = greet(hello, encrypted, room);
+            Greeting greeting = greet(hello, channel, encrypted, room);
             if (greeting instanceof Greeting.TurnedAway away)
                 LOG.warn("turned away a client from {}: {}", channel.remoteAddress(), away.message());
             else admitted.run();
@@ -86,7 +86,7 @@ public final class ClientPort implements AutoCloseable {
         return policy.meters();
     }
 
-    private Greeting greet(Request.Hello hello, boolean encrypted, boolean room) {
+    private Greeting greet(Request.Hello hello, Channel channel, boolean encrypted, boolean room) {
         if (hello.wireVersion() != Limits.WIRE_VERSION)
             return new Greeting.TurnedAway(
                     Refusal.INVALID,
@@ -97,7 +97,7 @@ public final class ClientPort implements AutoCloseable {
             return new Greeting.TurnedAway(
                     Refusal.BUSY, "this node has its limit of " + limits().connections() + " connections");
         return policy.accounts()
-                .authenticate(hello.account(), hello.secret())
+                .authenticate(hello.account(), hello.secret(), channel)
                 .<Greeting>map(Greeting.Welcomed::new)
                 .orElseGet(() -> new Greeting.TurnedAway(
                         Refusal.UNAUTHENTICATED,

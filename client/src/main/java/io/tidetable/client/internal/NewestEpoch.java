@@ -1,0 +1,43 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.RefusedException;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+
+/**
+ * Finds an epoch no older than any that has been read, without waiting for one and without a clock. Whoever served that
+ * read is a member, so the highest answer of all members will do, provided that each confirms who the members are.
+ */
+final class NewestEpoch {
+    /** In a larger cluster, a packet to every node costs more than the wait that it saves. */
+    private static final int MOST_NODES = 16;
+
+    private static final Duration PATIENCE = Duration.ofNanos(Call.GRACE_NANOS);
+
+    private NewestEpoch() {}
+
+    /** Fails unless every member answers at once. */
+    static CompletableFuture<Long> poll(Dispatcher dispatcher) {
+        Topology topology = dispatcher.view().topology();
+        List<String> nodes = topology.addresses();
+        if (nodes.isEmpty() || nodes.size() > MOST_NODES)
+            return CompletableFuture.failedFuture(
+                    new RefusedException(Refusal.UNAVAILABLE, "cannot poll " + nodes.size() + " nodes"));
+        LongFunction<Request> request =
+                id -> new Request.GetEpoch(id, topology.map().generation(), nodes.size());
+        CompletableFuture<Long> newest = CompletableFuture.completedFuture(0L);
+        for (String node : nodes) {
+            var call = new NodeCall<>(dispatcher, Reply.AtEpoch.class, request).onceTo(node);
+            newest = newest.thenCombine(
+                    dispatcher.submit(call, PATIENCE, false), (epoch, reply) -> Math.max(epoch, reply.epoch()));
+        }
+        return newest.whenComplete((epoch, failure) -> {
+            if (failure != null) dispatcher.loop().execute(() -> dispatcher.doubtMap(System.nanoTime()));
+        });
+    }
+}
