@@ -6,6 +6,7 @@ import io.tidetable.cli.bench.ScenarioCommand;
 import io.tidetable.cli.cluster.ClusterCommand;
 import io.tidetable.cli.data.AcceptReplayCommand;
 import io.tidetable.cli.data.BackupCommand;
+import io.tidetable.cli.data.CloseStreamsCommand;
 import io.tidetable.cli.data.DeadLettersCommand;
 import io.tidetable.cli.data.DrainCommand;
 import io.tidetable.cli.data.ExportCommand;
@@ -53,6 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ImportCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            CloseStreamsCommand.class,
             JobCommand.class,
             DeadLettersCommand.class,
             DrainCommand.class,

@@ -2,6 +2,8 @@ package io.tidetable.client;
 
 import io.tidetable.wire.Reply;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -22,8 +24,12 @@ public record ProducerOptions(
         Consumer<Reply.Mark> onCommit) {
     /** A fresh stream with a random name. */
     public static ProducerOptions of(String source) {
-        return new ProducerOptions(
-                source, "producer-" + UUID.randomUUID(), 0, 64 << 20, Duration.ofMinutes(2), mark -> {});
+        return new ProducerOptions(source, newStreamName("producer"), 0, 64 << 20, Duration.ofMinutes(2), mark -> {});
+    }
+
+    /** A random name such as {@code KIND-2027-01-31-…}. The date lets an operator close old streams by prefix. */
+    public static String newStreamName(String kind) {
+        return kind + "-" + LocalDate.now(ZoneOffset.UTC) + "-" + UUID.randomUUID();
     }
 
     public ProducerOptions withStream(String name, long offset) {

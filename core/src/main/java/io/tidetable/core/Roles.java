@@ -20,6 +20,7 @@ import io.tidetable.core.message.ToKeeper;
 import io.tidetable.core.message.ToLog;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.message.ToWitness;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.serve.FrontDoor;
 import io.tidetable.core.serve.Reads;
@@ -168,6 +169,7 @@ final class Roles {
             case ToLog.Fenced fenced -> logs.fenced(from, fenced);
             case ToLog.Started started -> logs.started(from, started);
             case ToKeeper message -> keeper.receive(from, message);
+            case ToWitness message -> intake.receive(from, message);
             case ToController _, ToMember _ ->
                 throw new IllegalArgumentException("not for a role: " + envelope.message());
         }

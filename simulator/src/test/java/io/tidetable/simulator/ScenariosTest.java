@@ -1,11 +1,9 @@
 package io.tidetable.simulator;
 
-import static io.tidetable.simulator.time.Timeline.MICRO;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.Tuning;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToKeeper;
@@ -13,12 +11,8 @@ import io.tidetable.core.port.Lane;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.Placement;
 import io.tidetable.simulator.job.Write;
-import io.tidetable.simulator.time.Dice;
 import io.tidetable.simulator.world.Server;
-import io.tidetable.simulator.world.Setup;
 import io.tidetable.simulator.world.Watcher;
-import io.tidetable.simulator.world.World;
-import io.tidetable.storage.Sizes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,10 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Faults that seeds and reviews have found, each as the shortest script that shows it. Every one must settle and keep every promise. */
-class ScenariosTest {
-    private final Trial trial = new Trial(Mode.FAULTS, new Dice(1), setup(), null);
-    private final World world = trial.world;
-
+class ScenariosTest extends Script {
     @Test
     void aControllerThatTakesOfficeAgainIsToldOfNewSegmentsAgain() {
         work();
@@ -199,7 +190,6 @@ class ScenariosTest {
     void aPartitionThatCannotBeRebuiltDoesNotHoldUpTheRepairOfOthers() {
         work();
         quieten();
-        var state = trial.epochs.state();
         Server owner = world.serverAt(state.placement(0).assigned().owner().address());
 
         owner.kill();
@@ -233,7 +223,6 @@ class ScenariosTest {
     @Test
     void whenAllDisksAreSlowNoneIsSetAsideForIt() {
         work();
-        var state = trial.epochs.state();
 
         world.servers.forEach(server -> server.handicaps.diskSlowdown = 1500);
 
@@ -258,20 +247,6 @@ class ScenariosTest {
         for (Server server : world.servers) server.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = nanos;
     }
 
-    private void work() {
-        world.servers.forEach(Server::start);
-        trial.awaitWhole();
-        trial.clients.start(false);
-        world.timeline.runFor(2 * SECOND);
-    }
-
-    private void quieten() {
-        trial.clients.stop();
-        assertThat(world.timeline.runUntil(() -> trial.clients.unfinished() == 0, 5 * SECOND))
-                .isTrue();
-        world.timeline.runFor(SECOND);
-    }
-
     /** Only the leader's own node asks to join, for now. */
     private void leaderFirst() {
         world.servers.forEach(Server::start);
@@ -283,59 +258,10 @@ class ScenariosTest {
         }
     }
 
-    private Server follower() {
-        return world.servers.stream()
-                .filter(server -> !server.equals(leader()))
-                .findFirst()
-                .orElseThrow();
-    }
-
     private Optional<Placement> warmingUp() {
-        var state = trial.epochs.state();
         return IntStream.range(0, state.partitions())
                 .mapToObj(state::placement)
                 .filter(Placement::hasSuccessor)
                 .findFirst();
-    }
-
-    private Server leader() {
-        return world.control.leader().orElseThrow();
-    }
-
-    /** Runs on to the next message of that kind, and acts at the instant of its sending. */
-    private void untilSent(Class<? extends Message> kind, Runnable action) {
-        boolean[] seen = {false};
-        world.watch(new Watcher() {
-            @Override
-            public void sent(Server from, Server to, Message message) {
-                if (seen[0] || !kind.isInstance(message)) return;
-                seen[0] = true;
-                action.run();
-            }
-        });
-        assertThat(world.timeline.runUntil(() -> seen[0], 30 * SECOND))
-                .as("%s is sent", kind)
-                .isTrue();
-    }
-
-    private static Setup setup() {
-        Tuning tuning = new Tuning(
-                Duration.ofMillis(1500),
-                Duration.ofSeconds(2),
-                Duration.ofMillis(2),
-                1 << 10,
-                1 << 20,
-                1 << 20,
-                1 << 20,
-                2,
-                Duration.ofSeconds(4),
-                Duration.ofSeconds(3),
-                1 << 20,
-                1 << 12,
-                1 << 20,
-                4,
-                false);
-        var delays = new Setup.Delays(200 * MICRO, 500 * MICRO, 500 * MICRO, 20 * MILLI);
-        return new Setup(5, 5, 5, 500, tuning, new Sizes(1 << 12, 1 << 14, 1 << 10), 64, delays, true);
     }
 }

@@ -54,8 +54,20 @@ public sealed interface Request {
             byte[] events,
             int queuedMillis)
             implements Request {
+        /**
+         * The offset of a stream that takes no more batches. An empty batch up to it needs the admin right. If its
+         * stream's name ends in {@link #ANY_ENDING}, it closes all streams that start so, and the cluster forgets them.
+         */
+        public static final long CLOSED = Long.MAX_VALUE;
+
+        public static final String ANY_ENDING = "*";
+
         public Produce(long id, long cluster, int source, String stream, long from, long to, int count, byte[] events) {
             this(id, cluster, source, stream, from, to, count, events, 0);
+        }
+
+        public boolean closes() {
+            return to == CLOSED;
         }
     }
 

@@ -1,10 +1,10 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.ExportJson;
 import io.tidetable.wire.Catalog;
 import java.io.IOException;
-import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -29,7 +29,7 @@ public final class ImportCommand extends DataCommand {
         try (Spool spool = new Spool(client.source(Catalog.IMPORT_PREFIX + table))) {
             options.read(file, input -> new JsonLinesReader(lines::add, spool, remarks).read(input.text()));
             // Fresh streams, since importing a file again must put its rows back.
-            spool.sendRows(client, "import-" + UUID.randomUUID(), true);
+            spool.sendRows(client, ProducerOptions.newStreamName("import"), true);
             report(
                     "imported " + spool.records() + " rows into " + table
                             + (remarks.skipped() == 0 ? "" : "; skipped " + remarks.skipped() + " bad lines"),

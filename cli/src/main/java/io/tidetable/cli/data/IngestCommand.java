@@ -2,6 +2,7 @@ package io.tidetable.cli.data;
 
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.Futures;
+import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
@@ -9,7 +10,6 @@ import io.tidetable.client.json.EventJson;
 import io.tidetable.wire.Catalog;
 import java.io.IOException;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,7 +46,7 @@ public final class IngestCommand extends DataCommand {
             String hash = options.readAndHash(file, input -> read(input, options.json(remarks), spool, remarks));
             String stream = streamName != null
                     ? streamName
-                    : file.equals(Input.STANDARD) ? "stdin-" + UUID.randomUUID() : "file-" + hash;
+                    : file.equals(Input.STANDARD) ? ProducerOptions.newStreamName("stdin") : "file-" + hash;
             long before = Futures.await(client.position(source.name(), stream));
             send(client, spool, stream, before);
             if (streamName != null && before > 0)

@@ -81,6 +81,15 @@ class DataCommandsTest {
     }
 
     @Test
+    void aClosedStreamIsRefusedAndNotAppliedAgain() throws IOException {
+        Path events = file(payment("closed", 3));
+        run("ingest", events, "--stream", "old-1").json();
+        run("close-streams", "old-", "--for-good").json();
+        assertThat(run("ingest", events, "--stream", "old-1").error()).contains("closed for good");
+        assertThat(row("closed").get("sum").asInt()).isEqualTo(3);
+    }
+
+    @Test
     void aBadLineFarIntoAFileChangesNothingUnlessItIsToBeSkipped() throws IOException {
         Path file = file(payment("bad", 1).repeat(70_000) + "{\"user\": 3}\n" + payment("bad", 1));
         assertThat(run("ingest", file).error()).contains("line 70001: field 'user' takes a string");

@@ -52,6 +52,7 @@ record Manifest(
             for (Offer offer : stream.getValue()) {
                 if (admitInput && offer.range.span().from() == next) {
                     attempts.add(new ToRunner.AttemptId(offer.reader.incarnation(), offer.range.attempt()));
+                    spans.addAll(offer.range.opening());
                     spans.add(offer.range.span());
                     events += offer.range.events();
                     next = offer.range.span().to();

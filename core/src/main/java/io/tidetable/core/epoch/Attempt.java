@@ -17,6 +17,7 @@ final class Attempt {
     final long from;
 
     private final List<byte[]> batches = new ArrayList<>();
+    private final List<Submission> sources = new ArrayList<>();
     /** When the first batch arrived that holds any of its events. */
     long arrivalNanos;
 
@@ -42,9 +43,32 @@ final class Attempt {
     void add(Submission submission) {
         byte[] batch = submission.eventsFrom(to);
         batches.add(batch);
+        sources.add(submission);
         bytes += batch.length;
         events += submission.request().count() - (int) (to - submission.from());
         to = submission.to();
+    }
+
+    /** Call when this attempt, and no other of the same offsets, has committed. */
+    void won() {
+        sources.forEach(submission -> submission.checked(submission.to()));
+    }
+
+    /** Its batches; none if offsets were skipped, since its checksum then cannot tell it from a rival. */
+    List<Events> events() {
+        if (events != to - from) return List.of();
+        List<Events> all = new ArrayList<>(batches.size());
+        for (int i = 0; i < batches.size(); i++)
+            all.add(new Events(
+                    i == 0 ? from : all.getLast().to(), sources.get(i).to(), batches.get(i)));
+        return all;
+    }
+
+    /** A producer that starts afresh under a used name is found by the first event, however small its batches. */
+    List<Span> opening() {
+        return from > 0 || events < 2 || events != to
+                ? List.of()
+                : List.of(events().getFirst().span(0, 1));
     }
 
     /** On a worker, after the last batch was added. */

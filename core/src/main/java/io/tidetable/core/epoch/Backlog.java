@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One stream's unanswered batches on this node, and the attempts made of them (R1). */
@@ -41,25 +42,26 @@ final class Backlog {
         return request.from() <= taken && taken < request.to();
     }
 
-    void add(Submission submission, StreamPosition position) {
+    void add(Submission submission) {
         waiting.add(submission);
         queuedNanos = TimeUnit.MILLISECONDS.toNanos(submission.request().queuedMillis());
         heldBytes += submission.request().events().length;
         furthest = Math.max(furthest, submission.to());
-        if (take(submission, position)) takeAll(position);
+        if (take(submission)) takeAll();
     }
 
-    private void takeAll(StreamPosition position) {
+    void takeAll() {
         if (taken >= furthest) return;
         waiting.sort(Comparator.comparingLong(Submission::from));
-        for (Submission submission : waiting) take(submission, position);
+        for (Submission submission : waiting) take(submission);
     }
 
-    /** An overlap is trimmed only against what is committed, so that a resend that differs is found before any of it is used. */
-    private boolean take(Submission submission, StreamPosition position) {
+    /** An overlap is trimmed only against what is committed and checked, so that a resend that differs is found before any of it is used. */
+    private boolean take(Submission submission) {
         if (!continuedBy(submission.request())) return false;
         if (submission.from() < taken
-                && (taken != committed || !submission.dense() || submission.differsFrom(position))) return false;
+                && (taken != committed || !submission.dense() || submission.differs() || submission.inDoubt(committed)))
+            return false;
         if (unrouted.isEmpty() || unrouted.getLast().bytes >= rangeBytes) {
             Attempt attempt = new Attempt(id, taken, submission.arrivalNanos());
             unrouted.add(attempt);
@@ -76,21 +78,40 @@ final class Backlog {
         return unrouted.isEmpty() || (!all && unrouted.getFirst().bytes < rangeBytes) ? null : unrouted.removeFirst();
     }
 
-    /** @param rewind R2: whether the generation has changed */
-    void follow(StreamPosition position, boolean rewind) {
+    /**
+     * @param rewind R2: whether the generation has changed
+     * @param won gets this node's attempts that have committed
+     */
+    void follow(StreamPosition position, boolean rewind, Consumer<Attempt> won) {
+        boolean moved = committed != position.next();
         committed = position.next();
         while (!attempts.isEmpty() && attempts.getFirst().to <= committed) {
             Attempt done = attempts.removeFirst();
             done.over = true;
             unrouted.remove(done);
+            if (done.sent == null || !position.spans().contains(done.sent)) continue;
+            done.won();
+            won.accept(done);
         }
+        if (moved) waiting.forEach(submission -> compare(submission, position));
         if (rewind || attempts.isEmpty() || attempts.getFirst().from != committed) {
             attempts.forEach(attempt -> attempt.over = true);
             attempts.clear();
             unrouted.clear();
             taken = committed;
         }
-        takeAll(position);
+        takeAll();
+    }
+
+    void compare(Submission submission, StreamPosition position) {
+        if (submission.inDoubt(committed)) submission.compare(position.spans());
+    }
+
+    /** Has the members asked about each batch that the control state's checksums have left in doubt. */
+    void inquire(Witness witness) {
+        for (Submission submission : waiting) {
+            if (submission.inDoubt(committed)) witness.inquire(submission, committed);
+        }
     }
 
     /** @param horizonNanos whatever was committed before this moment is known here */
@@ -105,17 +126,19 @@ final class Backlog {
     /** Returns whether the batch could be answered. */
     boolean answer(Submission submission, StreamPosition position, long epoch, boolean upToDate) {
         boolean asksPosition = submission.from() == submission.to();
-        if (asksPosition && !upToDate) return false;
-        if (submission.from() < committed && submission.differsFrom(position)) {
-            submission.conflict(committed, true, "differ from the events that were committed there");
+        if (position.closed() && !submission.request().closes()) {
+            submission.reply(
+                    new Reply.Unknown(submission.request().id(), "its stream was closed while the batch waited"));
+        } else if ((asksPosition && !upToDate) || submission.inDoubt(committed)) {
+            return false;
+        } else if (submission.differs()) {
+            submission.conflict(committed, "differ from the events that were committed there");
         } else if (submission.to() <= committed) {
-            submission
-                    .caller()
-                    .reply(new Reply.Committed(submission.request().id(), epoch, committed, position.marks()));
+            submission.reply(new Reply.Committed(submission.request().id(), epoch, committed, position.marks()));
         } else if (submission.from() < committed && !submission.dense()) {
-            submission.conflict(committed, false, "overlap what is committed and cannot be trimmed");
+            submission.conflict(committed, "overlap what is committed and cannot be trimmed");
         } else if (submission.from() > taken && taken == committed && upToDate) {
-            submission.conflict(committed, false, "leave a gap");
+            submission.conflict(committed, "leave a gap");
         } else {
             return false;
         }

@@ -5,8 +5,10 @@ import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.message.ToWitness;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.Lane;
+import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.ClusterState;
@@ -40,6 +42,7 @@ public final class Intake {
     private final Lease lease;
     private final Programs programs;
     private final BooleanSupplier hasUpdates;
+    private final Witness witness;
     private final Map<StreamId, Backlog> streams = new LinkedHashMap<>();
     private final List<Attempt> sealed = new ArrayList<>();
     private final Set<Attempt> routing = new LinkedHashSet<>();
@@ -58,6 +61,7 @@ public final class Intake {
         this.lease = lease;
         this.programs = programs;
         this.hasUpdates = hasUpdates;
+        witness = new Witness(context, this::checked);
     }
 
     public void submit(Request.Produce request, Caller caller, long arrivalNanos) {
@@ -70,24 +74,43 @@ public final class Intake {
             return;
         }
         var submission = new Submission(request, caller, arrivalNanos);
+        stream.compare(submission, position);
         if (request.from() < position.next() && stream.answer(submission, position, state.committed(), false)) return;
         streams.put(position.stream(), stream);
         heldBytes += request.events().length;
         heldBatches++;
-        stream.add(submission, position);
+        stream.add(submission);
+        if (submission.inDoubt(position.next())) witness.inquire(submission, position.next());
         route(stream, false);
+    }
+
+    public void receive(Peer from, ToWitness message) {
+        witness.receive(from, message);
+    }
+
+    /** A batch of the stream is no longer in doubt. */
+    private void checked(StreamId id) {
+        Backlog stream = streams.get(id);
+        if (stream == null) return;
+        stream.takeAll();
+        route(stream, false);
+        answer();
     }
 
     private Optional<Reply.Refused> refusal(Request.Produce request, StreamPosition position, Backlog stream) {
         if (!lease.held())
             return Optional.of(new Reply.Refused(
                     request.id(), Refusal.UNAVAILABLE, "this node is cut off from the control majority"));
-        if (position.next() == 0 && state.streams().size() >= ClusterState.MOST_STREAMS) {
+        if (position.closed() && !request.closes())
             return Optional.of(new Reply.Refused(
                     request.id(),
                     Refusal.INVALID,
-                    "the cluster has " + ClusterState.MOST_STREAMS + " streams: reuse one"));
-        }
+                    "stream '" + request.stream() + "' has been closed for good: use another name"));
+        if (position.next() == 0 && state.streams().size() >= ClusterState.MOST_STREAMS && !request.closes())
+            return Optional.of(new Reply.Refused(
+                    request.id(),
+                    Refusal.INVALID,
+                    "the cluster has " + ClusterState.MOST_STREAMS + " streams: reuse one, or run close-streams"));
         // A stream with nothing under way may go over the limit, or batches behind a refused one could hold all the
         // room.
         long room = stream.idle() && stream.continuedBy(request) ? 2 : 1;
@@ -102,9 +125,10 @@ public final class Intake {
             version = state.version();
             boolean rewind = generation != state.generation();
             generation = state.generation();
-            streams.forEach((id, stream) -> stream.follow(state.stream(id), rewind));
+            streams.forEach((id, stream) -> stream.follow(state.stream(id), rewind, witness::remember));
             sealed.removeIf(attempt -> attempt.over);
             if (rewind) tick = null;
+            witness.reconcile();
         }
         if (jobVersion != state.job().number()) {
             jobVersion = state.job().number();
@@ -121,6 +145,7 @@ public final class Intake {
         heldBatches = 0;
         streams.forEach((id, stream) -> {
             stream.answer(state.stream(id), state.committed(), lease.horizonNanos());
+            stream.inquire(witness);
             heldBytes += stream.heldBytes();
             heldBatches += stream.heldBatches();
         });
@@ -191,7 +216,12 @@ public final class Intake {
             if (attempt.sent == null) continue;
             if (bytes < context.tuning().epochBytes())
                 ranges.add(new ToController.Range(
-                        attempt.stream, attempt.sent, attempt.number, attempt.events, now - attempt.arrivalNanos));
+                        attempt.stream,
+                        attempt.sent,
+                        attempt.opening(),
+                        attempt.number,
+                        attempt.events,
+                        now - attempt.arrivalNanos));
             else oldest = Math.min(oldest, attempt.arrivalNanos);
             bytes += attempt.bytes;
         }

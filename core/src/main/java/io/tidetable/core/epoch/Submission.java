@@ -2,15 +2,41 @@ package io.tidetable.core.epoch;
 
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.Span;
-import io.tidetable.core.state.StreamPosition;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
+import java.util.List;
 
-/** A producer's batch that has not been answered. */
-record Submission(Request.Produce request, Caller caller, long arrivalNanos) {
+/** A producer's batch that has not been answered, and how far it is known to agree with what is committed (R1). */
+final class Submission {
+    private final Request.Produce request;
+    private final Caller caller;
+    private final long arrivalNanos;
+
+    /** Below this offset the cluster has nothing left to compare it with. */
+    private long checkedTo;
+
+    private boolean differs;
+
+    /** Whether the members are being asked what they remember of its offsets. */
+    boolean inquiring;
+
+    Submission(Request.Produce request, Caller caller, long arrivalNanos) {
+        this.request = request;
+        this.caller = caller;
+        this.arrivalNanos = arrivalNanos;
+        checkedTo = dense() ? from() : to();
+    }
+
+    Request.Produce request() {
+        return request;
+    }
+
+    long arrivalNanos() {
+        return arrivalNanos;
+    }
+
     long from() {
         return request.from();
     }
@@ -32,23 +58,41 @@ record Submission(Request.Produce request, Caller caller, long arrivalNanos) {
                 : Arrays.copyOfRange(events, Packed.skipRecords(events, 0, offset - from()), events.length);
     }
 
-    /** R1: whether it covers a remembered committed range, and has other events there. */
-    boolean differsFrom(StreamPosition committed) {
-        if (!dense()) return false;
-        byte[] events = request.events();
-        for (Span span : committed.spans()) {
-            if (span.checksum() == Span.UNCHECKED || span.from() < from() || span.to() > to()) continue;
-            int start = Packed.skipRecords(events, 0, span.from() - from());
-            CRC32C checksum = new CRC32C();
-            checksum.update(events, start, Packed.skipRecords(events, start, span.to() - span.from()) - start);
-            if (checksum.getValue() != span.checksum()) return true;
+    /** Compares it with those of the committed ranges that it covers whole. */
+    void compare(List<Span> committed) {
+        var events = new Events(from(), to(), request.events());
+        for (Span span : committed) {
+            boolean covered = span.from() >= from() && span.to() <= to();
+            if (differs || !covered || span.to() <= checkedTo || span.checksum() == Span.UNCHECKED) continue;
+            if (!events.span(span.from(), span.to()).equals(span)) differs = true;
+            else if (span.from() <= checkedTo) checkedTo = span.to();
         }
-        return false;
     }
 
-    void conflict(long nextOffset, boolean differs, String problem) {
+    void checked(long upTo) {
+        checkedTo = Math.max(checkedTo, upTo);
+    }
+
+    long checkedTo() {
+        return checkedTo;
+    }
+
+    boolean differs() {
+        return differs;
+    }
+
+    /** Whether a node may yet know that it differs below that offset. */
+    boolean inDoubt(long committed) {
+        return !differs && checkedTo < Math.min(to(), committed);
+    }
+
+    void reply(Reply reply) {
+        caller.reply(reply);
+    }
+
+    void conflict(long nextOffset, String problem) {
         String message = "offsets %d to %d of stream '%s' %s; its next offset is %d"
                 .formatted(from(), to(), request.stream(), problem, nextOffset);
-        caller.reply(new Reply.Conflict(request.id(), nextOffset, differs, message));
+        reply(new Reply.Conflict(request.id(), nextOffset, differs, message));
     }
 }

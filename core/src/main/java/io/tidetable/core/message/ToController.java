@@ -59,8 +59,12 @@ public sealed interface ToController extends Message {
             long wallMillis)
             implements ToController {}
 
-    /** One attempt of a read task. */
-    record Range(StreamId stream, Span span, long attempt, int events, long ageNanos) {}
+    /**
+     * One attempt of a read task.
+     *
+     * @param opening the stream's first event alone, if the attempt has it and more
+     */
+    record Range(StreamId stream, Span span, List<Span> opening, long attempt, int events, long ageNanos) {}
 
     /** The first round is done. It waits for no other owner, so its timing shows who is slow. */
     record Ran(long epoch) implements ToController {}

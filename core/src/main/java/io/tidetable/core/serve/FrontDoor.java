@@ -117,6 +117,7 @@ public final class FrontDoor {
                         && batch.to() >= batch.from()
                         && batch.to() - batch.from() >= batch.count(),
                 "a batch needs an offset for each event");
+        require(!batch.closes() || batch.count() == 0, "a batch that closes a stream has no events");
         require(
                 Packed.skipRecords(batch.events(), 0, batch.count()) == batch.events().length,
                 "a batch has more events than it says");

@@ -1,18 +1,46 @@
 package io.tidetable.core.state;
 
+import io.tidetable.wire.Request;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Every stream's position. Each has a number, the same in all copies of one version of the state. */
+/**
+ * Every stream's position. Each has a number, the same in all copies of one version of the state.
+ *
+ * <p>A stream that was merely forgotten could be applied again. So streams go only by a closure: a closed stream named
+ * {@code PREFIX*}, which stands for good for all of its source whose names start so.
+ */
 final class Streams {
     private static final int IDLE_EPOCHS = 2048;
 
     private final List<StreamPosition> positions = new ArrayList<>();
     private final Map<StreamId, Integer> numbers = new HashMap<>();
+    private final BitSet prefixLengths = new BitSet();
 
     StreamPosition get(StreamId stream) {
+        StreamPosition own = own(stream);
+        return own.next() == 0 && underClosure(stream)
+                ? new StreamPosition(stream, Request.Produce.CLOSED, List.of(), List.of())
+                : own;
+    }
+
+    private boolean underClosure(StreamId stream) {
+        String name = stream.name();
+        return prefixLengths.stream()
+                .takeWhile(length -> length <= name.length())
+                .mapToObj(
+                        length -> new StreamId(stream.source(), name.substring(0, length) + Request.Produce.ANY_ENDING))
+                .anyMatch(closure -> !closure.equals(stream) && own(closure).closed());
+    }
+
+    private static boolean isClosure(StreamPosition position) {
+        return position.closed() && position.stream().name().endsWith(Request.Produce.ANY_ENDING);
+    }
+
+    private StreamPosition own(StreamId stream) {
         Integer number = numbers.get(stream);
         return number != null ? positions.get(number) : StreamPosition.start(stream);
     }
@@ -28,7 +56,16 @@ final class Streams {
     }
 
     void commit(long epoch, List<Decision.Consumed> input) {
-        for (Decision.Consumed consumed : input) put(get(consumed.stream()).advance(epoch, consumed.spans()));
+        boolean closing = false;
+        for (Decision.Consumed consumed : input) {
+            StreamPosition position = own(consumed.stream()).advance(epoch, consumed.spans());
+            put(position);
+            closing |= isClosure(position);
+        }
+        if (closing)
+            restore(positions.stream()
+                    .filter(position -> !underClosure(position.stream()))
+                    .toList());
         if (epoch % IDLE_EPOCHS == 0)
             positions.replaceAll(s -> s.marks().getLast().epoch() < epoch - IDLE_EPOCHS ? s.keeping(1) : s);
     }
@@ -36,6 +73,7 @@ final class Streams {
     void restore(List<StreamPosition> all) {
         positions.clear();
         numbers.clear();
+        prefixLengths.clear();
         all.forEach(this::put);
     }
 
@@ -43,5 +81,6 @@ final class Streams {
         Integer number = numbers.putIfAbsent(position.stream(), positions.size());
         if (number == null) positions.add(position);
         else positions.set(number, position);
+        if (isClosure(position)) prefixLengths.set(position.stream().name().length() - 1);
     }
 }

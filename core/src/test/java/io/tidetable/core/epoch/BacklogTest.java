@@ -25,10 +25,12 @@ class BacklogTest {
     void inputKeepsItsAgeWhenALaterResendTakesItsPlace() {
         var position = new StreamPosition(new StreamId(0, "s"), 31, List.of(), List.of());
         Backlog backlog = new Backlog(position, 1 << 20);
-        backlog.add(batch(31, 34, 100), position);
-        backlog.add(batch(30, 36, 600), position);
+        Submission resend = batch(30, 36, 600);
+        resend.checked(31);
+        backlog.add(batch(31, 34, 100));
+        backlog.add(resend);
 
-        backlog.follow(position, true);
+        backlog.follow(position, true, _ -> {});
 
         assertThat(backlog.unsentSinceNanos(700)).isEqualTo(100);
         assertThat(backlog.seal(true).arrivalNanos).isEqualTo(100);

@@ -19,7 +19,7 @@ public enum Right {
             case Request.Read _, Request.Pin _, Request.Scan _, Request.ListStreams _, Request.GetStatus _ ->
                 Optional.of(READ);
             case Request.Update _ -> Optional.of(UPDATE);
-            case Request.Produce _ -> Optional.of(INGEST);
+            case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
             case Request.Admin _ -> Optional.of(ADMIN);
         };
     }

@@ -1,0 +1,125 @@
+package io.tidetable.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.state.StreamId;
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a producer is told about offsets that are taken. Each letter of a batch is one event. */
+class StreamsTest extends Script {
+    @BeforeEach
+    void serve() {
+        start();
+        within(5, () -> world.servers.stream().allMatch(Server::ready));
+    }
+
+    @AfterEach
+    void end() {
+        trial.close();
+    }
+
+    @Test
+    void aResendOfAnySizeThroughAnyNodeIsCompared() {
+        assertThat(send(0, "s", 0, "abcde")).isInstanceOf(Reply.Committed.class);
+        assertThat(send(1, "s", 5, "fghij")).isInstanceOf(Reply.Committed.class);
+
+        assertDiffers(send(0, "s", 2, "X"));
+        assertDiffers(send(2, "s", 3, "defX"));
+        assertThat(send(2, "s", 3, "defg")).isInstanceOf(Reply.Committed.class);
+    }
+
+    @Test
+    void noneOfABatchIsAppliedIfItsOverlapDiffers() {
+        send(0, "s", 0, "abcde");
+
+        assertDiffers(send(1, "s", 4, "Xfg"));
+        assertThat(state.stream(id("s")).next()).isEqualTo(5);
+        assertThat(((Reply.Committed) send(1, "s", 4, "efg")).nextOffset()).isEqualTo(7);
+    }
+
+    @Test
+    void ofTwoProducersThatRaceForOffsetsTheLoserIsTold() {
+        send(0, "s", 0, "ab");
+        List<Reply> one = ask(world.servers.get(0), batch("s", 2, "cdefg"));
+        List<Reply> other = ask(world.servers.get(0), batch("s", 2, "XY"));
+        within(5, () -> one.size() + other.size() == 2);
+
+        assertThat(one.getFirst()).isInstanceOf(Reply.Committed.class);
+        assertDiffers(other.getFirst());
+    }
+
+    @Test
+    void aResendIsAnsweredThoughTheNodeThatKnewHasDied() {
+        send(0, "s", 0, "abcde");
+        world.servers.getFirst().cutPower();
+
+        assertThat(send(1, "s", 1, "bc")).isInstanceOf(Reply.Committed.class);
+    }
+
+    @Test
+    void theFirstEventAndWholeRangesAreStillComparedAfterAPowerCut() {
+        for (int from = 0; from < 100; from += 5) send(0, "s", from, "abcde");
+        restartAll();
+
+        assertDiffers(send(1, "s", 0, "X"));
+        assertDiffers(send(1, "s", 0, "abcdX"));
+        assertDiffers(send(1, "s", 95, "abcdX"));
+        assertThat(send(1, "s", 0, "ab")).isInstanceOf(Reply.Committed.class);
+    }
+
+    @Test
+    void closedStreamsAreForgottenAndStayRefused() {
+        for (String stream : List.of("old-1", "old-2", "new-1")) send(0, stream, 0, "ab");
+        List<Reply> behindAGap = ask(world.servers.get(1), batch("old-2", 9, "j"));
+        var closure = new Request.Produce(0, 0, id("").source(), "old-*", 0, Request.Produce.CLOSED, 0, new byte[0]);
+        assertThat(answer(world.servers.get(2), closure)).isInstanceOf(Reply.Committed.class);
+        within(5, () -> !behindAGap.isEmpty());
+        restartAll();
+
+        assertThat(behindAGap.getFirst()).isNotInstanceOf(Reply.Committed.class);
+        assertThat(state.streams()).map(at -> at.stream().name()).containsExactly("new-1", "old-*");
+        for (String stream : List.of("old-1", "old-3"))
+            assertThat(((Reply.Refused) send(3, stream, 0, "ab")).message()).contains("closed for good");
+        assertThat(((Reply.Committed) send(3, "new-1", 2, "c")).nextOffset()).isEqualTo(3);
+        assertThat(answer(world.servers.get(2), closure)).isInstanceOf(Reply.Committed.class);
+    }
+
+    private static void assertDiffers(Reply reply) {
+        assertThat(reply)
+                .isInstanceOfSatisfying(
+                        Reply.Conflict.class,
+                        conflict -> assertThat(conflict.differs()).isTrue());
+    }
+
+    private Reply send(int node, String stream, long from, String letters) {
+        return answer(world.servers.get(node), batch(stream, from, letters));
+    }
+
+    private Request.Produce batch(String stream, long from, String letters) {
+        var events = new ByteArrayOutputStream();
+        letters.chars()
+                .forEach(letter -> events.writeBytes(Ledger.event(
+                        "e", new Ledger.Key(Ledger.ACCOUNTS, "a"), new Ledger.Key(Ledger.TARGETS, "t"), letter)));
+        return new Request.Produce(
+                0,
+                0,
+                id(stream).source(),
+                stream,
+                from,
+                from + letters.length(),
+                letters.length(),
+                events.toByteArray());
+    }
+
+    private StreamId id(String stream) {
+        return new StreamId(state.job().catalog().sourceIndex("moves"), stream);
+    }
+}
