@@ -265,6 +265,12 @@
 
   <profiles>
     <profile>
+      <id>peer</id>
+      <modules>
+        <module>bench/peer</module>
+      </modules>
+    </profile>
+    <profile>
       <!-- Error Prone on all code; -Xlint and NullAway on the source alone. -Dquick skips them. -->
       <id>lint</id>
       <activation>
