@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Loads the rows that a run starts from, and reads rows back into the form that the check compares. */
@@ -39,23 +40,26 @@ public final class Rows {
     /** Writes a share of the rows. An import replaces a row whole, so whatever an earlier run left in it is gone. */
     public static void preload(Tidetable client, Workload workload, int share) throws InterruptedException {
         Plan.Clients clients = workload.plan().clients();
+        // A stream goes through one node, so a large cluster needs more of them than the run has.
+        int streams =
+                Math.ceilDiv(Math.max(clients.streams(), client.map().nodes().size()), clients.shares());
+        int step = streams * clients.shares();
         for (Side side : Side.values()) {
-            Threads.all(clients.ofShare(clients.streams(), share)
-                    .<Callable<Long>>mapToObj(part -> () -> preload(client, workload, side, part))
+            Threads.all(IntStream.range(0, streams)
+                    .map(stream -> share + stream * clients.shares())
+                    .<Callable<Long>>mapToObj(first -> () -> preload(client, workload, side, first, step))
                     .toList());
         }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A failed batch fails the flush.
-    private static long preload(Tidetable client, Workload workload, Side side, int part) {
+    private static long preload(Tidetable client, Workload workload, Side side, int first, int step) {
         ProducerOptions options = ProducerOptions.of(Catalog.IMPORT_PREFIX + side.table());
         try (Producer producer = client.producer(options.withPendingBytes(PENDING_BYTES))) {
             EventBatch batch = producer.newBatch();
             float[] model = new float[modelSize(client)];
             int keys = workload.plan().keys().of(side);
-            for (int number = part;
-                    number < keys;
-                    number += workload.plan().clients().streams()) {
+            for (int number = first; number < keys; number += step) {
                 batch.setString(0, side.key(number));
                 if (side == Side.VIEWERS) {
                     for (int i = 0; i < model.length; i++) model[i] = workload.firstModelElement(number, i);
