@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import com.dynatrace.hash4j.hashing.ByteAccess;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 
@@ -11,6 +12,11 @@ public final class Partitioning {
 
     public static long hash(byte[] bytes, int from, int length) {
         return HASHER.hashBytesToLong(bytes, from, length);
+    }
+
+    /** The same, for bytes that are not in an array. */
+    public static <T> long hash(T bytes, long from, int length, ByteAccess<T> access) {
+        return HASHER.hashBytesToLong(bytes, from, length, access);
     }
 
     /** Uses the hash's high 32 bits, which leaves the low ones to the table's index. */
