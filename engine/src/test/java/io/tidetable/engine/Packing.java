@@ -4,6 +4,9 @@ import io.tidetable.engine.memory.Bytes;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,31 +22,35 @@ final class Packing {
     }
 
     static byte[] pack(Object... values) {
-        Bytes out = new Bytes();
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
         for (Object value : values) {
             switch (value) {
-                case Long number -> out.addVarint(Packed.zigzag(number));
-                case Integer choice -> out.addVarint(choice);
-                case Double number -> out.addLong(Double.doubleToLongBits(number));
-                case Boolean flag -> out.addVarint(flag ? 1 : 0);
-                case String text -> out.addSized(text.getBytes(StandardCharsets.ISO_8859_1), 0, text.length());
+                case Long number -> addVarint(out, Packed.zigzag(number));
+                case Integer choice -> addVarint(out, choice);
+                case Double number ->
+                    out.writeBytes(ByteBuffer.allocate(Double.BYTES)
+                            .order(ByteOrder.LITTLE_ENDIAN)
+                            .putLong(Double.doubleToLongBits(number))
+                            .array());
+                case Boolean flag -> addVarint(out, flag ? 1 : 0);
+                case String text -> addSized(out, text.getBytes(StandardCharsets.ISO_8859_1));
                 case List<?> floats -> {
-                    out.addVarint(floats.size());
-                    for (Object element : floats) {
-                        int at = out.extend(Float.BYTES);
-                        Bytes.putInt(out.array(), at, Float.floatToIntBits((Float) element));
-                    }
+                    addVarint(out, floats.size());
+                    ByteBuffer elements =
+                            ByteBuffer.allocate(floats.size() * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+                    for (Object element : floats) elements.putInt(Float.floatToIntBits((Float) element));
+                    out.writeBytes(elements.array());
                 }
                 default -> throw new IllegalArgumentException(value.toString());
             }
         }
-        return out.toArray();
+        return out.toByteArray();
     }
 
     static byte[] batch(List<byte[]> records) {
-        Bytes out = new Bytes();
-        for (byte[] record : records) out.addSized(record, 0, record.length);
-        return out.toArray();
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        for (byte[] record : records) addSized(out, record);
+        return out.toByteArray();
     }
 
     static List<Object> unpack(List<Catalog.Field> fields, byte[] packed) {
@@ -55,7 +62,10 @@ final class Packing {
                     switch (field.type()) {
                         case INTEGER -> (Object) Packed.unzigzag(in.varint());
                         case CHOICE -> (int) in.varint();
-                        case DOUBLE -> Double.longBitsToDouble(Bytes.getLong(bytes, in.skip(Long.BYTES)));
+                        case DOUBLE ->
+                            ByteBuffer.wrap(bytes)
+                                    .order(ByteOrder.LITTLE_ENDIAN)
+                                    .getDouble(in.skip(Long.BYTES));
                         case BOOLEAN -> in.varint() != 0;
                         case STRING, BYTES -> new String(sized(bytes, in), StandardCharsets.ISO_8859_1);
                         case FLOATS -> {
@@ -69,6 +79,17 @@ final class Packing {
                     });
         }
         return values;
+    }
+
+    private static void addVarint(ByteArrayOutputStream out, long value) {
+        byte[] bytes = new byte[Packed.varintSize(value)];
+        Packed.putVarint(bytes, 0, value);
+        out.writeBytes(bytes);
+    }
+
+    private static void addSized(ByteArrayOutputStream out, byte[] bytes) {
+        addVarint(out, bytes.length);
+        out.writeBytes(bytes);
     }
 
     static byte[] sized(byte[] bytes, PackedReader in) {

@@ -94,7 +94,7 @@ class DeclaredSchema implements Schema {
     /** Places this schema's handles among the given fields, by name. */
     Shape shape(List<Catalog.Field> placed) {
         int[] positionOfId = new int[job.fieldCount];
-        Arrays.fill(positionOfId, -1);
+        Arrays.fill(positionOfId, Shape.FOREIGN);
         List<String> names = placed.stream().map(Catalog.Field::name).toList();
         for (Field handle : handles) positionOfId[handle.id()] = names.indexOf(handle.name());
         return new Shape(name, placed, positionOfId);

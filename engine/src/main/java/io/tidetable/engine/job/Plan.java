@@ -20,7 +20,7 @@ public record Plan(int version, int rounds, List<Target> tables, List<Stage> sta
     public record Inlet(String name, Shape shape, List<Step> steps) {}
 
     /**
-     * @param key the position of the key in the input; dead letters have none yet
+     * @param key the slot of the key in the input; -1 for dead letters, which have none yet
      * @param fold null for the built-in stages
      * @param retrySource the source whose records go to this stage and no other
      */

@@ -91,7 +91,7 @@ public final class Planner {
                 stage.round(),
                 catalog.tableIndex(stage.table().name),
                 input,
-                input.positionOfId()[stage.key().id()],
+                input.slot(input.positionOfId()[stage.key().id()]),
                 stage.merge(),
                 stage.fold(),
                 shape(stage.output().schema),

@@ -1,7 +1,11 @@
 package io.tidetable.engine.run;
 
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.Limits;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,10 +18,13 @@ final class Activity {
     private final Plan plan;
     private final AtomicLong sinceNanos = new AtomicLong(IDLE);
 
-    /** {@link #READING} and an offset, or | stage: 20 | key length: 11 | key offset: 32 |. */
+    /** {@link #READING} and an offset, or | stage: 32 | key length: 32 |. */
     private final AtomicLong subject = new AtomicLong();
 
-    private volatile byte[] keys = {};
+    /** A copy, since the watchdog may look just as the record's own memory is given up. */
+    private final MemorySegment key = Memory.allocate(Limits.KEY_BYTES);
+
+    private final long keyAddress = key.address();
     private volatile String stream = "";
 
     Activity(Plan plan) {
@@ -41,11 +48,10 @@ final class Activity {
         subject.setRelease(READING | offset);
     }
 
-    @SuppressWarnings("ReferenceEquality") // Skips the write barrier of a store that would change nothing.
     void at(Plan.Stage stage, Slots record) {
-        int key = stage.key();
-        if (keys != record.array(key)) keys = record.array(key);
-        subject.setRelease((long) stage.id() << 43 | (long) record.length(key) << 32 | record.offset(key));
+        int length = Math.min(record.length(stage.key()), Limits.KEY_BYTES);
+        Memory.spill(record.address(stage.key()), keyAddress, length);
+        subject.setRelease((long) stage.id() << 32 | length);
     }
 
     Duration stalledFor() {
@@ -57,10 +63,8 @@ final class Activity {
     String describe() {
         long now = subject.get();
         if (now < 0) return "the read task at offset " + (now & ~READING) + " of stream '" + stream + "'";
-        byte[] bytes = keys;
-        int at = Math.min((int) now, bytes.length);
-        int length = Math.min((int) (now >>> 32) & 0x7ff, bytes.length - at);
-        return "stage '" + plan.stages().get((int) (now >>> 43)).name() + "' on key '"
-                + new String(bytes, at, length, StandardCharsets.UTF_8) + "'";
+        byte[] bytes = key.asSlice(0, now & Integer.MAX_VALUE).toArray(ValueLayout.JAVA_BYTE);
+        return "stage '" + plan.stages().get((int) (now >>> 32)).name() + "' on key '"
+                + new String(bytes, StandardCharsets.UTF_8) + "'";
     }
 }

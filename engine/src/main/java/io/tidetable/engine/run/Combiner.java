@@ -2,16 +2,13 @@ package io.tidetable.engine.run;
 
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.tuple.RecordStore;
 import io.tidetable.engine.tuple.Slots;
 import java.util.Arrays;
-import java.util.Objects;
 
-/**
- * Merges one stage's records by key. A record is staged first, since the fold that emitted it may still throw, and
- * since probing for many at once overlaps their cache misses.
- */
+/** Merges the records of a plan's combining stages by key, a batch at a time, so that its cache misses overlap. */
 final class Combiner {
     /** Told of a record that could not be merged. */
     @FunctionalInterface
@@ -19,90 +16,107 @@ final class Combiner {
         void reject(Plan.Stage stage, Slots record, Throwable cause);
     }
 
-    final Plan.Stage stage;
-    final RecordStore staged;
-    final RecordStore merged;
+    private static final long ADDRESS = (1L << 48) - 1;
+    private static final int LINE = 64;
 
-    private final KeyedFlow.Merge merge;
+    private record Views(Plan.Stage stage, KeyedFlow.Merge merge, Slots into, Slots from) {}
+
+    /** Records that wait for {@link #mergeStaged}, since the fold that emitted them may still throw. */
+    final RecordStore staged = new RecordStore();
+
+    final RecordStore merged = new RecordStore();
+
+    private final Views[] views;
+    private final Rejects rejects;
     private final Activity activity;
-    private final long[] backup;
-    private final int[] guesses = new int[ProbeBatch.SIZE];
+    private final long[] guesses = new long[ProbeBatch.SIZE];
 
-    /** Each entry is a hash's low half, and an index into {@link #merged} plus one. */
+    /** Each slot holds 16 bits of a hash, and the address of an entry in {@link #merged}. */
     private long[] index = new long[64];
 
     @SuppressWarnings("UnusedVariable") // Keeps the loads from being optimised away.
     private long sink;
 
-    private Combiner(Plan.Stage stage, Activity activity) {
-        this.stage = stage;
-        this.merge = Objects.requireNonNull(stage.merge());
+    Combiner(Plan plan, Activity activity, Rejects rejects) {
         this.activity = activity;
-        staged = new RecordStore(stage.input());
-        merged = new RecordStore(stage.input());
-        backup = new long[stage.input().width()];
+        this.rejects = rejects;
+        views = new Views[plan.stages().size()];
+        for (Plan.Stage stage : plan.stages())
+            if (stage.merge() != null)
+                views[stage.id()] = new Views(stage, stage.merge(), new Slots(stage.input()), new Slots(stage.input()));
     }
 
-    /** One for each of the plan's combining stages. */
-    static Combiner[] of(Plan plan, Activity activity) {
-        return plan.stages().stream()
-                .filter(stage -> stage.merge() != null)
-                .map(stage -> new Combiner(stage, activity))
-                .toArray(Combiner[]::new);
+    /** Valid until the next call. */
+    Slots record(long entry) {
+        return views[RecordStore.stage(entry)].from.point(RecordStore.slots(entry));
     }
 
-    void mergeStaged(Rejects rejects) {
+    void mergeStaged() {
         for (int from = 0; from < staged.size(); from += ProbeBatch.SIZE) {
             int to = Math.min(staged.size(), from + ProbeBatch.SIZE);
-            activity.progress();
-            warm(from, to);
-            for (int i = from; i < to; i++) add(staged.get(i), staged.hash(i), staged.weight(i), rejects);
+            if (from > 0) activity.progress();
+            if (merged.size() > ProbeBatch.SIZE * 4) warm(from, to);
+            for (int i = from; i < to; i++) merge(staged.entry(i));
         }
-        staged.truncate(0);
-    }
-
-    void add(Slots record, long hash, long weight, Rejects rejects) {
-        int probe = (int) hash;
-        for (long entry; (entry = index[probe & index.length - 1]) != 0; probe++) {
-            if ((int) (entry >>> 32) != (int) hash
-                    || !merged.get((int) entry - 1).sameRun(record, stage.key())) continue;
-            activity.at(stage, record);
-            try {
-                merged.merge((int) entry - 1, record, weight, merge, stage.key(), backup);
-            } catch (Throwable e) {
-                rejects.reject(stage, record, e);
-            }
-            return;
-        }
-        merged.add(record, hash, weight);
-        index[probe & index.length - 1] = hash << 32 | merged.size();
-        if (merged.size() > index.length / 2) grow();
+        staged.clear();
     }
 
     void clear() {
         if (index.length > 16 * merged.size() + 256) index = new long[index.length / 2];
         else Arrays.fill(index, 0);
-        merged.truncate(0);
+        merged.clear();
+    }
+
+    private void merge(long entry) {
+        long hash = RecordStore.hash(entry);
+        Views of = views[RecordStore.stage(entry)];
+        Slots record = of.from.point(RecordStore.slots(entry));
+        int key = of.stage.key();
+        int probe = (int) hash;
+        for (long found; (found = index[probe & index.length - 1]) != 0; probe++) {
+            long other = found & ADDRESS;
+            if (found != (tag(hash) | other)
+                    || RecordStore.stage(other) != of.stage.id()
+                    || !RecordStore.sameKey(of.into.point(RecordStore.slots(other)), record, key)) continue;
+            activity.at(of.stage, record);
+            try {
+                merged.merge(other, of.into, record, RecordStore.weight(entry), of.merge, key);
+            } catch (Throwable e) {
+                rejects.reject(of.stage, record, e);
+            }
+            return;
+        }
+        index[probe & index.length - 1] =
+                tag(hash) | merged.add(of.stage.id(), record, hash, RecordStore.weight(entry));
+        if (merged.size() > index.length / 3) grow();
+    }
+
+    /** Bits that neither a partition's number nor a slot's is likely to take. */
+    private static long tag(long hash) {
+        return hash >>> 24 << 48;
     }
 
     private void warm(int from, int to) {
-        if (merged.size() == 0) return;
-        long sum = 0;
         for (int i = from; i < to; i++)
-            guesses[i - from] = Math.max(0, (int) index[(int) staged.hash(i) & index.length - 1] - 1);
-        for (int i = 0; i < to - from; i++) sum += merged.touch(guesses[i]);
-        for (int i = 0; i < to - from; i++) sum += merged.touchRun(guesses[i], stage.key());
+            guesses[i - from] = index[(int) RecordStore.hash(staged.entry(i)) & index.length - 1];
+        long spare = merged.entry(0);
+        long sum = 0;
+        for (int i = 0; i < to - from; i++) {
+            long guess = guesses[i];
+            // Without a branch, whose wrong guesses would keep the misses apart.
+            long entry = (guess & ADDRESS) | (spare & (((guess & ADDRESS) - 1) >> 63));
+            sum += Memory.getByte(entry) + Memory.getByte(entry + LINE) + Memory.getByte(entry + LINE + 23);
+        }
         sink += sum;
     }
 
     private void grow() {
-        long[] old = index;
-        index = new long[2 * old.length];
-        for (long entry : old) {
-            if (entry == 0) continue;
-            int probe = (int) (entry >>> 32);
+        index = new long[2 * index.length];
+        for (int i = 0; i < merged.size(); i++) {
+            long hash = RecordStore.hash(merged.entry(i));
+            int probe = (int) hash;
             while (index[probe & index.length - 1] != 0) probe++;
-            index[probe & index.length - 1] = entry;
+            index[probe & index.length - 1] = tag(hash) | merged.entry(i);
         }
     }
 }

@@ -2,8 +2,7 @@ package io.tidetable.engine.run;
 
 import io.tidetable.engine.job.Catalogs;
 import io.tidetable.engine.job.Plan;
-import io.tidetable.engine.memory.Bytes;
-import io.tidetable.engine.tuple.Records;
+import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.MalformedException;
@@ -17,7 +16,7 @@ final class DeadLetters {
     private static final Pattern ENGINE_CLASS = Pattern.compile("io\\.tidetable\\.engine\\.[a-z]");
 
     private final Slots letter;
-    private final Bytes packed = new Bytes();
+    private final Buffer packed = new Buffer();
 
     DeadLetters(Plan plan) {
         letter = new Slots(plan.stages().get(Plan.DEAD_LETTER_STAGE).input());
@@ -48,8 +47,8 @@ final class DeadLetters {
 
     Slots of(Plan.Stage stage, Slots record, Throwable cause) {
         packed.truncate(0);
-        Records.encode(record, packed);
-        return of(describe(cause), stage.name(), stage.retrySource(), packed.array(), 0, packed.size());
+        record.encode(packed);
+        return of(describe(cause), stage.name(), stage.retrySource(), packed.toArray(), 0, packed.size());
     }
 
     Slots of(String cause, String stage, String source, byte[] record, int at, int length) {
@@ -57,12 +56,12 @@ final class DeadLetters {
         setText(Catalogs.CAUSE, cause.substring(0, Math.min(cause.length(), MOST_CAUSE_CHARS)));
         setText(Catalogs.STAGE, stage);
         setText(Catalogs.SOURCE, source);
-        letter.setRun(Catalogs.RECORD, record, at, Math.min(length, Limits.EVENT_BYTES));
+        letter.setRun(letter.shape().slot(Catalogs.RECORD), record, at, Math.min(length, Limits.EVENT_BYTES));
         return letter;
     }
 
     private void setText(int position, String text) {
         byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        letter.setRun(position, bytes, 0, bytes.length);
+        letter.setRun(letter.shape().slot(position), bytes, 0, bytes.length);
     }
 }

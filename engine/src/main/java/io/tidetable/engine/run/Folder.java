@@ -3,10 +3,9 @@ package io.tidetable.engine.run;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.job.Catalogs;
 import io.tidetable.engine.job.Plan;
-import io.tidetable.engine.memory.Bytes;
+import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.table.RowEditor;
-import io.tidetable.engine.tuple.Records;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
@@ -30,7 +29,8 @@ final class Folder {
     private final RecordBatch batch;
     private final StageContext[] contexts;
     private final StageContext.Position position = new StageContext.Position();
-    private final Bytes amended = new Bytes();
+    private final Buffer amended = new Buffer();
+    private final Buffer key = new Buffer();
     private int amendedUpTo;
     private int untilCheck;
 
@@ -88,7 +88,7 @@ final class Folder {
         editors.prefetch(task, batch.tables, batch.hashes, updates.length);
         for (int i = 0; i < updates.length; i++) {
             RowEditor row = editors.of(task, updates[i].table());
-            row.open(batch.hashes[i], updates[i].key(), 0, updates[i].key().length, editors.probes.probe(i));
+            open(row, batch.hashes[i], updates[i].key(), editors.probes.probe(i));
             row.apply(updates[i]);
             row.commit();
         }
@@ -115,7 +115,7 @@ final class Folder {
         Slots letter = letters.of(stage, record, failure);
         amended.add(input, amendedUpTo, batch.start(index) - amendedUpTo);
         amended.addVarint(Plan.DEAD_LETTER_STAGE);
-        Records.encode(letter, amended);
+        letter.encode(amended);
         amendedUpTo = batch.start(index + 1);
         keep(task, letter);
     }
@@ -147,13 +147,12 @@ final class Folder {
         if (digests[0] != digests[1]) watchdog.notDeterministic(version, activity.describe(), stage, task.epoch);
     }
 
-    private void open(RowEditor row, Slots record, int key, int index) {
-        row.open(
-                batch.hashes[index],
-                record.array(key),
-                record.offset(key),
-                record.length(key),
-                editors.probes.probe(index));
+    private void open(RowEditor row, Slots record, int slot, int index) {
+        row.open(batch.hashes[index], record.address(slot), record.length(slot), editors.probes.probe(index));
+    }
+
+    private void open(RowEditor row, long hash, byte[] bytes, int guessedProbe) {
+        row.open(hash, key.fill(bytes, 0, bytes.length), bytes.length, guessedProbe);
     }
 
     private void undo(RowEditor row) {
@@ -175,11 +174,11 @@ final class Folder {
     }
 
     private void keep(TaskState task, Slots letter) {
-        byte[] key = (task.partition.partition() + "-" + task.epoch + "-" + task.deadLetters++)
+        byte[] name = (task.partition.partition() + "-" + task.epoch + "-" + task.deadLetters++)
                 .getBytes(StandardCharsets.UTF_8);
-        letter.setNumber(Catalogs.TIME, task.timeMillis);
+        letter.setNumber(letter.shape().slot(Catalogs.TIME), task.timeMillis);
         RowEditor row = editors.of(task, 0);
-        row.open(Partitioning.hash(key, 0, key.length), key, 0, key.length, 0);
+        open(row, Partitioning.hash(name, 0, name.length), name, 0);
         row.replace(letter, 0);
         row.commit();
     }

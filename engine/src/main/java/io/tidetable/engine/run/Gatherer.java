@@ -1,14 +1,15 @@
 package io.tidetable.engine.run;
 
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Bytes;
 import io.tidetable.engine.memory.Longs;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Varints;
+import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.tuple.RecordStore;
-import io.tidetable.engine.tuple.Records;
 import io.tidetable.engine.tuple.Slots;
-import io.tidetable.wire.PackedReader;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * Makes a partition's input for one round from its runs: the ordered records (R4), then one merged record for each key
@@ -17,33 +18,33 @@ import org.jspecify.annotations.Nullable;
 final class Gatherer {
     private static final byte[] NOTHING = {};
 
-    private final Combiner[] combiners;
-    private final @Nullable Combiner[] combinerOfStage;
+    private final Combiner combiner;
+    private final List<Plan.Stage> combining;
     private final Slots[] partials;
+    private final int[] keys;
     private final DeadLetters letters;
     private final HotKeys hotKeys;
-    private final Bytes merged = new Bytes();
+    private final Buffer received = new Buffer();
+    private final Buffer merged = new Buffer();
     private final Longs order = new Longs();
     private final Longs places = new Longs();
-    private final Combiner.Rejects rejects = this::reject;
 
     Gatherer(Plan plan, DeadLetters letters, HotKeys hotKeys, Activity activity) {
         this.letters = letters;
         this.hotKeys = hotKeys;
-        combiners = Combiner.of(plan, activity);
-        combinerOfStage = new Combiner[plan.stages().size()];
-        for (Combiner combiner : combiners) combinerOfStage[combiner.stage.id()] = combiner;
+        combiner = new Combiner(plan, activity, this::reject);
+        combining =
+                plan.stages().stream().filter(stage -> stage.merge() != null).toList();
         partials = plan.stages().stream().map(stage -> new Slots(stage.input())).toArray(Slots[]::new);
+        keys = plan.stages().stream().mapToInt(Plan.Stage::key).toArray();
     }
 
     byte[] gather(Inbox inbox, int round, Inbox.Runs ordered, Inbox.Runs partial) {
         if (ordered.count() + partial.count() == 0) return NOTHING;
         merged.truncate(0);
-        for (int run = 0; run < partial.count(); run++)
-            merge(inbox.block(partial.block(run)), partial.from(run), partial.end(run));
-        for (Combiner combiner : combiners) if (combiner.merged.size() > 0) drain(combiner);
+        if (partial.count() > 0) merge(inbox, partial);
         byte[] input = round == 0 ? concatenate(inbox, ordered) : sortBySender(inbox, ordered);
-        System.arraycopy(merged.array(), 0, input, input.length - merged.size(), merged.size());
+        Memory.read(merged.start(), input, input.length - merged.size(), merged.size());
         return input;
     }
 
@@ -78,39 +79,51 @@ final class Gatherer {
         return input;
     }
 
-    private void merge(byte[] block, int from, int end) {
-        while (from < end) {
-            PackedReader in = new PackedReader(block, from, end);
-            long weight = in.varint();
-            int stage = (int) in.varint();
-            Combiner combiner = Objects.requireNonNull(combinerOfStage[stage]);
-            Slots record = partials[stage];
-            from = record.decode(block, in.position(), end);
-            combiner.add(record, record.keyHash(combiner.stage.key()), weight, rejects);
+    private void merge(Inbox inbox, Inbox.Runs runs) {
+        received.truncate(0);
+        for (int run = 0; run < runs.count(); run++)
+            received.add(inbox.block(runs.block(run)), runs.from(run), runs.end(run) - runs.from(run));
+        for (long at = received.start(); at < received.end(); ) {
+            at = stage(at);
+            if (combiner.staged.size() == ProbeBatch.SIZE) combiner.mergeStaged();
         }
+        combiner.mergeStaged();
+        for (Plan.Stage stage : combining) drain(stage);
+        combiner.clear();
     }
 
-    private void drain(Combiner combiner) {
-        Plan.Stage stage = combiner.stage;
+    /** Returns where the next partial result starts. */
+    private long stage(long at) {
+        long weight = Varints.getSmall(at);
+        long tag = Varints.afterSmall(at);
+        int stage = (int) Varints.getSmall(tag);
+        Slots record = partials[stage];
+        long after = record.decode(Varints.afterSmall(tag), received.end());
+        combiner.staged.add(stage, record, record.hash(keys[stage]), weight);
+        return after;
+    }
+
+    private void drain(Plan.Stage stage) {
         RecordStore records = combiner.merged;
         order.truncate(0);
-        for (int i = 0; i < records.size(); i++) order.add(records.hash(i) << 32 | i);
+        for (int i = 0; i < records.size(); i++)
+            if (RecordStore.stage(records.entry(i)) == stage.id())
+                order.add(RecordStore.hash(records.entry(i)) << 32 | i);
+        if (order.isEmpty()) return;
         // The order of arrival depends on placement, and would show in the order of what the stage emits.
         if (!stage.then().isEmpty()) order.sort();
-        int heaviest = 0;
+        long heaviest = records.entry((int) order.get(0));
+        long total = 0;
         for (int i = 0; i < order.size(); i++) {
-            add(stage.id(), records.get((int) order.get(i)));
-            hotKeys.count(stage.table(), records.weight(i));
-            if (records.weight(i) > records.weight(heaviest)) heaviest = i;
+            long entry = records.entry((int) order.get(i));
+            add(stage.id(), combiner.record(entry));
+            total += RecordStore.weight(entry);
+            if (RecordStore.weight(entry) > RecordStore.weight(heaviest)) heaviest = entry;
         }
-        Slots record = records.get(heaviest);
+        Slots record = combiner.record(heaviest);
+        hotKeys.count(stage.table(), total);
         hotKeys.offer(
-                stage.table(),
-                record.array(stage.key()),
-                record.offset(stage.key()),
-                record.length(stage.key()),
-                records.weight(heaviest));
-        combiner.clear();
+                stage.table(), record.address(stage.key()), record.length(stage.key()), RecordStore.weight(heaviest));
     }
 
     private void reject(Plan.Stage stage, Slots record, Throwable cause) {
@@ -119,6 +132,6 @@ final class Gatherer {
 
     private void add(int stage, Slots record) {
         merged.addVarint(stage);
-        Records.encode(record, merged);
+        record.encode(merged);
     }
 }

@@ -1,6 +1,7 @@
 package io.tidetable.engine.run;
 
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.memory.Memory;
 import io.tidetable.wire.Status;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -27,9 +28,9 @@ final class HotKeys {
         totals[table] += records;
     }
 
-    void offer(int table, byte[] key, int at, int length, long records) {
+    void offer(int table, long key, int length, long records) {
         if (records < LEAST_RECORDS || (top.size() == KEPT && records <= top.getLast().records)) return;
-        add(new Entry(table, new String(key, at, length, StandardCharsets.UTF_8), records));
+        add(new Entry(table, new String(Memory.read(key, length), StandardCharsets.UTF_8), records));
     }
 
     void moveTo(HotKeys other) {

@@ -1,9 +1,10 @@
 package io.tidetable.engine.run;
 
 import io.tidetable.core.port.Routing;
+import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Bytes;
 import io.tidetable.engine.memory.Longs;
-import io.tidetable.engine.tuple.Records;
+import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.tuple.Slots;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +26,7 @@ final class Outbox {
     static final int SENDER_BYTES = 8;
     static final int READ_TASK = -1;
 
-    private final Bytes data = new Bytes();
+    private final Buffer data = new Buffer();
 
     /** For each record, its bucket and where it starts. */
     private final Longs records = new Longs();
@@ -60,19 +61,19 @@ final class Outbox {
 
     void addOrdered(int partition, int stage, Slots record) {
         start(orderedBucket(partition));
-        int header = sender == READ_TASK ? 0 : data.extend(SENDER_BYTES);
+        int header = data.size();
+        if (sender != READ_TASK) data.addLong(sender);
         data.addVarint(stage);
-        Records.encode(record, data);
-        if (sender == READ_TASK) return;
-        Bytes.putInt(data.array(), header, sender);
-        Bytes.putInt(data.array(), header + Integer.BYTES, data.size() - header - SENDER_BYTES);
+        record.encode(data);
+        if (sender != READ_TASK)
+            Memory.putInt(data.start() + header + Integer.BYTES, data.size() - header - SENDER_BYTES);
     }
 
     void addPartial(int partition, int stage, Slots record, long weight) {
         start(partialBucket(partition));
         data.addVarint(weight);
         data.addVarint(stage);
-        Records.encode(record, data);
+        record.encode(data);
     }
 
     /** Empties this into a segment for each node, with no bytes for one that gets nothing. */
@@ -88,7 +89,7 @@ final class Outbox {
             int bucket = (int) (records.get(i) >>> 32);
             int from = (int) records.get(i);
             int length = (int) records.get(i + 1) - from;
-            System.arraycopy(data.array(), from, segments[nodeOf[bucket >> 1]], places[bucket], length);
+            Memory.read(data.start() + from, segments[nodeOf[bucket >> 1]], places[bucket], length);
             places[bucket] += length;
         }
         truncate(0);

@@ -14,11 +14,11 @@ import java.util.function.Predicate;
 /** One thread's running form of the {@link Step}s after a source or a stage, and the {@link Emitter} that feeds them. */
 class Pipe implements Emitter {
     private final Slots blank;
-    private final Junction next;
+    private final Branch next;
 
     Pipe(Shape shape, List<Step> steps, Plan plan, Shuffle shuffle) {
         blank = new Slots(shape);
-        next = new Junction(steps, plan, shuffle);
+        next = junction(steps, plan, shuffle);
     }
 
     @Override
@@ -37,43 +37,40 @@ class Pipe implements Emitter {
     }
 
     /** Hands a record to each branch. */
-    private static final class Junction {
-        private final Branch[] branches;
-
-        Junction(List<Step> steps, Plan plan, Shuffle shuffle) {
-            branches = steps.stream().map(step -> branch(step, plan, shuffle)).toArray(Branch[]::new);
-        }
-
-        void accept(Slots record) {
+    private static Branch junction(List<Step> steps, Plan plan, Shuffle shuffle) {
+        Branch[] branches =
+                steps.stream().map(step -> branch(step, plan, shuffle)).toArray(Branch[]::new);
+        if (branches.length == 1) return branches[0];
+        return record -> {
             for (Branch branch : branches) branch.accept(record);
-        }
+        };
+    }
 
-        private static Branch branch(Step step, Plan plan, Shuffle shuffle) {
-            return switch (step) {
-                case Step.Send(int id) -> {
-                    Plan.Stage stage = plan.stages().get(id);
-                    yield record -> shuffle.send(stage, record);
-                }
-                case Step.Filter(Predicate<Tuple> keep, List<Step> then) -> {
-                    Junction next = new Junction(then, plan, shuffle);
-                    yield record -> {
-                        if (keep.test(record)) next.accept(record);
-                    };
-                }
-                case Step.Mapping(Flow.Mapper mapper, Shape to, List<Step> then) -> {
-                    Junction next = new Junction(then, plan, shuffle);
-                    Slots mapped = new Slots(to);
-                    yield record -> {
-                        mapper.map(record, mapped.clear());
-                        next.accept(mapped);
-                    };
-                }
-                case Step.FlatMapping(Flow.FlatMapper mapper, Shape to, List<Step> then) -> {
-                    Pipe out = new Pipe(to, then, plan, shuffle);
-                    yield record -> mapper.map(record, out);
-                }
-            };
-        }
+    private static Branch branch(Step step, Plan plan, Shuffle shuffle) {
+        return switch (step) {
+            case Step.Send(int id) -> {
+                Plan.Stage stage = plan.stages().get(id);
+                yield record -> shuffle.send(stage, record);
+            }
+            case Step.Filter(Predicate<Tuple> keep, List<Step> then) -> {
+                Branch next = junction(then, plan, shuffle);
+                yield record -> {
+                    if (keep.test(record)) next.accept(record);
+                };
+            }
+            case Step.Mapping(Flow.Mapper mapper, Shape to, List<Step> then) -> {
+                Branch next = junction(then, plan, shuffle);
+                Slots mapped = new Slots(to);
+                yield record -> {
+                    mapper.map(record, mapped.clear());
+                    next.accept(mapped);
+                };
+            }
+            case Step.FlatMapping(Flow.FlatMapper mapper, Shape to, List<Step> then) -> {
+                Pipe out = new Pipe(to, then, plan, shuffle);
+                yield record -> mapper.map(record, out);
+            }
+        };
     }
 
     @FunctionalInterface

@@ -3,8 +3,8 @@ package io.tidetable.engine.run;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.table.ProbeBatch;
-import io.tidetable.engine.tuple.Records;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.PackedReader;
@@ -22,6 +22,7 @@ final class ReadTask {
     private final Activity activity;
     private final Slots[] events;
     private final Pipe[] pipes;
+    private final Buffer copy = new Buffer();
 
     ReadTask(Plan plan, int partitions, Shuffle shuffle, DeadLetters letters, Activity activity) {
         this.plan = plan;
@@ -40,6 +41,7 @@ final class ReadTask {
         activity.reading(input.stream());
         long offset = input.offset();
         for (byte[] batch : input.batches()) {
+            copy.fill(batch, 0, batch.length);
             PackedReader in = new PackedReader(batch, 0, batch.length);
             while (in.hasMore()) offset = routeSome(input, offset, batch, in);
         }
@@ -70,8 +72,7 @@ final class ReadTask {
                     post(input, offset, letters.of(bad.cause(), STAGE, "", bad.input(), 0, bad.input().length));
                     continue;
                 }
-                events[source].decode(batch, from, end);
-                Records.check(events[source]);
+                events[source].decodeChecked(copy.start() + from, copy.start() + end);
                 pipes[source].emit(events[source]);
             } catch (Throwable e) {
                 shuffle.rollBack();

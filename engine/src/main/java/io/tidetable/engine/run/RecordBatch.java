@@ -1,11 +1,13 @@
 package io.tidetable.engine.run;
 
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Varints;
 import io.tidetable.engine.table.ProbeBatch;
-import io.tidetable.engine.tuple.Records;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.MalformedException;
-import io.tidetable.wire.PackedReader;
+import java.lang.foreign.MemorySegment;
 
 /** The next few dozen records of a partition's input, decoded and hashed, so that their rows can be fetched together. */
 final class RecordBatch {
@@ -15,32 +17,35 @@ final class RecordBatch {
 
     private final Plan.Stage[] stages;
     private final Slots[] views;
-    private final int width;
-    private final long[] values;
+    private final int slotBytes;
+    private final MemorySegment slots;
+    private final long firstSlots;
     private final int[] stageIds = new int[ProbeBatch.SIZE];
     private final int[] starts = new int[ProbeBatch.SIZE + 1];
     private final HotKeys hotKeys;
-    private byte[] input = {};
+    private final Buffer input = new Buffer();
 
     // The input's busiest key so far, as far as a vote by batches can tell.
     private long leaderHash;
     private long leaderRecords;
     private int leaderStage;
     private long leaderKey;
+    private int leaderKeyLength;
 
     RecordBatch(Plan plan, HotKeys hotKeys) {
         this.hotKeys = hotKeys;
         stages = plan.stages().toArray(Plan.Stage[]::new);
         views = plan.stages().stream().map(stage -> new Slots(stage.input())).toArray(Slots[]::new);
-        width = plan.stages().stream()
-                .mapToInt(stage -> stage.input().width())
+        slotBytes = plan.stages().stream()
+                .mapToInt(stage -> stage.input().slotBytes())
                 .max()
                 .orElseThrow();
-        values = new long[ProbeBatch.SIZE * width];
+        slots = Memory.allocate((long) ProbeBatch.SIZE * slotBytes);
+        firstSlots = slots.address();
     }
 
-    void open(byte[] input) {
-        this.input = input;
+    void open(byte[] records) {
+        input.fill(records, 0, records.length);
         starts[0] = 0;
         size = 0;
         leaderRecords = 0;
@@ -48,20 +53,9 @@ final class RecordBatch {
 
     /** Moves on to the next records, and returns whether there are any. */
     boolean advance() {
-        int at = starts[size];
-        for (size = 0; size < ProbeBatch.SIZE && at < input.length; size++) {
-            starts[size] = at;
-            PackedReader in = new PackedReader(input, at, input.length);
-            Plan.Stage stage = stages[(int) in.varint()];
-            Slots record = views[stage.id()];
-            record.point(values, size * width, input);
-            at = Records.decode(record, in.position(), input.length);
-            if (at < 0) throw new MalformedException("a record of a task's input is cut short");
-            stageIds[size] = stage.id();
-            tables[size] = stage.table();
-            hashes[size] = stage.key() < 0 ? 0 : record.keyHash(stage.key());
-        }
-        starts[size] = at;
+        long at = input.start() + starts[size];
+        for (size = 0; size < ProbeBatch.SIZE && at < input.end(); size++) at = decode(at, size);
+        starts[size] = (int) (at - input.start());
         return size > 0;
     }
 
@@ -70,9 +64,7 @@ final class RecordBatch {
     }
 
     Slots record(int index) {
-        Slots record = views[stageIds[index]];
-        record.point(values, index * width, input);
-        return record;
+        return views[stageIds[index]].point(firstSlots + (long) index * slotBytes);
     }
 
     /** Where that record starts in the input, or for {@link #size} where the last ends. */
@@ -93,13 +85,27 @@ final class RecordBatch {
         leaderHash = hashes[challenger];
         leaderRecords = challenge;
         leaderStage = stage.id();
-        leaderKey = record(challenger).number(stage.key());
+        leaderKey = record(challenger).address(stage.key());
+        leaderKeyLength = record(challenger).length(stage.key());
     }
 
     void reportLeader() {
         if (leaderRecords > 0 && stages[leaderStage].key() >= 0)
-            hotKeys.offer(stages[leaderStage].table(), input, (int) (leaderKey >>> 32), (int) leaderKey, leaderRecords);
+            hotKeys.offer(stages[leaderStage].table(), leaderKey, leaderKeyLength, leaderRecords);
         leaderHash = -1;
+    }
+
+    /** Returns where the next record starts. */
+    private long decode(long at, int index) {
+        Plan.Stage stage = stages[(int) Varints.getSmall(at)];
+        starts[index] = (int) (at - input.start());
+        stageIds[index] = stage.id();
+        tables[index] = stage.table();
+        Slots record = record(index);
+        long after = record.decode(Varints.afterSmall(at), input.end());
+        if (after > input.end()) throw new MalformedException("a record of a task's input is cut short");
+        hashes[index] = stage.key() < 0 ? 0 : record.hash(stage.key());
+        return after;
     }
 
     private int matches(long hash) {

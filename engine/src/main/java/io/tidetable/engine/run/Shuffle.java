@@ -2,29 +2,26 @@ package io.tidetable.engine.run;
 
 import io.tidetable.core.port.Routing;
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.tuple.RecordStore;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The sending side of one thread: takes records for stages, undoes those of a failed record, and combines what it can. */
 final class Shuffle {
     /** Past this a combiner would spill out of the caches, and its partial results are sent. */
-    private static final long MOST_COMBINED_BYTES = 8 << 20;
+    private static final long MOST_COMBINED_BYTES = 12 << 20;
 
     final Outbox outbox;
 
     private final Plan plan;
     private final int partitions;
     private final DeadLetters letters;
-    private final Combiner[] combiners;
-    private final @Nullable Combiner[] combinerOfStage;
-    private final int[] marks;
-    private final Combiner.Rejects rejects = this::reject;
-    private int mark;
+    private final Combiner combiner;
+    private int outboxMark;
+    private int stagedMark;
     private int nextRound;
 
     Shuffle(Plan plan, int partitions, DeadLetters letters, Activity activity) {
@@ -32,10 +29,7 @@ final class Shuffle {
         this.partitions = partitions;
         this.letters = letters;
         outbox = new Outbox(partitions);
-        combiners = Combiner.of(plan, activity);
-        combinerOfStage = new Combiner[plan.stages().size()];
-        for (Combiner combiner : combiners) combinerOfStage[combiner.stage.id()] = combiner;
-        marks = new int[combiners.length];
+        combiner = new Combiner(plan, activity, this::reject);
     }
 
     /** @param sender a partition, or {@link Outbox#READ_TASK} */
@@ -50,11 +44,10 @@ final class Shuffle {
         if (length == 0 || length > Limits.KEY_BYTES)
             throw new IllegalArgumentException(
                     "stage '" + stage.name() + "' needs a key of 1 to " + Limits.KEY_BYTES + " bytes, not " + length);
-        long hash = record.keyHash(key);
-        Combiner combiner = combinerOfStage[stage.id()];
+        long hash = record.hash(key);
         // A retried record for a later round is passed along unmerged until then.
-        if (combiner != null && stage.round() == nextRound) {
-            combiner.staged.add(record, hash, 1);
+        if (stage.merge() != null && stage.round() == nextRound) {
+            combiner.staged.add(stage.id(), record, hash, 1);
             return;
         }
         int partition = stage.table() == 0 ? deadLetterPartition(record, key) : Partitioning.ofHash(hash, partitions);
@@ -63,50 +56,47 @@ final class Shuffle {
 
     /** Starts a record, whose output {@link #rollBack} can drop. */
     void mark() {
-        mark = outbox.size();
-        for (int i = 0; i < combiners.length; i++) marks[i] = combiners[i].staged.size();
+        outboxMark = outbox.size();
+        stagedMark = combiner.staged.size();
     }
 
     void rollBack() {
-        outbox.truncate(mark);
-        for (int i = 0; i < combiners.length; i++) combiners[i].staged.truncate(marks[i]);
+        outbox.truncate(outboxMark);
+        combiner.staged.truncate(stagedMark);
     }
 
     /** Between records, every few dozen. */
     void combine() {
-        for (Combiner combiner : combiners) {
-            combiner.mergeStaged(rejects);
-            if (combiner.merged.bytes() > MOST_COMBINED_BYTES) flush(combiner);
-        }
+        combiner.mergeStaged();
+        if (combiner.merged.bytes() > MOST_COMBINED_BYTES) flush();
     }
 
     List<byte[]> seal(Routing routing) {
-        for (Combiner combiner : combiners) {
-            combiner.mergeStaged(rejects);
-            flush(combiner);
-        }
+        combiner.mergeStaged();
+        flush();
         return outbox.seal(plan.version(), routing);
     }
 
-    private void flush(Combiner combiner) {
+    private void flush() {
         RecordStore merged = combiner.merged;
         if (merged.size() == 0) return;
-        for (int i = 0; i < merged.size(); i++)
+        for (int i = 0; i < merged.size(); i++) {
+            long entry = merged.entry(i);
             outbox.addPartial(
-                    Partitioning.ofHash(merged.hash(i), partitions),
-                    combiner.stage.id(),
-                    merged.get(i),
-                    merged.weight(i));
+                    Partitioning.ofHash(RecordStore.hash(entry), partitions),
+                    RecordStore.stage(entry),
+                    combiner.record(entry),
+                    RecordStore.weight(entry));
+        }
         combiner.clear();
     }
 
     private void reject(Plan.Stage stage, Slots record, Throwable cause) {
-        int partition = Partitioning.ofHash(record.keyHash(stage.key()), partitions);
+        int partition = Partitioning.ofHash(record.hash(stage.key()), partitions);
         outbox.addOrdered(partition, Plan.DEAD_LETTER_STAGE, letters.of(stage, record, cause));
     }
 
     private int deadLetterPartition(Slots record, int key) {
-        int at = record.offset(key);
-        return Partitioning.of(0, Arrays.copyOfRange(record.array(key), at, at + record.length(key)), partitions);
+        return Partitioning.of(0, Memory.read(record.address(key), record.length(key)), partitions);
     }
 }

@@ -1,7 +1,7 @@
 package io.tidetable.engine.table;
 
 import io.tidetable.core.port.Rows;
-import io.tidetable.engine.memory.Bytes;
+import io.tidetable.engine.memory.Buffer;
 import java.util.Objects;
 
 /**
@@ -26,7 +26,6 @@ final class CheckpointCursor implements Rows.Cursor {
     private final long since;
     private final long epoch;
     private final TableWalk walk;
-    private final Bytes packed = new Bytes();
     private int table;
     private boolean done;
 
@@ -39,11 +38,12 @@ final class CheckpointCursor implements Rows.Cursor {
 
     @Override
     public byte[] next(int bytes) {
-        Bytes out = new Bytes();
+        Scratch scratch = Scratch.emptied();
+        Buffer out = scratch.out;
         return Objects.requireNonNull(partition.readAt(epoch, () -> {
             for (; table < partition.tableCount() && out.size() < Math.max(bytes, 1); table++, walk.restart()) {
                 VersionedTable rows = partition.existing(table);
-                walk.step(rows, out, bytes, row -> add(row, out));
+                walk.step(rows, out, bytes, row -> add(row, scratch));
                 if (rows != null && since != 0 && since < rows.sweeper.forgottenThrough())
                     throw new Rows.GoneException();
                 if (!walk.done()) break;
@@ -58,7 +58,8 @@ final class CheckpointCursor implements Rows.Cursor {
         return done;
     }
 
-    private void add(long row, Bytes out) {
+    private void add(long row, Scratch scratch) {
+        Buffer out = scratch.out;
         int form = Version.form(row);
         boolean deleted = Version.isTombstone(form);
         if (since == 0 && deleted) return;
@@ -66,6 +67,6 @@ final class CheckpointCursor implements Rows.Cursor {
         int kind = deleted ? DELETED : (form & Version.MARKED) != 0 ? EXPIRING : LASTING;
         out.addVarint((long) table * KINDS + kind);
         if (kind == EXPIRING) out.addLong(Version.mark(row, form));
-        ScanCursor.addRow(row, partition.store.layout(table), packed, out);
+        ScanCursor.addRow(row, partition.store.layout(table), scratch);
     }
 }

@@ -1,18 +1,17 @@
 package io.tidetable.engine.table;
 
-import io.tidetable.engine.memory.Bytes;
-import io.tidetable.engine.tuple.Records;
+import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.PackedReader;
-import io.tidetable.wire.Partitioning;
 
 /** Applies a chunk that a {@link CheckpointCursor} made. */
 final class ChunkLoader {
     private final Partition partition;
     private final long epoch;
+    private long copy;
 
     ChunkLoader(Partition partition, long epoch) {
         this.partition = partition;
@@ -27,6 +26,7 @@ final class ChunkLoader {
         if (format != CheckpointCursor.FORMAT)
             throw new MalformedException(
                     "a checkpoint has format " + format + ", but this version reads " + CheckpointCursor.FORMAT);
+        copy = Scratch.emptied().out.fill(chunk, 0, chunk.length);
         while (in.hasMore()) in = loadTable(chunk, in.position());
     }
 
@@ -34,7 +34,7 @@ final class ChunkLoader {
     private PackedReader loadTable(byte[] chunk, int from) {
         int table = (int) (new PackedReader(chunk, from, chunk.length).varint() / CheckpointCursor.KINDS);
         Shape shape = partition.store.layout(table).shape;
-        Slots fields = new Slots(shape);
+        Slots fields = new Slots(shape).point(Scratch.emptied().packed.reserve(shape.slotBytes()));
         RowDraft row = new RowDraft();
         row.bind(partition, table, epoch, Long.MIN_VALUE, true);
         PackedReader in = new PackedReader(chunk, from, chunk.length);
@@ -43,19 +43,17 @@ final class ChunkLoader {
             if (head / CheckpointCursor.KINDS != table) break;
             int kind = (int) (head % CheckpointCursor.KINDS);
             row.expireAt(
-                    kind == CheckpointCursor.EXPIRING ? Bytes.getLong(chunk, in.skip(Long.BYTES)) : Long.MAX_VALUE);
+                    kind == CheckpointCursor.EXPIRING ? Memory.getLong(copy + in.skip(Long.BYTES)) : Long.MAX_VALUE);
             int keyLength = in.length();
             if (keyLength > Limits.KEY_BYTES) throw new MalformedException("a checkpoint holds an oversized key");
-            int keyAt = in.skip(keyLength);
+            long key = copy + in.skip(keyLength);
             int length = in.length();
-            int end = fields.decode(chunk, in.skip(length), in.position());
-            if (end >= 0 && end < in.position())
+            if (fields.decodeChecked(copy + in.skip(length), copy + in.position()) < copy + in.position())
                 throw new MalformedException(
                         "a checkpoint has fields of '" + shape.name() + "' that the catalog lacks");
-            Records.check(fields);
-            row.open((int) Partitioning.hash(chunk, keyAt, keyLength), chunk, keyAt, keyLength, 0);
-            if (kind == CheckpointCursor.DELETED) row.delete();
-            else row.replace(fields, 0);
+            row.open(Memory.hash(key, keyLength), key, keyLength, 0);
+            if (kind == CheckpointCursor.DELETED) row.drop();
+            else row.fill(fields, 0);
             row.commit();
         }
         return new PackedReader(chunk, from, chunk.length);

@@ -72,12 +72,12 @@ final class KeyIndex {
     }
 
     /** The reference to the key's newest version, or 0. */
-    int find(int hash, byte[] key, int at, int length) {
+    int find(int hash, long key, int length) {
         Segment segment = segmentOf(hash);
         for (int probe = hash; ; probe++) {
             long entry = Memory.getLong(segment.slot(probe));
             VarHandle.acquireFence();
-            if (entry == 0 || holds(entry, hash, key, at, length)) return (int) entry;
+            if (entry == 0 || holds(entry, hash, key, length)) return (int) entry;
         }
     }
 
@@ -85,10 +85,10 @@ final class KeyIndex {
      * The same for the writer, trying first where {@link #guess} saw the key. Probing again, here and in {@link #replace},
      * would hit the cache but mispredict its branches.
      */
-    int find(int hash, byte[] key, int at, int length, int guessedProbe) {
+    int find(int hash, long key, int length, int guessedProbe) {
         long slot = segmentOf(hash).slot(guessedProbe);
         long entry = Memory.getLong(slot);
-        if (!holds(entry, hash, key, at, length)) return find(hash, key, at, length);
+        if (!holds(entry, hash, key, length)) return find(hash, key, length);
         foundSlot = slot;
         return (int) entry;
     }
@@ -169,11 +169,10 @@ final class KeyIndex {
         pool.free(segment.address, segment.bytes());
     }
 
-    private boolean holds(long entry, int hash, byte[] key, int at, int length) {
+    private boolean holds(long entry, int hash, long key, int length) {
         if (hash(entry) != hash || (int) entry == 0) return false;
         long row = heap.address((int) entry);
-        return Version.keyLength(Version.form(row)) == length
-                && Memory.matches(row + Version.HEADER_BYTES, key, at, length);
+        return Version.keyLength(Version.form(row)) == length && Memory.equal(row + Version.HEADER_BYTES, key, length);
     }
 
     private Segment segmentOf(int hash) {

@@ -1,10 +1,9 @@
 package io.tidetable.engine.table;
 
 import io.tidetable.core.port.Rows;
-import io.tidetable.engine.memory.Bytes;
 import io.tidetable.engine.memory.Gate;
+import io.tidetable.engine.memory.Memory;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Partitioning;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -41,14 +40,14 @@ public final class Partition implements Rows {
         return readAt(epoch, () -> {
             VersionedTable rows = existing(table);
             if (rows == null) return null;
-            int head = rows.index.find((int) Partitioning.hash(key, 0, key.length), key, 0, key.length);
+            Scratch scratch = Scratch.emptied();
+            long copy = scratch.out.fill(key, 0, key.length);
+            int head = rows.index.find((int) Memory.hash(copy, key.length), copy, key.length);
             int version = rows.asOf(head, epoch);
             if (version == 0) return null;
             long row = rows.heap.address(version);
             if (!Version.isLive(row, Version.form(row), timeMillis)) return null;
-            Bytes packed = new Bytes(rows.heap.capacity(version));
-            store.layout(table).pack(row, packed);
-            return packed.toArray();
+            return store.layout(table).pack(row, scratch.packed).toArray();
         });
     }
 

@@ -21,7 +21,7 @@ public final class ProbeBatch {
 
     /** Warms the rows with those hashes, out of the first {@code count}, whose entry in {@code tables} is {@code table}. */
     public void touch(RowEditor editor, int table, int[] tables, long[] hashes, int count) {
-        VersionedTable rows = editor.draft.table();
+        VersionedTable rows = editor.table();
         int slots = 0;
         for (int i = 0; i < count; i++)
             if (tables[i] == table) addresses[slots++] = rows.index.homeSlot((int) hashes[i]);
@@ -37,7 +37,7 @@ public final class ProbeBatch {
             addresses[found++] = rows.heap.address(head);
             least = Math.min(least, rows.heap.capacity(head));
         }
-        for (int n = 0, fresh; n < slots && !editor.draft.overwrites() && (fresh = rows.heap.upcoming(n)) != 0; n++) {
+        for (int n = 0, fresh; n < slots && !editor.overwrites() && (fresh = rows.heap.upcoming(n)) != 0; n++) {
             addresses[found++] = rows.heap.address(fresh);
             least = Math.min(least, rows.heap.capacity(fresh));
         }

@@ -10,7 +10,7 @@ import io.tidetable.engine.tuple.Slots;
  * <p>An epoch's first write to a row goes to a copy, which {@link #commit} publishes. Later records of that epoch, and
  * all of a replay, write in place and log the bytes that they overwrite.
  */
-final class RowDraft {
+class RowDraft {
     // Not an enum, since storing a reference for every record would cost a write barrier.
     private static final int READING = 0;
     private static final int ON_COPY = 1;
@@ -21,6 +21,7 @@ final class RowDraft {
 
     int fixedBytes;
     boolean exists;
+    long keyHash;
 
     @SuppressWarnings("NullAway.Init") // Set by bind.
     RowLayout layout;
@@ -33,13 +34,13 @@ final class RowDraft {
     private long deadline = Long.MAX_VALUE;
     private boolean overwrites;
 
-    private byte[] key = {};
-    private int keyAt;
+    private long key;
     private int keyLength;
     private int hash;
     private int head;
     private int copy;
     private long row;
+    private long limit;
     private boolean deleted;
     private int mode;
 
@@ -67,21 +68,25 @@ final class RowDraft {
         this.deadline = deadline;
     }
 
-    @SuppressWarnings("ReferenceEquality") // Skips the write barrier of a store that would change nothing.
-    void open(int hash, byte[] key, int at, int length, int guessedProbe) {
-        this.hash = hash;
-        if (this.key != key) this.key = key;
-        keyAt = at;
+    /**
+     * The key must stay where it is until {@link #commit} or {@link #rollBack}.
+     *
+     * @param guessedProbe from {@link ProbeBatch#probe}; any other number only costs time
+     */
+    public void open(long keyHash, long key, int length, int guessedProbe) {
+        this.keyHash = keyHash;
+        this.key = key;
+        hash = (int) keyHash;
         keyLength = length;
         mode = READING;
         deleted = false;
-        head = table.index.find(hash, key, at, length, guessedProbe);
+        head = table.index.find(hash, key, length, guessedProbe);
         exists = false;
         fixedBytes = 0;
         if (head == 0) return;
         long newest = table.heap.address(head);
         int form = Version.form(newest);
-        if (Version.isLive(newest, form, timeMillis)) show(newest, form);
+        if (Version.isLive(newest, form, timeMillis)) show(head, form);
     }
 
     /** Returns the address of bytes at that offset from the fields, ready to be overwritten. */
@@ -89,6 +94,20 @@ final class RowDraft {
         if (mode == READING) startWriting();
         if (mode == IN_PLACE) log(fields + offset, length);
         return fields + offset;
+    }
+
+    /** Replaces the bytes of a tail field with some that lie outside the row. */
+    void setTail(int offset, long from, int length) {
+        long lengthAt = writable(offset, Integer.BYTES);
+        long to = tail(offset);
+        if (length <= Memory.TWO_WORDS && offset == layout.lastTailField && to + Memory.TWO_WORDS <= limit) {
+            Memory.putInt(lengthAt, length);
+            writable((int) (to - fields), Long.BYTES);
+            writable((int) (to - fields) + Long.BYTES, Long.BYTES);
+            Memory.spill(from, to, length);
+        } else {
+            Memory.copy(from, resize(offset, length), length);
+        }
     }
 
     /** The address of the bytes of the tail field whose length lies at that offset. */
@@ -102,7 +121,7 @@ final class RowDraft {
         int before = layout.tailBytesBefore(fields, offset);
         int all = layout.tailBytesBefore(fields, fixedBytes);
         int needed = all - had + length;
-        if (fields + fixedBytes + needed > row + table.heap.capacity(copy == 0 ? head : copy)) startCopy(needed);
+        if (fields + fixedBytes + needed > limit) startCopy(needed);
         long at = writable(fixedBytes + before, length == had ? length : needed - before);
         int after = all - before - had;
         if (length != had && after > 0) Memory.copy(at + had, at + length, after);
@@ -111,13 +130,13 @@ final class RowDraft {
     }
 
     /** Gives the row all of a record's fields from {@code first} on, and defaults for the rest. */
-    void replace(Slots record, int first) {
-        delete();
+    void fill(Slots record, int first) {
+        drop();
         startBlank(layout.tailBytes(record, first));
         layout.unpack(record, first, fields);
     }
 
-    void delete() {
+    void drop() {
         dropCopy();
         mode = READING;
         deleted = true;
@@ -166,7 +185,7 @@ final class RowDraft {
         int tailBytes = layout.tailBytesBefore(oldFields, oldFixed);
         if (Version.form(oldRow) == newForm()) {
             allocate(Math.max(tailBytes, tailRoom));
-            Memory.copySlot(oldRow, row, (int) (fields - row) + fixedBytes + tailBytes);
+            Memory.copy(oldRow, row, (int) (fields - row) + fixedBytes + tailBytes);
             setDeadline();
         } else {
             startBlank(Math.max(tailBytes, tailRoom));
@@ -180,7 +199,7 @@ final class RowDraft {
     private void startBlank(int tailRoom) {
         allocate(tailRoom);
         Version.setForm(row, newForm());
-        Memory.write(key, keyAt, row + Version.HEADER_BYTES, keyLength);
+        Memory.copy(key, row + Version.HEADER_BYTES, keyLength);
         setDeadline();
     }
 
@@ -189,12 +208,13 @@ final class RowDraft {
         copy = table.heap.allocate(
                 Version.fieldsOffset(form) + layout.fixedBytes + Math.max(tailRoom, layout.leastTailBytes));
         mode = ON_COPY;
-        show(table.heap.address(copy), form);
+        show(copy, form);
     }
 
-    private void show(long version, int form) {
-        row = version;
-        fields = version + Version.fieldsOffset(form);
+    private void show(int version, int form) {
+        row = table.heap.address(version);
+        limit = row + table.heap.capacity(version);
+        fields = row + Version.fieldsOffset(form);
         fixedBytes = layout.offset(Version.fieldCount(form));
         exists = true;
     }
@@ -215,7 +235,7 @@ final class RowDraft {
     }
 
     private void log(long from, int length) {
-        if (length == Long.BYTES) undo.addPair(from, Memory.getLong(from));
+        if (length <= Long.BYTES && from + Long.BYTES <= limit) undo.addPair(from, Memory.getLong(from));
         else logWords(from, length);
     }
 

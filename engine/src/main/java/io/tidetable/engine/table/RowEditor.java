@@ -9,17 +9,14 @@ import io.tidetable.api.Field;
 import io.tidetable.api.FloatsField;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Row;
-import io.tidetable.engine.memory.Bytes;
 import io.tidetable.engine.memory.Memory;
-import io.tidetable.engine.tuple.BaseTuple;
+import io.tidetable.engine.memory.Varints;
+import io.tidetable.engine.tuple.RawTuple;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Slots;
-import io.tidetable.wire.Catalog;
+import io.tidetable.engine.tuple.Transfer;
 import io.tidetable.wire.Packed;
-import io.tidetable.wire.PackedReader;
-import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
-import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -28,17 +25,14 @@ import java.util.Objects;
  * <p>It keeps a digest of every value written, in order. That depends on neither layout nor placement, and costs the
  * same for a wide row as for a narrow one.
  */
-public final class RowEditor extends BaseTuple implements Row {
-    private static final int FOREIGN = Integer.MAX_VALUE;
+public final class RowEditor extends RowDraft implements RawTuple, Row {
     private static final int DELETION = -1;
-
-    final RowDraft draft = new RowDraft();
 
     private final int table;
     private final Shape shape;
     private final long expiryMillis;
     private final int[] offsetOfId;
-    private long keyHash;
+    private final Transfer transfer = new Transfer();
     private long digest;
     private long committedDigest;
 
@@ -47,16 +41,13 @@ public final class RowEditor extends BaseTuple implements Row {
         this.table = table;
         this.shape = shape;
         this.expiryMillis = expiryMillis;
-        RowLayout layout = store.layout(table);
-        offsetOfId = Arrays.stream(shape.positionOfId())
-                .map(position -> position < 0 ? FOREIGN : layout.offset(position))
-                .toArray();
+        offsetOfId = shape.byId(store.layout(table)::offset);
     }
 
     /** Moves to a partition whose writer this thread is, going on from the digest of its earlier rounds. */
     public void bind(Partition partition, long epoch, long timeMillis, boolean replaying, long digest) {
-        draft.bind(partition, table, epoch, timeMillis, replaying);
-        draft.expireAt(expiryMillis == 0 ? Long.MAX_VALUE : saturatedSum(timeMillis, expiryMillis));
+        bind(partition, table, epoch, timeMillis, replaying);
+        expireAt(expiryMillis == 0 ? Long.MAX_VALUE : saturatedSum(timeMillis, expiryMillis));
         this.digest = committedDigest = digest;
     }
 
@@ -64,32 +55,26 @@ public final class RowEditor extends BaseTuple implements Row {
         return digest;
     }
 
-    /**
-     * The key must stay where it is until {@link #commit} or {@link #rollBack}.
-     *
-     * @param guessedProbe from {@link ProbeBatch#probe}; any other number only costs time
-     */
-    public void open(long hash, byte[] key, int at, int length, int guessedProbe) {
-        keyHash = hash;
-        draft.open((int) hash, key, at, length, guessedProbe);
-    }
-
+    @Override
     public void commit() {
-        draft.commit();
+        super.commit();
         committedDigest = digest;
     }
 
+    @Override
     public void rollBack() {
-        draft.rollBack();
+        super.rollBack();
         digest = committedDigest;
     }
 
     /** Gives the row a record's fields, from {@code first} on. */
     public void replace(Slots record, int first) {
-        draft.replace(record, first);
+        fill(record, first);
         note(DELETION, 0);
-        for (int i = first; i < record.shape().width(); i++)
-            note(i, Shape.isRun(record.shape().type(i)) ? record.keyHash(i) : record.number(i));
+        for (int i = first; i < record.shape().width(); i++) {
+            int slot = record.shape().slot(i);
+            note(i, Shape.isRun(record.shape().type(i)) ? record.hash(slot) : record.number(slot));
+        }
     }
 
     /** Applies an update that has passed {@link RowUpdate#check}, perhaps under a newer catalog than the job's. */
@@ -100,12 +85,12 @@ public final class RowEditor extends BaseTuple implements Row {
 
     @Override
     public boolean exists() {
-        return draft.exists;
+        return exists;
     }
 
     @Override
     public void delete() {
-        draft.delete();
+        drop();
         note(DELETION, 0);
     }
 
@@ -122,7 +107,7 @@ public final class RowEditor extends BaseTuple implements Row {
     @Override
     public boolean get(BooleanField field) {
         int offset = offset(field.id(), field);
-        return offset < draft.fixedBytes && Memory.getByte(draft.fields + offset) != 0;
+        return offset < fixedBytes && Memory.getByte(fields + offset) != 0;
     }
 
     @Override
@@ -136,11 +121,9 @@ public final class RowEditor extends BaseTuple implements Row {
     }
 
     @Override
-    public byte byteAt(BinaryField field, int index) {
+    public long address(BinaryField field) {
         int offset = offset(field.id(), field);
-        return Objects.checkIndex(index, Integer.MAX_VALUE) < intAt(offset)
-                ? Memory.getByte(draft.tail(offset) + index)
-                : 0;
+        return offset < fixedBytes ? tail(offset) : 0;
     }
 
     @Override
@@ -151,7 +134,7 @@ public final class RowEditor extends BaseTuple implements Row {
     @Override
     public void add(IntegerField field, long amount) {
         int offset = offset(field.id(), field);
-        long at = draft.writable(offset, Long.BYTES);
+        long at = writable(offset, Long.BYTES);
         long sum = Memory.getLong(at) + amount;
         Memory.putLong(at, sum);
         note(offset, sum);
@@ -180,96 +163,87 @@ public final class RowEditor extends BaseTuple implements Row {
     @Override
     public void setByte(BytesField field, int index, byte value) {
         int offset = offset(field.id(), field);
-        checkFits(declared(field), Objects.checkIndex(index, Integer.MAX_VALUE) + 1L);
+        shape.checkFits(field.id(), Objects.checkIndex(index, Integer.MAX_VALUE) + 1L);
         int had = intAt(offset);
-        if (index >= had) Memory.zero(draft.resize(offset, index + 1) + had, index + 1 - had);
-        draft.writable(offset, 0);
-        Memory.putByte(draft.writable((int) (draft.tail(offset) - draft.fields) + index, 1), value);
+        if (index >= had) Memory.zero(resize(offset, index + 1) + had, index + 1 - had);
+        writable(offset, 0);
+        Memory.putByte(writable((int) (tail(offset) - fields) + index, 1), value);
         note(offset, (long) index << Byte.SIZE | (value & 0xff));
     }
 
     @Override
-    protected int locate(BinaryField field) {
-        int offset = offset(field.id(), field);
-        int length = intAt(offset);
-        if (located.length < length) located = new byte[2 * length];
-        if (length > 0) Memory.read(draft.tail(offset), located, 0, length);
-        return length;
+    public Transfer transfer() {
+        return transfer;
     }
 
     @Override
-    protected void setBytes(BinaryField field, byte[] bytes, int at, int length) {
+    public void setBytes(BinaryField field, long address, int length) {
         int offset = offset(field.id(), field);
-        checkFits(declared(field), length);
-        putBytes(offset, bytes, at, length);
+        shape.checkFits(field.id(), length);
+        putBytes(offset, address, length);
     }
 
     @Override
-    protected int choiceIndex(Field field) {
+    public int choiceIndex(ChoiceField<?> field) {
         return intAt(offset(field.id(), field));
     }
 
     private void apply(RowUpdate.Edit edit) {
-        RowLayout layout = draft.layout;
         if (edit.field() >= layout.count)
             throw new IllegalStateException(
                     "field " + edit.field() + " of '" + shape.name() + "' is in no catalog loaded here");
         int offset = layout.offset(edit.field());
-        byte[] value = edit.value();
-        PackedReader in = new PackedReader(value, 0, value.length);
+        long value = transfer.offHeap(edit.value());
         switch (layout.shape.type(edit.field())) {
             case INTEGER ->
-                putLong(offset, saturatedSum(edit.add() ? longAt(offset) : 0, Packed.unzigzag(in.varint())));
+                putLong(offset, saturatedSum(edit.add() ? longAt(offset) : 0, Packed.unzigzag(Varints.get(value))));
             case DOUBLE -> {
-                double given = Double.longBitsToDouble(Bytes.getLong(value, 0));
+                double given = Double.longBitsToDouble(Memory.getLong(value));
                 putLong(
                         offset,
                         Double.doubleToLongBits(edit.add() ? Double.longBitsToDouble(longAt(offset)) + given : given));
             }
-            case BOOLEAN -> putByte(offset, value[0]);
-            case CHOICE -> putInt(offset, (int) in.varint());
-            case STRING, BYTES -> {
-                int length = in.length();
-                putBytes(offset, value, in.position(), length);
-            }
+            case BOOLEAN -> putByte(offset, Memory.getByte(value));
+            case CHOICE -> putInt(offset, (int) Varints.get(value));
+            case STRING, BYTES -> putBytes(offset, Varints.after(value), (int) Varints.get(value));
             case FLOATS -> {
-                boolean zeros = in.varint() == 0;
+                boolean zeros = Varints.get(value) == 0;
                 for (int at = 0; offset + at < layout.offset(edit.field() + 1); at += Float.BYTES)
-                    putInt(offset + at, zeros ? 0 : Bytes.getInt(value, in.position() + at));
+                    putInt(offset + at, zeros ? 0 : Memory.getInt(Varints.after(value) + at));
             }
         }
     }
 
     private long longAt(int offset) {
-        return offset < draft.fixedBytes ? Memory.getLong(draft.fields + offset) : 0;
+        return offset < fixedBytes ? Memory.getLong(fields + offset) : 0;
     }
 
     private int intAt(int offset) {
-        return offset < draft.fixedBytes ? Memory.getInt(draft.fields + offset) : 0;
+        return offset < fixedBytes ? Memory.getInt(fields + offset) : 0;
     }
 
     private void putLong(int offset, long value) {
-        Memory.putLong(draft.writable(offset, Long.BYTES), value);
+        Memory.putLong(writable(offset, Long.BYTES), value);
         note(offset, value);
     }
 
     private void putInt(int offset, int value) {
-        Memory.putInt(draft.writable(offset, Integer.BYTES), value);
+        Memory.putInt(writable(offset, Integer.BYTES), value);
         note(offset, value);
     }
 
     private void putByte(int offset, byte value) {
-        Memory.putByte(draft.writable(offset, 1), value);
+        Memory.putByte(writable(offset, 1), value);
         note(offset, value);
     }
 
-    private void putBytes(int offset, byte[] bytes, int at, int length) {
-        Memory.write(bytes, at, draft.resize(offset, length), length);
-        if (Bytes.isTwoWords(length)) {
-            note(length, Bytes.getLong(bytes, at));
-            note(offset, Bytes.getLong(bytes, at + length - Long.BYTES));
+    private void putBytes(int offset, long bytes, int length) {
+        setTail(offset, bytes, length);
+        if (length >= Long.BYTES && length <= Memory.TWO_WORDS) {
+            note(length, Memory.getLong(bytes));
+            note(offset, Memory.getLong(bytes + length - Long.BYTES));
         } else {
-            note(offset, Partitioning.hash(bytes, at, length));
+            note(offset, Memory.hash(bytes, length));
         }
     }
 
@@ -279,16 +253,12 @@ public final class RowEditor extends BaseTuple implements Row {
 
     private int offset(int id, Field field) {
         int offset = offsetOfId[id];
-        if (offset == FOREIGN) throw shape.foreign(field);
+        if (offset < 0) throw shape.foreign(field);
         return offset;
     }
 
     private int element(FloatsField field, int index) {
         return offset(field.id(), field) + Objects.checkIndex(index, field.length()) * Float.BYTES;
-    }
-
-    private Catalog.Field declared(Field field) {
-        return shape.field(shape.positionOfId()[field.id()]);
     }
 
     private static long saturatedSum(long a, long b) {

@@ -1,7 +1,9 @@
 package io.tidetable.engine.table;
 
-import io.tidetable.engine.memory.Bytes;
+import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Varints;
+import io.tidetable.engine.tuple.FieldLoop;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Catalog;
@@ -9,6 +11,7 @@ import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Packed;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a table's fields lie in a {@link Version}: a fixed part in catalog order, then a tail with the bytes of strings
@@ -23,8 +26,12 @@ final class RowLayout {
     final int fixedBytes;
     final int leastTailBytes;
 
+    /** The offset of the field whose bytes end the tail, or -1. */
+    final int lastTailField;
+
     private final int[] offsets;
     private final int[] lengthOffsets;
+    private final @Nullable FieldLoop[] packings;
 
     RowLayout(Catalog.Table table) {
         shape = new Shape(table.name(), table.fields());
@@ -32,8 +39,11 @@ final class RowLayout {
         offsets = new int[count + 1];
         for (int i = 0; i < count; i++) offsets[i + 1] = offsets[i] + width(shape.field(i));
         fixedBytes = offsets[count];
+        packings = new FieldLoop[count + 1];
         int[] inTail = IntStream.range(0, count).filter(this::isInTail).toArray();
-        lengthOffsets = Arrays.stream(inTail).map(this::offset).toArray();
+        lengthOffsets = IntStream.concat(Arrays.stream(inTail).map(this::offset), IntStream.of(Integer.MAX_VALUE))
+                .toArray();
+        lastTailField = inTail.length == 0 ? -1 : offset(inTail[inTail.length - 1]);
         leastTailBytes = Arrays.stream(inTail)
                 .map(i -> Math.min(shape.field(i).size(), SHORT_VALUE_BYTES))
                 .sum();
@@ -51,53 +61,33 @@ final class RowLayout {
     /** The tail bytes of all fields that lie before that offset. */
     int tailBytesBefore(long fields, int offset) {
         int bytes = 0;
-        for (int at : lengthOffsets) if (at < offset) bytes += Memory.getInt(fields + at);
+        // Ended by a sentinel: the compiler wraps a counted loop in more than these few turns cost.
+        for (int i = 0, at; (at = lengthOffsets[i]) < offset; i++) bytes += Memory.getInt(fields + at);
         return bytes;
     }
 
-    /** Adds the row's {@link Packed} form. Defaults at the end are left out, so it does not show the row's layout. */
-    void pack(long row, Bytes out) {
+    /** Fills a buffer with the row's {@link Packed} form. Defaults at the end are left out, so it does not show the layout. */
+    Buffer pack(long row, Buffer out) {
         int form = Version.form(row);
         long fields = row + Version.fieldsOffset(form);
-        long tail = fields + offsets[Version.fieldCount(form)];
-        int end = out.size();
-        for (int i = 0; i < Version.fieldCount(form); i++) {
-            long at = fields + offsets[i];
-            FieldType type = shape.type(i);
-            if (type == FieldType.INTEGER) {
-                // Most fields are integers, which are spared the switch and the branches below.
-                long value = Memory.getLong(at);
-                out.addVarint(Packed.zigzag(value));
-                end = value == 0 ? end : out.size();
-                continue;
-            }
-            long value = switch (type) {
-                case INTEGER, DOUBLE -> Memory.getLong(at);
-                case BOOLEAN -> Memory.getByte(at);
-                case CHOICE, STRING, BYTES -> Memory.getInt(at);
-                case FLOATS ->
-                    Memory.isZero(at, offsets[i + 1] - offsets[i])
-                            ? 0
-                            : shape.field(i).size();
-            };
-            if (type == FieldType.DOUBLE) out.addLong(value);
-            else out.addVarint(value);
-            if (value == 0) continue;
-            if (type == FieldType.FLOATS) {
-                out.addMemory(at, (int) value * Float.BYTES);
-            } else if (isInTail(i)) {
-                out.addMemory(tail, (int) value);
-                tail += value;
-            }
-            end = out.size();
-        }
-        out.truncate(end);
+        int given = Version.fieldCount(form);
+        int fixed = offsets[given];
+        int mostBytes = fixed + tailBytesBefore(fields, fixed) + given * Varints.MOST_BYTES + Memory.SLACK;
+        out.truncate(0);
+        long to = out.reserve(mostBytes + Long.BYTES);
+        Memory.putLong(to + mostBytes, fields + fixed);
+        long end = packing(given).run(to, fields, to + mostBytes);
+        for (int i = given - 1; i >= 0 && Memory.isZero(fields + offsets[i], offsets[i + 1] - offsets[i]); i--)
+            end -= shape.type(i) == FieldType.DOUBLE ? Double.BYTES : 1;
+        out.endAt(end);
+        return out;
     }
 
     /** The tail bytes that a record's fields, from the given one on, take as a row. */
     int tailBytes(Slots record, int first) {
         int bytes = 0;
-        for (int i = first; i < record.shape().width(); i++) if (isInTail(i - first)) bytes += record.length(i);
+        for (int i = first; i < record.shape().width(); i++)
+            if (isInTail(i - first)) bytes += record.length(record.shape().slot(i));
         return bytes;
     }
 
@@ -107,7 +97,7 @@ final class RowLayout {
         long tail = fields + fixedBytes;
         for (int i = 0; i < given; i++) {
             long at = fields + offsets[i];
-            int from = first + i;
+            int from = record.shape().slot(first + i);
             long value = record.number(from);
             switch (shape.type(i)) {
                 case INTEGER, DOUBLE -> Memory.putLong(at, value);
@@ -115,16 +105,23 @@ final class RowLayout {
                 case CHOICE -> Memory.putInt(at, (int) value);
                 case STRING, BYTES -> {
                     Memory.putInt(at, record.length(from));
-                    Memory.write(record.array(from), record.offset(from), tail, record.length(from));
+                    Memory.copy(record.address(from), tail, record.length(from));
                     tail += record.length(from);
                 }
                 case FLOATS -> {
                     if (record.length(from) == 0) Memory.zero(at, offsets[i + 1] - offsets[i]);
-                    else Memory.write(record.array(from), record.offset(from), at, offsets[i + 1] - offsets[i]);
+                    else Memory.copy(record.address(from), at, offsets[i + 1] - offsets[i]);
                 }
             }
         }
         Memory.zero(fields + offsets[given], fixedBytes - offsets[given]);
+    }
+
+    /** Made on first use. A race only makes one twice. */
+    private FieldLoop packing(int fields) {
+        FieldLoop loop = packings[fields];
+        if (loop == null) packings[fields] = loop = RowPacking.of(this, fields);
+        return loop;
     }
 
     private static int width(Catalog.Field field) {

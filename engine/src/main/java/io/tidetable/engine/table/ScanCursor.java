@@ -1,7 +1,7 @@
 package io.tidetable.engine.table;
 
 import io.tidetable.core.port.Rows;
-import io.tidetable.engine.memory.Bytes;
+import io.tidetable.engine.memory.Buffer;
 import java.util.Objects;
 
 /** A table's live rows at one epoch: for each, its key and its packed fields, both behind their lengths. */
@@ -11,7 +11,6 @@ final class ScanCursor implements Rows.Cursor {
     private final long epoch;
     private final long timeMillis;
     private final TableWalk walk;
-    private final Bytes packed = new Bytes();
 
     ScanCursor(Partition partition, int table, long epoch, long timeMillis) {
         this.partition = partition;
@@ -22,23 +21,21 @@ final class ScanCursor implements Rows.Cursor {
     }
 
     /** Adds one row in the form of {@link Reply.Page}. */
-    static void addRow(long row, RowLayout layout, Bytes scratch, Bytes out) {
-        int keyLength = Version.keyLength(Version.form(row));
-        out.addVarint(keyLength);
-        out.addMemory(row + Version.HEADER_BYTES, keyLength);
-        scratch.truncate(0);
-        layout.pack(row, scratch);
-        out.addSized(scratch.array(), 0, scratch.size());
+    static void addRow(long row, RowLayout layout, Scratch scratch) {
+        scratch.out.addSized(row + Version.HEADER_BYTES, Version.keyLength(Version.form(row)));
+        Buffer packed = layout.pack(row, scratch.packed);
+        scratch.out.addSized(packed.start(), packed.size());
     }
 
     @Override
     public byte[] next(int bytes) {
-        Bytes out = new Bytes();
+        Scratch scratch = Scratch.emptied();
+        Buffer out = scratch.out;
         return Objects.requireNonNull(partition.readAt(epoch, () -> {
             if (!done())
                 walk.step(partition.existing(table), out, bytes, row -> {
                     if (Version.isLive(row, Version.form(row), timeMillis))
-                        addRow(row, partition.store.layout(table), packed, out);
+                        addRow(row, partition.store.layout(table), scratch);
                 });
             return out.toArray();
         }));

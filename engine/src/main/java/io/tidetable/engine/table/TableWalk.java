@@ -1,6 +1,6 @@
 package io.tidetable.engine.table;
 
-import io.tidetable.engine.memory.Bytes;
+import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Longs;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ final class TableWalk {
     }
 
     /** Shows versions, by address, to a visitor that adds to {@code out}, until that has about {@code bytes}. */
-    void step(@Nullable VersionedTable table, Bytes out, int bytes, LongConsumer visitor) {
+    void step(@Nullable VersionedTable table, Buffer out, int bytes, LongConsumer visitor) {
         if (table == null) {
             position = KeyIndex.HASH_LIMIT;
             return;
@@ -51,10 +51,9 @@ final class TableWalk {
     }
 
     /** Returns the hash at which it stopped. */
-    private long visit(VersionedTable table, long end, Bytes out, int bytes, LongConsumer visitor) {
+    private long visit(VersionedTable table, long end, Buffer out, int bytes, LongConsumer visitor) {
         long size = findVersions(table);
         long room = (long) bytes - out.size();
-        out.reserve(Math.clamp(room, 0, Math.clamp(size, 0, Integer.MAX_VALUE)));
         // If only part may fit, stopping half way needs the order. Keys with one hash stay together.
         boolean partly = size > room;
         if (partly) versions.sort();

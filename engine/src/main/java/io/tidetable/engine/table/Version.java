@@ -79,10 +79,4 @@ final class Version {
     static boolean isLive(long row, int form, long timeMillis) {
         return (form & (MARKED | TOMBSTONE)) == 0 || (!isTombstone(form) && mark(row, form) > timeMillis);
     }
-
-    static byte[] key(long row) {
-        byte[] key = new byte[keyLength(form(row))];
-        Memory.read(row + HEADER_BYTES, key, 0, key.length);
-        return key;
-    }
 }

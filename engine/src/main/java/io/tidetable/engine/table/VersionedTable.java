@@ -186,8 +186,7 @@ final class VersionedTable {
     /** Takes a version out of the middle of its chain, which pinned readers follow further. */
     private void unlink(int hash, int version) {
         long row = heap.address(version);
-        byte[] key = Version.key(row);
-        long newer = heap.address(index.find(hash, key, 0, key.length));
+        long newer = heap.address(index.find(hash, row + Version.HEADER_BYTES, Version.keyLength(Version.form(row))));
         while (Version.previous(newer) != version) newer = heap.address(Version.previous(newer));
         Version.setPrevious(newer, Version.previous(row));
     }

@@ -1,114 +1,117 @@
 package io.tidetable.engine.tuple;
 
 import io.tidetable.api.KeyedFlow;
-import io.tidetable.engine.memory.Bytes;
+import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Longs;
-import java.util.stream.IntStream;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Space;
 
-/** Decoded records of one shape, side by side in two arrays. Each has a key hash, and a weight: how many it stands for. */
+/**
+ * Copies of records, each known by its address, which lasts until {@link #clear}.
+ *
+ * <pre>
+ *  0  hash of the key
+ *  8  | weight, or how many records it stands for: 40 | stage: 24 |
+ * 16  {@link Slots}, then the runs that they had at first
+ * </pre>
+ */
 public final class RecordStore {
-    private static final int HASH = 0;
-    private static final int WEIGHT = 1;
-    private static final int FIELDS = 2;
+    private static final int TAG = 8;
+    private static final int SLOTS = 16;
+    private static final int STAGE_BITS = 24;
 
-    private final Longs values = new Longs();
-    private final Bytes runs = new Bytes();
-    private final Slots view;
-    private final int[] runPositions;
-    private final int stride;
-    private int size;
+    private final Space space = new Space();
+    private final Longs entries = new Longs();
+    private final Buffer backup = new Buffer();
 
-    public RecordStore(Shape shape) {
-        view = new Slots(shape);
-        runPositions = IntStream.range(0, shape.width())
-                .filter(i -> Shape.isRun(shape.type(i)))
-                .toArray();
-        stride = FIELDS + shape.width();
+    public static long hash(long entry) {
+        return Memory.getLong(entry);
+    }
+
+    public static int stage(long entry) {
+        return Memory.getInt(entry + TAG) & (1 << STAGE_BITS) - 1;
+    }
+
+    public static long weight(long entry) {
+        return Memory.getLong(entry + TAG) >>> STAGE_BITS;
+    }
+
+    public static long slots(long entry) {
+        return entry + SLOTS;
     }
 
     public int size() {
-        return size;
+        return entries.size();
     }
 
     public long bytes() {
-        return (long) values.size() * Long.BYTES + runs.size();
+        return space.usedBytes();
     }
 
-    public void add(Slots record, long hash, long weight) {
-        int at = values.extend(stride);
-        long[] array = values.array();
-        array[at + HASH] = hash;
-        array[at + WEIGHT] = weight;
-        System.arraycopy(record.values, record.base, array, at + FIELDS, stride - FIELDS);
-        for (int position : runPositions) array[at + FIELDS + position] = keep(record, position);
-        size++;
+    public long entry(int index) {
+        return entries.get(index);
     }
 
-    public long hash(int index) {
-        return values.get(index * stride + HASH);
-    }
-
-    public long weight(int index) {
-        return values.get(index * stride + WEIGHT);
-    }
-
-    /** Loads from the record, to bring it into the cache. */
-    public long touch(int index) {
-        return values.get(index * stride) + values.get(index * stride + stride - 1);
-    }
-
-    /** Likewise for one of its runs, which must not be empty. */
-    public long touchRun(int index, int position) {
-        return runs.array()[(int) (values.get(index * stride + FIELDS + position) >>> 32)];
-    }
-
-    /** Valid until the next call on this store. */
-    public Slots get(int index) {
-        view.point(values.array(), index * stride + FIELDS, runs.array());
-        return view;
+    public long add(int stage, Slots record, long hash, long weight) {
+        Shape shape = record.shape;
+        long entry = space.reserve(SLOTS + shape.slotBytes() + shape.mostPackedBytes());
+        Memory.putLong(entry, hash);
+        Memory.putLong(entry + TAG, weight << STAGE_BITS | stage);
+        space.endAt(record.copyTo(entry + SLOTS) + Long.BYTES - 1 & -Long.BYTES);
+        entries.add(entry);
+        return entry;
     }
 
     /**
-     * Merges a record into the one at that index, which stays as it was if the merge throws.
+     * Merges a record into an entry, which stays as it was if the merge throws.
      *
-     * @param backup room for one record's values
+     * @param into a flyweight of the entry's shape
+     * @param key the slot of the key
      */
-    public void merge(int index, Slots from, long weight, KeyedFlow.Merge merge, int key, long[] backup) {
-        Slots into = get(index);
-        System.arraycopy(into.values, into.base, backup, 0, backup.length);
-        into.own.truncate(0);
+    public void merge(long entry, Slots into, Slots from, long weight, KeyedFlow.Merge merge, int key) {
+        int bytes = into.shape.slotBytes();
+        long before = backup.reserve(bytes);
+        Memory.spill(slots(entry), before, bytes);
         try {
-            merge.merge(into, from);
-            if (into.isOwn(key) && !into.sameRun(from, key))
+            merge.merge(into.point(slots(entry)), from);
+            if (into.isOwned(key) && !sameKey(into, from, key))
                 throw new IllegalStateException("a merge must not change the key");
         } catch (Throwable e) {
-            System.arraycopy(backup, 0, into.values, into.base, backup.length);
+            Memory.copy(before, slots(entry), bytes);
+            into.dropRuns();
             throw e;
         }
-        into.values[index * stride + WEIGHT] += weight;
-        for (int position : runPositions) if (into.isOwn(position)) writeBack(into, position, backup[position]);
+        Memory.putLong(entry + TAG, Memory.getLong(entry + TAG) + (weight << STAGE_BITS));
+        if (into.ownsRuns()) keepRuns(into, before);
     }
 
+    public static boolean sameKey(Slots a, Slots b, int key) {
+        return a.length(key) == b.length(key) && Memory.equal(a.address(key), b.address(key), b.length(key));
+    }
+
+    /** Drops the latest entries. Their room is not used again until {@link #clear}. */
     public void truncate(int size) {
-        this.size = size;
-        values.truncate(size * stride);
-        if (size == 0) runs.truncate(0);
+        entries.truncate(size);
     }
 
-    private void writeBack(Slots record, int position, long before) {
-        int length = record.length(position);
-        int at = (int) (before >>> 32);
-        if (length > (int) before) {
-            record.setNumber(position, keep(record, position));
-            return;
+    public void clear() {
+        entries.truncate(0);
+        space.clear();
+    }
+
+    /** Moves the runs that a merge wrote into this store: over the old ones, where they fit. */
+    private void keepRuns(Slots record, long before) {
+        Shape shape = record.shape;
+        for (int position = 0; position < shape.width(); position++) {
+            int slot = shape.slot(position);
+            if (!Shape.isRun(shape.type(position)) || !record.isOwned(slot)) continue;
+            int length = record.length(slot);
+            long address = Memory.getLong(before + slot + Slots.ADDRESS);
+            if (length > Memory.getInt(before + slot)) address = space.keep(record.address(slot), length);
+            else Memory.copy(record.address(slot), address, length);
+            record.setNumber(slot, length);
+            record.setNumber(slot + Slots.ADDRESS, address);
         }
-        System.arraycopy(record.array(position), record.offset(position), runs.array(), at, length);
-        record.setNumber(position, Slots.run(at, length));
-    }
-
-    private long keep(Slots record, int position) {
-        long run = Slots.run(runs.size(), record.length(position));
-        runs.add(record.array(position), record.offset(position), record.length(position));
-        return run;
+        record.dropRuns();
     }
 }

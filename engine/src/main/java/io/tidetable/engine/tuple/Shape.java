@@ -1,36 +1,42 @@
 package io.tidetable.engine.tuple;
 
 import io.tidetable.api.Field;
+import io.tidetable.engine.memory.Varints;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.function.BiFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The fields of a kind of record, in their packed order, and where a job's handles point among them. */
+/** The fields of a kind of record, in their packed order: where their {@link Slots} lie, and which a job's handles name. */
 public final class Shape {
-    // How a field is packed: as a zigzag varint, a plain one, eight bytes, or a count of units of 1 or 4 bytes.
-    static final int SIGNED = -2, UNSIGNED = -1, WORD = 0;
-
-    final int[] packings;
-
-    /** For each field of an event: a mask for its slot, and the least and the most that the masked value may be. */
-    final long[] bounds;
-
-    final FieldType[] types;
-    final Catalog.Field[] fields;
+    public static final int FOREIGN = -1;
 
     private final String name;
+    private final Catalog.Field[] fields;
+    private final int[] slots;
     private final int[] positionOfId;
+    private final int mostPackedBytes;
 
-    /** @param positionOfId for each field that the job declares its position here, or -1 */
+    // Made on first use, since most shapes need few of them. A race only makes one twice.
+    private @Nullable FieldLoop decoding;
+    private @Nullable FieldLoop checking;
+    private @Nullable FieldLoop packing;
+    private @Nullable FieldLoop copying;
+
+    /** @param positionOfId for each field that the job declares its position here, or {@link #FOREIGN} */
     public Shape(String name, List<Catalog.Field> fields, int[] positionOfId) {
         this.name = name;
         this.fields = fields.toArray(Catalog.Field[]::new);
-        this.types = fields.stream().map(Catalog.Field::type).toArray(FieldType[]::new);
         this.positionOfId = positionOfId;
-        packings = Arrays.stream(types).mapToInt(Shape::packing).toArray();
-        bounds = fields.stream().flatMapToLong(Shape::bounds).toArray();
+        slots = new int[fields.size() + 1];
+        for (int i = 0; i < fields.size(); i++) slots[i + 1] = slots[i] + (isRun(type(i)) ? 2 : 1) * Long.BYTES;
+        mostPackedBytes = fields.stream()
+                .mapToInt(field -> Varints.MOST_BYTES + mostRunBytes(field))
+                .sum();
     }
 
     /** A shape that no user code sees. */
@@ -43,49 +49,94 @@ public final class Shape {
     }
 
     public int width() {
-        return types.length;
+        return fields.length;
     }
 
     public FieldType type(int position) {
-        return types[position];
+        return fields[position].type();
     }
 
     public Catalog.Field field(int position) {
         return fields[position];
     }
 
+    /** Where that field's slot lies among a record's. */
+    public int slot(int position) {
+        return slots[position];
+    }
+
+    public int slotBytes() {
+        return slots[fields.length];
+    }
+
     public int[] positionOfId() {
         return positionOfId;
+    }
+
+    /** For each handle's id, what the function gives for its position, or {@link #FOREIGN}. */
+    public int[] byId(IntUnaryOperator ofPosition) {
+        return Arrays.stream(positionOfId)
+                .map(position -> position == FOREIGN ? FOREIGN : ofPosition.applyAsInt(position))
+                .toArray();
     }
 
     public IllegalArgumentException foreign(Field field) {
         return new IllegalArgumentException("field '" + field.name() + "' was not declared by '" + name + "'");
     }
 
+    /** @throws IllegalArgumentException if one of this shape's fields cannot hold that many bytes */
+    public void checkFits(int id, long length) {
+        Catalog.Field field = fields[positionOfId[id]];
+        if (length > field.size())
+            throw new IllegalArgumentException(
+                    "field '" + field.name() + "' holds at most " + field.size() + " bytes, not " + length);
+    }
+
     /** Whether values of this type are runs of bytes in a record. */
     public static boolean isRun(FieldType type) {
-        return packing(type) > WORD;
+        return type == FieldType.STRING || type == FieldType.BYTES || type == FieldType.FLOATS;
     }
 
-    private static int packing(FieldType type) {
-        return switch (type) {
-            case INTEGER -> SIGNED;
-            case BOOLEAN, CHOICE -> UNSIGNED;
-            case DOUBLE -> WORD;
-            case STRING, BYTES -> 1;
-            case FLOATS -> Float.BYTES;
-        };
+    static int unitBytes(Catalog.Field run) {
+        return run.type() == FieldType.FLOATS ? Float.BYTES : 1;
     }
 
-    private static LongStream bounds(Catalog.Field field) {
-        return switch (field.type()) {
-            case INTEGER -> LongStream.of(-1, field.least(), Long.MAX_VALUE);
-            case DOUBLE -> LongStream.of(0, 0, 0);
-            case BOOLEAN -> LongStream.of(-1, 0, 1);
-            case CHOICE -> LongStream.of(-1, 0, field.choices().size() - 1);
-            case STRING, BYTES -> LongStream.of(Integer.MAX_VALUE, field.required() ? 1 : 0, field.size());
-            case FLOATS ->
-                LongStream.of(Integer.MAX_VALUE, (long) field.size() * Float.BYTES, (long) field.size() * Float.BYTES);
-        };
+    static int mostRunBytes(Catalog.Field field) {
+        return isRun(field.type()) ? field.size() * unitBytes(field) : 0;
+    }
+
+    int mostPackedBytes() {
+        return mostPackedBytes;
+    }
+
+    Catalog.Field fieldAt(int slot) {
+        return fields[Arrays.binarySearch(slots, slot)];
+    }
+
+    /** A turn for each field, from its declaration and its slot. */
+    List<FieldLoop.Turn> turns(BiFunction<Catalog.Field, Integer, FieldLoop.Turn> turn) {
+        return IntStream.range(0, width())
+                .mapToObj(i -> turn.apply(fields[i], slots[i]))
+                .toList();
+    }
+
+    FieldLoop decoding() {
+        if (decoding == null) decoding = Decoding.of(this);
+        return decoding;
+    }
+
+    FieldLoop checking() {
+        if (checking == null) checking = Checking.of(this);
+        return checking;
+    }
+
+    FieldLoop packing() {
+        if (packing == null) packing = Encoding.packing(this);
+        return packing;
+    }
+
+    FieldLoop copying() {
+        if (copying == null) copying = Encoding.copying(this);
+        return copying;
     }
 }

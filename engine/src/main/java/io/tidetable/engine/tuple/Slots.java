@@ -8,224 +8,247 @@ import io.tidetable.api.DoubleField;
 import io.tidetable.api.Field;
 import io.tidetable.api.FloatsField;
 import io.tidetable.api.IntegerField;
-import io.tidetable.engine.memory.Bytes;
-import io.tidetable.wire.Partitioning;
-import java.util.Arrays;
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Space;
+import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 
 /**
- * A flyweight over one record: a long for each field. For a number that is its bits. For a run of bytes it is
+ * A flyweight over one record off the heap, which has a slot for each field. A number's is a word with its bits. A run
+ * of bytes has two:
  *
- * <pre>| own: 1 | offset: 31 | length: 32 |</pre>
+ * <pre>| length: 32 | owned: 32 | address: 64 |</pre>
  *
- * where the offset is into the array that the record was decoded from or, once the field is written, into its own buffer.
+ * A run lies where the record was decoded from or, once the field is written, in space that this flyweight owns.
  */
-@SuppressWarnings("ReferenceEquality") // Skips the write barrier of a store that would change nothing.
-public final class Slots extends BaseTuple {
-    private static final long OWN = Long.MIN_VALUE;
+public final class Slots implements RawTuple {
+    static final int ADDRESS = Long.BYTES;
+    private static final long OWNED = 1L << 32;
 
     final Shape shape;
-    final Bytes own = new Bytes();
-    long[] values;
-    int base;
-    byte[] borrowed = NO_BYTES;
 
-    /** Where the whole record lies in {@link #borrowed}, if the end is above 0. Encoding it is then one copy. */
-    int packedFrom;
+    private final int[] slotOfId;
+    private final Space own = new Space();
+    private final Transfer transfer = new Transfer();
+    private final MemorySegment home;
+    private long at;
+    private boolean ownsRuns;
 
-    int packedEnd;
+    /** Where the whole record lies in packed form, if the length is above 0. Encoding it is then one copy. */
+    private long packedAt;
 
-    private final int[] positionOfId;
+    private int packedLength;
 
     public Slots(Shape shape) {
         this.shape = shape;
-        this.positionOfId = shape.positionOfId();
-        this.values = new long[shape.width()];
-    }
-
-    static long run(int offset, int length) {
-        return (long) offset << 32 | length;
+        slotOfId = shape.byId(shape::slot);
+        home = Memory.allocate(shape.slotBytes());
+        at = home.address();
     }
 
     public Shape shape() {
         return shape;
     }
 
-    /** Views values that lie elsewhere. */
-    public void point(long[] values, int base, byte[] borrowed) {
-
-        if (this.values != values) this.values = values;
-        if (this.borrowed != borrowed) this.borrowed = borrowed;
-        this.base = base;
-    }
-
-    /** Takes on a packed record, which is then only read. Returns what {@link Records#decode} does. */
-    public int decode(byte[] bytes, int from, int end) {
-        if (borrowed != bytes) borrowed = bytes;
-        packedFrom = from;
-        packedEnd = Records.decode(this, from, end);
-        return packedEnd;
-    }
-
-    public Slots clear() {
-        Arrays.fill(values, 0);
-        own.truncate(0);
+    /** Views slots that lie elsewhere. */
+    public Slots point(long slots) {
+        at = slots;
         return this;
     }
 
-    public long number(int position) {
-        return values[base + position];
+    /**
+     * Takes on a {@link Packed} record, which is then only read, up to its last field or to {@code end}.
+     *
+     * @return the address after the last field, or above {@code end} if fields were missing
+     * @throws MalformedException if a value is cut short
+     */
+    public long decode(long from, long end) {
+        return shape.decoding().run(from, end, at);
     }
 
-    public void setNumber(int position, long value) {
-        values[base + position] = value;
+    /** @throws MalformedException naming the first field that breaks its declaration */
+    public long decodeChecked(long from, long end) {
+        long after = decode(from, end);
+        packedAt = from;
+        packedLength = after > end ? 0 : (int) (after - from);
+        int fault = (int) shape.checking().run(Checking.NONE, at, 0);
+        if (fault != Checking.NONE) throw Checking.broken(shape.fieldAt(fault), number(fault));
+        return after;
     }
 
-    public byte[] array(int position) {
-        return isOwn(position) ? own.array() : borrowed;
+    public void encode(Buffer out) {
+        if (packedLength > 0) out.add(packedAt, packedLength);
+        else out.endAt(shape.packing().run(out.reserve(shape.mostPackedBytes()), at, 0));
     }
 
-    public int offset(int position) {
-        return (int) (number(position) >>> 32) & Integer.MAX_VALUE;
+    /** Copies the slots, and the runs to just behind them, and returns where those end. */
+    long copyTo(long slots) {
+        return shape.copying().run(slots + shape.slotBytes(), at, slots);
     }
 
-    public int length(int position) {
-        return (int) number(position);
+    public Slots clear() {
+        for (long word = at, end = at + shape.slotBytes(); word < end; word += Memory.TWO_WORDS) {
+            Memory.putLong(word, 0);
+            Memory.putLong(word + Long.BYTES, 0);
+        }
+        dropRuns();
+        return this;
     }
 
-    public long keyHash(int position) {
-        return Partitioning.hash(array(position), offset(position), length(position));
+    boolean ownsRuns() {
+        return ownsRuns;
     }
 
-    public void setRun(int position, byte[] bytes, int at, int length) {
-        setNumber(position, OWN | run(own.size(), length));
-        own.add(bytes, at, length);
+    /** Once no slot points at the runs that were written. */
+    void dropRuns() {
+        own.clear();
+        ownsRuns = false;
     }
 
-    public boolean sameRun(Slots other, int position) {
-        return length(position) == other.length(position)
-                && Bytes.equal(
-                        array(position),
-                        offset(position),
-                        other.array(position),
-                        other.offset(position),
-                        length(position));
+    public long number(int slot) {
+        return Memory.getLong(at + slot);
     }
 
-    boolean isOwn(int position) {
-        return number(position) < 0;
+    public void setNumber(int slot, long value) {
+        Memory.putLong(at + slot, value);
+    }
+
+    public long address(int slot) {
+        return Memory.getLong(at + slot + ADDRESS);
+    }
+
+    public int length(int slot) {
+        return Memory.getInt(at + slot);
+    }
+
+    public long hash(int slot) {
+        return Memory.hash(address(slot), length(slot));
+    }
+
+    public void setRun(int slot, byte[] bytes, int from, int length) {
+        setOwned(slot, own.keep(bytes, from, length), length);
+    }
+
+    boolean isOwned(int slot) {
+        return number(slot) >= OWNED;
     }
 
     @Override
     public long get(IntegerField field) {
-        return number(position(field.id(), field));
+        return number(slot(field.id(), field));
     }
 
     @Override
     public double get(DoubleField field) {
-        return Double.longBitsToDouble(number(position(field.id(), field)));
+        return Double.longBitsToDouble(number(slot(field.id(), field)));
     }
 
     @Override
     public boolean get(BooleanField field) {
-        return number(position(field.id(), field)) != 0;
+        return number(slot(field.id(), field)) != 0;
     }
 
     @Override
     public float get(FloatsField field, int index) {
-        int position = position(field.id(), field);
-        int at = Objects.checkIndex(index, field.length()) * Float.BYTES;
-        return length(position) == 0 ? 0 : Float.intBitsToFloat(Bytes.getInt(array(position), offset(position) + at));
+        int slot = slot(field.id(), field);
+        int element = Objects.checkIndex(index, field.length()) * Float.BYTES;
+        return element < length(slot) ? Float.intBitsToFloat(Memory.getInt(address(slot) + element)) : 0;
     }
 
     @Override
     public int length(BinaryField field) {
-        return length(position(field.id(), field));
+        return length(slot(field.id(), field));
     }
 
     @Override
-    public byte byteAt(BinaryField field, int index) {
-        int position = position(field.id(), field);
-        return Objects.checkIndex(index, Integer.MAX_VALUE) < length(position)
-                ? array(position)[offset(position) + index]
-                : 0;
+    public long address(BinaryField field) {
+        return address(slot(field.id(), field));
+    }
+
+    @Override
+    public int choiceIndex(ChoiceField<?> field) {
+        return (int) number(slot(field.id(), field));
     }
 
     @Override
     public void set(IntegerField field, long value) {
-        setNumber(position(field.id(), field), value);
+        setNumber(slot(field.id(), field), value);
     }
 
     @Override
     public void add(IntegerField field, long amount) {
-        values[base + position(field.id(), field)] += amount;
+        long number = at + slot(field.id(), field);
+        Memory.putLong(number, Memory.getLong(number) + amount);
     }
 
     @Override
     public void set(DoubleField field, double value) {
-        setNumber(position(field.id(), field), Double.doubleToLongBits(value));
+        setNumber(slot(field.id(), field), Double.doubleToLongBits(value));
     }
 
     @Override
     public void set(BooleanField field, boolean value) {
-        setNumber(position(field.id(), field), value ? 1 : 0);
+        setNumber(slot(field.id(), field), value ? 1 : 0);
     }
 
     @Override
     public <E extends Enum<E>> void set(ChoiceField<E> field, E value) {
-        setNumber(position(field.id(), field), value.ordinal());
+        setNumber(slot(field.id(), field), value.ordinal());
     }
 
     @Override
     public void set(FloatsField field, int index, float value) {
-        int at = Objects.checkIndex(index, field.length()) * Float.BYTES;
-        int start = writable(position(field.id(), field), field.length() * Float.BYTES);
-        Bytes.putInt(own.array(), start + at, Float.floatToIntBits(value));
+        int element = Objects.checkIndex(index, field.length()) * Float.BYTES;
+        long floats = writable(slot(field.id(), field), field.length() * Float.BYTES);
+        Memory.putInt(floats + element, Float.floatToIntBits(value));
     }
 
     @Override
     public void setByte(BytesField field, int index, byte value) {
-        int position = position(field.id(), field);
-        checkFits(shape.fields[position], Objects.checkIndex(index, Integer.MAX_VALUE) + 1L);
-        int start = writable(position, Math.max(index + 1, length(position)));
-        own.array()[start + index] = value;
+        int slot = slot(field.id(), field);
+        shape.checkFits(field.id(), Objects.checkIndex(index, Integer.MAX_VALUE) + 1L);
+        Memory.putByte(writable(slot, Math.max(index + 1, length(slot))) + index, value);
     }
 
     @Override
-    protected int locate(BinaryField field) {
-        int position = position(field.id(), field);
-        if (located != array(position)) located = array(position);
-        locatedAt = offset(position);
-        return length(position);
+    public void setBytes(BinaryField field, long address, int length) {
+        int id = field.id();
+        int slot = slot(id, field);
+        shape.checkFits(id, length);
+        setOwned(slot, own.keep(address, length), length);
     }
 
     @Override
-    protected void setBytes(BinaryField field, byte[] bytes, int at, int length) {
-        int position = position(field.id(), field);
-        checkFits(shape.fields[position], length);
-        setRun(position, bytes, at, length);
+    public Transfer transfer() {
+        return transfer;
     }
 
-    @Override
-    protected int choiceIndex(Field field) {
-        return (int) number(position(field.id(), field));
+    private void setOwned(int slot, long address, int length) {
+        ownsRuns = true;
+        setNumber(slot + ADDRESS, address);
+        setNumber(slot, OWNED | length);
     }
 
-    /** Brings a run into the own buffer, padded with zeros to that length, and returns where it starts. */
-    private int writable(int position, int length) {
-        int had = length(position);
-        if (isOwn(position) && had == length) return offset(position);
-        boolean last = isOwn(position) && offset(position) + had == own.size();
-        if (!last) setRun(position, array(position), offset(position), had);
-        int padding = own.extend(length - had);
-        Arrays.fill(own.array(), padding, own.size(), (byte) 0);
-        setNumber(position, OWN | run(offset(position), length));
-        return offset(position);
+    /** Brings a run into the own space, padded with zeros to that length, and returns where it starts. */
+    private long writable(int slot, int length) {
+        int had = length(slot);
+        long start = address(slot);
+        if (isOwned(slot) && had == length) return start;
+        boolean growsInPlace = isOwned(slot) && start + had == own.end() && own.fits(length - had);
+        if (!growsInPlace) {
+            start = own.reserve(length);
+            Memory.copy(address(slot), start, had);
+        }
+        Memory.zero(start + had, length - had);
+        own.endAt(start + length);
+        setOwned(slot, start, length);
+        return start;
     }
 
-    private int position(int id, Field field) {
-        int position = positionOfId[id];
-        if (position < 0) throw shape.foreign(field);
-        return position;
+    private int slot(int id, Field field) {
+        int slot = slotOfId[id];
+        if (slot < 0) throw shape.foreign(field);
+        return slot;
     }
 }

@@ -1,0 +1,19 @@
+package io.tidetable.engine.table;
+
+import io.tidetable.engine.memory.Buffer;
+
+/** The off-heap buffers of a thread that reads or restores rows. Nothing in them outlives the call that filled them. */
+final class Scratch {
+    private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
+
+    final Buffer out = new Buffer();
+    final Buffer packed = new Buffer();
+
+    private Scratch() {}
+
+    static Scratch emptied() {
+        Scratch scratch = OF_THREAD.get();
+        scratch.out.truncate(0);
+        return scratch;
+    }
+}

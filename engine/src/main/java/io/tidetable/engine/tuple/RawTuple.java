@@ -1,0 +1,91 @@
+package io.tidetable.engine.tuple;
+
+import io.tidetable.api.BinaryField;
+import io.tidetable.api.BytesField;
+import io.tidetable.api.ChoiceField;
+import io.tidetable.api.DoubleField;
+import io.tidetable.api.MutableTuple;
+import io.tidetable.api.StringField;
+import io.tidetable.api.Tuple;
+import io.tidetable.engine.memory.Memory;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+
+/** What records and rows do alike, given a way to find and to replace a binary field's bytes. */
+public interface RawTuple extends MutableTuple {
+    /** Where the field's bytes lie, if it has any. */
+    long address(BinaryField field);
+
+    void setBytes(BinaryField field, long address, int length);
+
+    int choiceIndex(ChoiceField<?> field);
+
+    Transfer transfer();
+
+    @Override
+    default <E extends Enum<E>> E get(ChoiceField<E> field) {
+        int index = choiceIndex(field);
+        if (index >= field.choices().size())
+            throw new IllegalStateException("field '" + field.name() + "' holds a choice that a later job added");
+        return field.choices().get(index);
+    }
+
+    @Override
+    default String get(StringField field) {
+        return transfer().string(address(field), length(field));
+    }
+
+    @Override
+    default byte[] get(BytesField field) {
+        return Memory.read(address(field), length(field));
+    }
+
+    @Override
+    default byte byteAt(BinaryField field, int index) {
+        return Objects.checkIndex(index, Integer.MAX_VALUE) < length(field)
+                ? Memory.getByte(address(field) + index)
+                : 0;
+    }
+
+    @Override
+    default long crc32c(BinaryField field) {
+        return transfer().crc32c(address(field), length(field));
+    }
+
+    @Override
+    default long hash(BinaryField field) {
+        // Remixed, since the keys of one partition share their hash's high bits, which would ruin a sketch.
+        return Long.rotateLeft(Memory.hash(address(field), length(field)), 32) * 0x9e3779b97f4a7c15L;
+    }
+
+    @Override
+    default void set(StringField field, String value) {
+        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+        setBytes(field, transfer().offHeap(bytes), bytes.length);
+    }
+
+    @Override
+    default void set(BytesField field, byte[] value) {
+        setBytes(field, transfer().offHeap(value), value.length);
+    }
+
+    @Override
+    default void set(BinaryField field, Tuple from, BinaryField fromField) {
+        long address;
+        int length;
+        // A record's runs stay where they are, but setting one of a row's fields may move the others.
+        if (from instanceof Slots record) {
+            address = record.address(fromField);
+            length = record.length(fromField);
+        } else {
+            length = from.length(fromField);
+            address = transfer().aside(((RawTuple) from).address(fromField), length);
+        }
+        setBytes(field, address, length);
+    }
+
+    @Override
+    default void add(DoubleField field, double amount) {
+        set(field, get(field) + amount);
+    }
+}

@@ -1,0 +1,66 @@
+package io.tidetable.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.port.Rows;
+import io.tidetable.wire.RowUpdate;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+/** The checksums are those that the first release gave. Data that it stored depends on every one. */
+class StoredFormatTest {
+    private final Random random = new Random(1);
+
+    @Test
+    void lineageDigestsAndCheckpointsAreThoseOfTheFirstRelease() {
+        try (Rig rig = new Rig(new ScriptedJob(Rig.time(4)), 2, 1)) {
+            for (int epoch = 0; epoch < 10; epoch++) {
+                rig.update("items", key(), new RowUpdate.Edit(0, false, Packing.pack(text())));
+                rig.update("items", key(), new RowUpdate.Edit(1, true, Packing.pack(random.nextLong())));
+                rig.update("items", key(), new RowUpdate.Edit(3, false, Packing.pack(List.of(1f, 2f, 3f))));
+                rig.update("items", key());
+                rig.send("import:items", Packing.pack(key(), text(), random.nextLong(), text()));
+                rig.send("events", Stream.generate(this::event).limit(300).toArray(byte[][]::new));
+                rig.commit();
+            }
+            Stream<byte[]> inputs = rig.lineage.stream().flatMap(entry -> entry.outcome().inputs().stream());
+            Stream<byte[]> digests = rig.lineage.stream()
+                    .map(entry -> Packing.pack(entry.outcome().digests().toArray()));
+            Stream<byte[]> chunks = Stream.of(rig.rows).flatMap(rows -> chunks(rows, rig.committed));
+
+            assertThat(List.of(checksum(inputs), checksum(digests), checksum(chunks)))
+                    .containsExactly(2931603736L, 3482113654L, 4120684366L);
+        }
+    }
+
+    /** A row to each, so that they come in the order of their hashes. */
+    private static Stream<byte[]> chunks(Rows rows, long epoch) {
+        return Rig.drain(rows.checkpoint(0, epoch), 1).stream();
+    }
+
+    private byte[] event() {
+        ScriptedJob.Action[] actions = ScriptedJob.Action.values();
+        ScriptedJob.Action action = actions[random.nextInt(actions.length)];
+        long number = action == ScriptedJob.Action.ADD ? random.nextLong() >> random.nextInt(64) : random.nextInt(300);
+        return ScriptedJob.event(key(), action, number, text(), key(), false);
+    }
+
+    private String key() {
+        int id = random.nextInt(200);
+        return "k".repeat(id % 40) + id;
+    }
+
+    private String text() {
+        int length = random.nextInt(random.nextInt(10) == 0 ? 200 : 20);
+        return Character.toString('a' + length % 26).repeat(length);
+    }
+
+    private static long checksum(Stream<byte[]> parts) {
+        CRC32C crc = new CRC32C();
+        parts.forEach(crc::update);
+        return crc.getValue();
+    }
+}
