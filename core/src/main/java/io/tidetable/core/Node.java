@@ -2,6 +2,7 @@ package io.tidetable.core;
 
 import io.tidetable.core.controller.Leadership;
 import io.tidetable.core.member.Context;
+import io.tidetable.core.member.DiskProbe;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Membership;
 import io.tidetable.core.message.Envelope;
@@ -26,6 +27,7 @@ public final class Node {
 
     private final Context context;
     private final Lease lease;
+    private final DiskProbe disk;
     private final Membership membership;
     private final Forwarder forwarder;
     private final Leadership leadership;
@@ -35,7 +37,8 @@ public final class Node {
     public Node(NodeConfig config, Ports ports) {
         context = new Context(config, ports, new ClusterState());
         lease = new Lease(context);
-        membership = new Membership(context, lease, this::stateChanged);
+        disk = new DiskProbe(context);
+        membership = new Membership(context, lease, disk, this::stateChanged);
         forwarder = new Forwarder(context, lease, membership);
         leadership = new Leadership(config, ports);
     }
@@ -91,7 +94,7 @@ public final class Node {
 
     private void stateChanged() {
         Roles member = roles;
-        if (member == null) member = new Roles(context, lease, membership);
+        if (member == null) member = new Roles(context, lease, disk, membership);
         member.reconcile();
         roles = member;
         List<Early> held = early;

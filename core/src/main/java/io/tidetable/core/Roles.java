@@ -11,6 +11,7 @@ import io.tidetable.core.log.LogCopies;
 import io.tidetable.core.log.OwnedLogs;
 import io.tidetable.core.log.Updates;
 import io.tidetable.core.member.Context;
+import io.tidetable.core.member.DiskProbe;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Membership;
 import io.tidetable.core.member.Programs;
@@ -38,6 +39,7 @@ final class Roles {
 
     private final Context context;
     private final Lease lease;
+    private final DiskProbe disk;
     private final Membership membership;
     private final Programs programs;
     private final Keeper keeper;
@@ -57,7 +59,8 @@ final class Roles {
     private long greetedTakeover;
     private long retainedFor = -1;
 
-    Roles(Context context, Lease lease, Membership membership) {
+    Roles(Context context, Lease lease, DiskProbe disk, Membership membership) {
+        this.disk = disk;
         this.context = context;
         this.lease = lease;
         this.membership = membership;
@@ -153,6 +156,7 @@ final class Roles {
                 stalled,
                 keeper.diskStalled() || copies.diskStalled(),
                 keeper.diskLate(),
+                disk.health(),
                 replicas.warm(),
                 membership.retiring(),
                 checkpointer.load(intake.backlogBytes()),

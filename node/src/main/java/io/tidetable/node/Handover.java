@@ -31,7 +31,7 @@ final class Handover {
     /** Returns when the node owns nothing, when the cluster cannot take its partitions, or at the deadline. */
     void run() throws InterruptedException {
         LOG.info("handing partitions over");
-        Reply reply = ask(new Request.Drain(0, id, true));
+        Reply reply = ask(new Request.HandOver(0, id));
         boolean moving = reply instanceof Reply.Done;
         long patienceEndsNanos = System.nanoTime() + CONTROLLER_CHANGE.toNanos();
         while (moving) {

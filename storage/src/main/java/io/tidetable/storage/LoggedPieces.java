@@ -116,6 +116,16 @@ final class LoggedPieces implements PieceStore {
         }
     }
 
+    @Override
+    public void trySync(Consumer<Boolean> worked) {
+        new Scratch(folder).trySync(worked);
+    }
+
+    @Override
+    public void tryRoom(long bytes, Consumer<Boolean> worked) {
+        new Scratch(folder).tryRoom(bytes, worked);
+    }
+
     /** With the journal's files. */
     @Override
     public long diskBytes() {

@@ -104,7 +104,10 @@ public sealed interface Request {
     /** Switches to this job at an epoch boundary. */
     record Deploy(long id, JobSpec job) implements Admin {}
 
-    /** Moves everything off a node, or lets it take partitions again. */
+    /** Drains a node until it next restarts. A node asks for this before it stops. */
+    record HandOver(long id, String node) implements Admin {}
+
+    /** Moves everything off a node and keeps it off, through restarts too, or lets it take partitions again. */
     record Drain(long id, String node, boolean draining) implements Admin {}
 
     /** Declares a machine gone for good, so that nothing waits for it. Needs no quorum. */

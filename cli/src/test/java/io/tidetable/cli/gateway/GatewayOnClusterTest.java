@@ -117,7 +117,8 @@ class GatewayOnClusterTest {
         String secret = AccountsFile.add(accounts, "viewer", Set.of(Right.READ));
         var credentials = DefaultJedisClientConfig.builder()
                 .user("viewer")
-                .password(secret).protocol(RedisProtocol.RESP3)
+                .password(secret)
+                .protocol(RedisProtocol.RESP3)
                 .timeoutMillis(60_000)
                 .build();
         for (int node = 0; node < nodes.size(); node++) {

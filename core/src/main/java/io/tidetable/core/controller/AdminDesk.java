@@ -79,19 +79,26 @@ final class AdminDesk {
                     wake.run();
                 });
             }
-            case Request.Drain drain
-            when state.member(drain.node()) == null -> refuse(asked, "no node named '" + drain.node() + "' is up");
-            case Request.Drain drain
-            when drain.draining()
-                    && state.members().stream()
-                                    .filter(m -> !m.draining() && !m.name().equals(drain.node()))
-                                    .count()
-                            < Trio.SIZE -> refuse(asked, "three copies need three nodes that are not draining");
-            case Request.Drain drain -> prepared = List.of(new Decision.Drain(drain.node(), drain.draining()));
+            case Request.Drain(long _, String node, boolean draining)
+            when draining -> drain(asked, node, new Decision.Vacate(node, true));
+            case Request.Drain undo
+            when !state.knows(undo.node()) -> refuse(asked, "there is no node named '" + undo.node() + "'");
+            case Request.Drain undo -> prepared = List.of(new Decision.Vacate(undo.node(), false));
+            case Request.HandOver(long _, String node) -> drain(asked, node, new Decision.Drain(node, true));
             case Request.AcceptReplay _ -> prepared = List.of(new Decision.AcceptReplay());
             case Request.GetStatus _, Request.GetJob _, Request.Retire _ ->
                 refuse(asked, "this is not for the controller");
         }
+    }
+
+    private void drain(Asked asked, String node, Decision decision) {
+        ClusterState state = office.state();
+        long others = state.members().stream()
+                .filter(m -> !m.draining() && !m.name().equals(node))
+                .count();
+        if (state.member(node) == null) refuse(asked, "no node named '" + node + "' is up");
+        else if (others < Trio.SIZE) refuse(asked, "three copies need three nodes that are not draining");
+        else prepared = List.of(decision);
     }
 
     void decided() {

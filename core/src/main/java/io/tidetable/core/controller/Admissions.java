@@ -30,14 +30,16 @@ final class Admissions {
     private final Office office;
     private final ClusterState state;
     private final Roster roster;
-    private final Map<String, Member> joining = new TreeMap<>();
+    private final Sidelines sidelines;
+    private final Map<String, ToController.Join> joining = new TreeMap<>();
     private final Set<String> retiring = new TreeSet<>();
     private final Probation quarantine;
     private long setAsideNanos;
     private long invitedNanos;
     private boolean reviewDue = true;
 
-    Admissions(Office office, Roster roster) {
+    Admissions(Office office, Roster roster, Sidelines sidelines) {
+        this.sidelines = sidelines;
         this.office = office;
         this.roster = roster;
         state = office.state();
@@ -78,7 +80,7 @@ final class Admissions {
                     new ToMember.Barred(peer.incarnation(), "node '" + peer.name() + "' has been retired"));
         else if (state.wasExpelled(peer)) office.hail(peer.address(), new ToMember.Expelled(peer.incarnation()));
         else if (state.member(peer.name()) == null && (needed || !quarantine.holds(peer.name(), office.now())))
-            joining.put(peer.name(), join.member());
+            joining.put(peer.name(), join);
     }
 
     /** Has the next {@link #changes} look at every member, which is too much to do after each message. */
@@ -87,15 +89,19 @@ final class Admissions {
     }
 
     void retire(List<String> nodes) {
-        retiring.addAll(nodes);
+        for (String node : nodes) {
+            if (state.knows(node) || office.ports().controlLog().voters().contains(node)) retiring.add(node);
+        }
     }
 
     List<Decision> changes() {
         List<Decision> decisions = new ArrayList<>(0);
-        for (Member member : joining.values()) {
+        for (ToController.Join join : joining.values()) {
+            Member member = join.member();
             if (state.member(member.name()) != null || state.wasExpelled(member.peer())) continue;
             LOG.info("admitting {}", member.peer());
             decisions.add(new Decision.Admit(member));
+            if (join.diskFull()) sidelines.diskFailed(member.name());
         }
         joining.clear();
 
@@ -105,8 +111,16 @@ final class Admissions {
             office.ports().controlLog().retire(node);
         }
         retiring.clear();
-        if (!reviewDue) return decisions;
+        if (reviewDue) {
+            decisions.addAll(sidelines.review());
+            expel(decisions);
+        }
         reviewDue = false;
+        decisions.addAll(sidelines.take());
+        return decisions;
+    }
+
+    private void expel(List<Decision> decisions) {
         Set<Peer> leaving = new LinkedHashSet<>(roster.suspects());
         for (String node : state.retired()) {
             Member member = state.member(node);
@@ -117,7 +131,6 @@ final class Admissions {
             LOG.warn("expelling {}", peer);
             decisions.add(new Decision.Expel(peer));
         }
-        return decisions;
     }
 
     private boolean mayExpel(Peer peer) {
@@ -130,7 +143,9 @@ final class Admissions {
         setAsideNanos = office.now();
         if (!mayExpel(peer)) return false;
         quarantine.begin(peer.name(), office.now());
-        office.tally().nodesSetAside++;
+        ToController.Heartbeat last = roster.heartbeats().get(peer);
+        if (last != null && last.diskStalled()) sidelines.diskFailed(peer.name());
+        else office.tally().nodesSetAside++;
         return true;
     }
 

@@ -33,52 +33,91 @@ final class Balancer {
     private final ClusterState state;
     private final Roster roster;
     private final Stragglers stragglers;
+    private final PlannedMoves planned;
+    private final Rescue rescue;
     private final Map<Integer, Long> groomedNanos = new HashMap<>();
     private @Nullable SeatsSeen level;
     private boolean levelling;
     private long lookedNanos;
+    private long rescuedNanos;
 
-    Balancer(Office office, Roster roster, Stragglers stragglers) {
+    Balancer(Office office, Roster roster, Stragglers stragglers, PlannedMoves planned) {
         this.office = office;
         this.state = office.state();
         this.roster = roster;
         this.stragglers = stragglers;
+        this.planned = planned;
+        rescue = new Rescue(state, office.tuning().heirSpread());
         lookedNanos = office.now();
+        rescuedNanos = lookedNanos;
     }
 
-    List<Decision> moves() {
-        if (office.now() - lookedNanos < 2 * state.intervalNanos() * 9 / 10
-                || !state.layout().settled()) return List.of();
-        lookedNanos = office.now();
+    /** What it returns must be proposed at once. Only a rescue is worth aborting an epoch for. */
+    List<Decision> moves(boolean betweenEpochs) {
+        long now = office.now();
+        boolean routine = betweenEpochs && now - lookedNanos >= 2 * state.intervalNanos() * 9 / 10;
+        if (!state.layout().settled() || (!routine && now - rescuedNanos < state.intervalNanos() / 4)) return List.of();
+        if (routine) lookedNanos = now;
+        if (routine || !state.sidelined().isEmpty()) rescuedNanos = now;
+        if (!routine && !rescue.needed()) return List.of();
         Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
-        List<Member> fit = state.members().stream()
-                .filter(member ->
-                        !member.draining() && !stragglers.slow(member.name()) && heartbeats.containsKey(member.peer()))
-                .toList();
         if (heartbeats.size() < state.members().size()) return List.of();
+        List<Member> fit = state.fitMembers();
         Map<Integer, Decision> moves = new TreeMap<>();
         // A warm-up holds back checkpoints, so it is ended even where no new move is possible.
         promote(heartbeats, fit, moves);
-        if (fit.size() < Trio.SIZE) return List.copyOf(moves.values());
-        boolean forLoad = office.tuning().balance();
+        if (!routine) keepOnlyAWholeRescue(moves);
+        if (fit.size() >= Trio.SIZE) {
+            rescue.plan(moves);
+            if (routine) moveSeats(fit, moves);
+            groom(fit, routine && office.tuning().balance(), moves);
+        }
+        moves.values().forEach(this::note);
+        return List.copyOf(moves.values());
+    }
+
+    /** An epoch is as late with one partition on a slow owner as with all, so it is not aborted for a part. */
+    private void keepOnlyAWholeRescue(Map<Integer, Decision> moves) {
+        moves.keySet().removeIf(partition -> !rescue.hasSidelinedOwner(partition));
+        if (IntStream.range(0, state.partitions()).anyMatch(p -> rescue.hasSidelinedOwner(p) && !moves.containsKey(p)))
+            moves.clear();
+    }
+
+    private void moveSeats(List<Member> fit, Map<Integer, Decision> moves) {
         // Looking at every seat holds up this node's updates, so it is not done again while the answer stands.
         var seats = new SeatsSeen(state.generation(), fit);
-        if (!seats.equals(level)) {
-            new SeatMoves(state, new Seating(state, office.tuning().heirSpread()), fit, forLoad).plan(moves);
-            boolean still = IntStream.range(0, state.partitions())
-                    .mapToObj(state::placement)
-                    .allMatch(p -> p.fullyCopied() && !p.hasSuccessor());
-            level = still && moves.isEmpty() ? seats : null;
-        }
+        if (seats.equals(level)) return;
+        new SeatMoves(
+                        state,
+                        new Seating(state, office.tuning().heirSpread()),
+                        fit,
+                        office.tuning().balance())
+                .plan(moves);
+        boolean still = IntStream.range(0, state.partitions())
+                .mapToObj(state::placement)
+                .allMatch(p -> p.fullyCopied() && !p.hasSuccessor());
+        level = still && moves.isEmpty() ? seats : null;
+    }
+
+    private void groom(List<Member> fit, boolean forLoad, Map<Integer, Decision> moves) {
         List<Decision.Groom> grooms = new OwnerMoves(state, fit, stragglers.costs())
                 .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? 1.05 : TOLERANCE);
         levelling = !grooms.isEmpty() || (levelling && !groomedNanos.isEmpty());
-        for (Decision.Groom groom : grooms) {
-            moves.put(groom.partition(), groom);
-            if (stragglers.slow(
-                    state.placement(groom.partition()).assigned().owner().name())) office.tally().shadowsStarted++;
-        }
-        return List.copyOf(moves.values());
+        grooms.forEach(groom -> moves.put(groom.partition(), groom));
+    }
+
+    private void note(Decision move) {
+        Tally tally = office.tally();
+        if (move instanceof Decision.Groom groom
+                && !groom.successor().isEmpty()
+                && rescue.hasSidelinedOwner(groom.partition())) tally.shadowsStarted++;
+        if (!(move instanceof Decision.Assign assign)) return;
+        planned.begin(assign);
+        if (assign.trio()
+                .getFirst()
+                .equals(state.placement(assign.partition()).assigned().owner().name())) return;
+        tally.partitionsMoved++;
+        if (rescue.hasSidelinedOwner(assign.partition())) tally.shadowTakeovers++;
     }
 
     private void promote(Map<Peer, ToController.Heartbeat> heartbeats, List<Member> fit, Map<Integer, Decision> moves) {
@@ -97,8 +136,6 @@ final class Balancer {
                 List<String> trio = new ArrayList<>(placement.assigned().names());
                 Collections.swap(trio, 0, trio.indexOf(placement.successor()));
                 moves.put(partition, new Decision.Assign(partition, trio));
-                office.tally().partitionsMoved++;
-                if (stragglers.slow(placement.assigned().owner().name())) office.tally().shadowTakeovers++;
             } else if (ready == null
                     || office.now() - since > office.tuning().stallAfter().toNanos() * 20) {
                 // A warm-up holds back checkpoints, so it may not go on for ever.

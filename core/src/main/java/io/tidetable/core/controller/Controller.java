@@ -15,6 +15,7 @@ import io.tidetable.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,8 +28,9 @@ final class Controller {
     private final Office office;
     private final ClusterState state;
     private final Roster roster;
+    private final Sidelines sidelines;
     private final Admissions admissions;
-    private final Stragglers stragglers;
+    private final PlannedMoves planned;
     private final Barrier barrier;
     private final Balancer balancer;
     private final Planner planner;
@@ -44,10 +46,12 @@ final class Controller {
         this.office = office;
         state = office.state();
         roster = new Roster(office);
-        admissions = new Admissions(office, roster);
-        stragglers = new Stragglers(office);
+        sidelines = new Sidelines(office, roster);
+        admissions = new Admissions(office, roster, sidelines);
+        planned = new PlannedMoves(state);
+        Stragglers stragglers = new Stragglers(office, sidelines);
         barrier = new Barrier(office, roster, stragglers, this::step);
-        balancer = new Balancer(office, roster, stragglers);
+        balancer = new Balancer(office, roster, stragglers, planned);
         planner = new Planner(
                 state,
                 office.tuning().heirSpread(),
@@ -120,19 +124,20 @@ final class Controller {
         admissions.invite();
         admissions.review();
         step();
-        resignIfDraining();
+        resignIfUnfit();
         office.after(POLL.toNanos(), this::poll);
     }
 
-    /** A draining node is about to be stopped, and a handover between epochs is far quicker than an election. */
-    private void resignIfDraining() {
+    /** A draining node is about to be stopped, and a handover between epochs is far quicker than an election. A sidelined one is slow at this too. */
+    private void resignIfUnfit() {
         Member self = state.member(office.self().name());
-        if (resigned || self == null || !self.draining() || inFlight != null || !barrier.betweenEpochs()) return;
+        if (resigned || self == null || state.fit(self) || inFlight != null) return;
+        if (!barrier.betweenEpochs() && !state.sidelined().contains(self.name())) return;
         // The office may go to another draining voter. If each passed it on at once, nothing would get done.
         if (office.sinceNanos() < office.tuning().stallAfter().toNanos()) return;
         ControlLog controlLog = office.ports().controlLog();
-        resigned = state.members().stream()
-                .anyMatch(member -> !member.draining() && controlLog.voters().contains(member.name()));
+        resigned = state.fitMembers().stream()
+                .anyMatch(member -> controlLog.voters().contains(member.name()));
         if (resigned) controlLog.resign();
     }
 
@@ -155,8 +160,12 @@ final class Controller {
             case ToController.Checkpointed done -> checkpoints.add(done.checkpoint());
             case ToController.Forward forward
             when forward.request() instanceof Request.GetStatus -> {
-                Status status = new StatusBoard(office, roster, stragglers)
-                        .status(barrier.waitingFor(), planner.awaited(), barrier.problems());
+                Status status = new StatusBoard(office, roster, planned)
+                        .status(
+                                barrier.waitingFor(),
+                                planner.awaited(),
+                                Stream.concat(barrier.problems().stream(), sidelines.problems().stream())
+                                        .toList());
                 office.send(
                         from,
                         new ToMember.Answer(
@@ -180,7 +189,7 @@ final class Controller {
         List<Decision> decisions = new ArrayList<>();
         barrier.commit().ifPresent(decisions::add);
         if (decisions.isEmpty()) decisions.addAll(repairs());
-        if (decisions.isEmpty() && barrier.betweenEpochs()) decisions.addAll(balancer.moves());
+        if (decisions.isEmpty()) decisions.addAll(balancer.moves(barrier.betweenEpochs()));
         // Checkpoints ride with the next commit, so that they cost no round of their own while epochs run.
         if (!decisions.isEmpty() || barrier.idle()) {
             decisions.addAll(0, checkpoints);

@@ -66,9 +66,12 @@ final class Planner {
     }
 
     private List<String> trio(Placement placement, Seating seating) {
-        // A restarted node keeps its seat, since its disk may well hold the history.
-        List<String> trio = new ArrayList<>(placement.assigned().names().stream()
-                .filter(name -> state.member(name) != null)
+        // A restarted node keeps its seat, since its disk may well hold the history. A sidelined one would only fail
+        // again.
+        List<String> trio = new ArrayList<>(placement.assigned().peers().stream()
+                .filter(peer ->
+                        state.isMember(peer) || (state.member(peer.name()) != null && !state.spares(peer.name())))
+                .map(Peer::name)
                 .toList());
         String owner = owner(placement, trio, seating);
         trio.remove(owner);

@@ -22,9 +22,11 @@ final class Seating {
     private final Map<String, Integer> owned = new HashMap<>();
     private final Map<String, Integer> seats = new HashMap<>();
     private final Map<List<String>, Integer> shared = new HashMap<>();
+    private final ClusterState state;
     private final int spread;
 
     Seating(ClusterState state, int spread) {
+        this.state = state;
         this.spread = Math.max(Trio.SIZE, spread);
         state.members().forEach(member -> members.put(member.name(), member));
         // Hashing mixes the failure domains, which often follow the names.
@@ -67,7 +69,7 @@ final class Seating {
     String owner(Collection<String> candidates) {
         return Collections.min(
                 candidates,
-                Comparator.comparing((String node) -> member(node).draining())
+                Comparator.comparing((String node) -> !state.fit(member(node)))
                         .thenComparingDouble(
                                 node -> (owned(node) + 1) / member(node).weight()));
     }
@@ -78,7 +80,7 @@ final class Seating {
      */
     String heir(List<String> trio) {
         String owner = trio.getFirst();
-        Comparator<Member> best = Comparator.comparing(Member::draining)
+        Comparator<Member> best = Comparator.comparing((Member member) -> !state.fit(member))
                 .thenComparing(member -> sharesDomain(member, trio))
                 .thenComparing(member -> !near(owner, member.name()))
                 .thenComparingDouble(member ->

@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** Puts together the cluster's status. */
 public final class StatusBoard {
@@ -24,26 +23,26 @@ public final class StatusBoard {
 
     private final Office office;
     private final Roster roster;
-    private final Stragglers stragglers;
+    private final PlannedMoves planned;
 
-    StatusBoard(Office office, Roster roster, Stragglers stragglers) {
+    StatusBoard(Office office, Roster roster, PlannedMoves planned) {
         this.office = office;
         this.roster = roster;
-        this.stragglers = stragglers;
+        this.planned = planned;
     }
 
-    Status status(List<String> barrier, Set<String> awaited, List<String> barrierProblems) {
+    Status status(List<String> barrier, Set<String> awaited, List<String> otherProblems) {
         ClusterState state = office.state();
         Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
         ControlLog controlLog = office.ports().controlLog();
         List<Status.NodeStatus> nodes = nodes(
                 state,
                 controlLog.voters(),
-                stragglers::slow,
+                planned,
                 peer -> Optional.ofNullable(heartbeats.get(peer))
                         .map(ToController.Heartbeat::load)
                         .orElse(NO_LOAD));
-        Status.Partitions partitions = partitions(state, nodes);
+        Status.Partitions partitions = partitions(state, planned, nodes);
         long lagNanos = office.now() - roster.freshNanos();
         boolean fresh = lagNanos <= 2 * state.intervalNanos();
         List<String> problems = new ArrayList<>();
@@ -58,7 +57,7 @@ public final class StatusBoard {
         if (partitions.shortOfCopies() > 0)
             problems.add(partitions.shortOfCopies() + " partitions are short of three whole copies");
         if (!fresh) problems.add("input is more than two intervals behind, so reads are marked stale");
-        problems.addAll(barrierProblems);
+        problems.addAll(otherProblems);
         heartbeats.forEach((peer, heartbeat) -> {
             heartbeat.problems().forEach(problem -> problems.add(peer.name() + ": " + problem));
             if (heartbeat.diskStalled()) problems.add(peer.name() + ": its disk has stalled");
@@ -70,7 +69,7 @@ public final class StatusBoard {
         return new Status(
                 Long.toHexString(state.cluster()),
                 problems.isEmpty(),
-                state.layout().settled() && fresh,
+                partitions.recovering() == 0 && fresh,
                 office.self().name(),
                 state.committed(),
                 TimeUnit.NANOSECONDS.toMillis(Math.min(lagNanos, office.sinceNanos())),
@@ -88,7 +87,8 @@ public final class StatusBoard {
 
     /** What a node can say when it reaches no controller. */
     public static Status lastKnown(ClusterState state, List<String> voters, List<String> problems, long lagNanos) {
-        List<Status.NodeStatus> nodes = nodes(state, voters, _ -> false, _ -> NO_LOAD);
+        var planned = new PlannedMoves(state);
+        List<Status.NodeStatus> nodes = nodes(state, voters, planned, _ -> NO_LOAD);
         return new Status(
                 Long.toHexString(state.cluster()),
                 false,
@@ -100,7 +100,7 @@ public final class StatusBoard {
                 state.jobs().isEmpty() ? 0 : state.job().number(),
                 problems,
                 List.of(),
-                partitions(state, nodes),
+                partitions(state, planned, nodes),
                 nodes,
                 owners(state),
                 List.of(),
@@ -115,15 +115,15 @@ public final class StatusBoard {
 
     /** The members, and then the nodes that have left. */
     private static List<Status.NodeStatus> nodes(
-            ClusterState state, List<String> voters, Predicate<String> slow, Function<Peer, Status.NodeLoad> load) {
+            ClusterState state, List<String> voters, PlannedMoves planned, Function<Peer, Status.NodeLoad> load) {
         Seating seating = new Seating(state, 0);
         List<Status.NodeStatus> nodes = new ArrayList<>();
         for (Member member : state.members()) {
             String name = member.name();
             int owned = seating.owned(name);
             String condition = member.draining()
-                    ? (seating.seats(name) == 0 ? "drained" : "draining")
-                    : slow.test(name) ? "slow" : "up";
+                    ? (seating.seats(name) == 0 && !planned.needs(member.peer()) ? "drained" : "draining")
+                    : state.sidelined().contains(name) ? "slow" : "up";
             nodes.add(new Status.NodeStatus(
                     name,
                     member.peer().address(),
@@ -143,14 +143,19 @@ public final class StatusBoard {
         return nodes;
     }
 
-    private static Status.Partitions partitions(ClusterState state, List<Status.NodeStatus> nodes) {
+    private static Status.Partitions partitions(
+            ClusterState state, PlannedMoves planned, List<Status.NodeStatus> nodes) {
+        int recovering = 0;
         int shortOfCopies = 0;
         int moving = 0;
         for (int partition = 0; partition < state.partitions(); partition++) {
             Placement placement = state.placement(partition);
+            boolean moves = planned.underWay(partition);
+            if (moves || placement.hasSuccessor()) moving++;
+            if (moves) continue;
+            if (!state.settled(partition)) recovering++;
             if (!placement.fullyCopied()
                     || !placement.assigned().peers().stream().allMatch(state::isMember)) shortOfCopies++;
-            if (placement.hasSuccessor()) moving++;
         }
         long debt = nodes.stream()
                 .mapToLong(node -> node.load().replayDebtMillis())
@@ -158,7 +163,6 @@ public final class StatusBoard {
                 .orElse(0);
         // A node's heirs replay side by side, on one core each at the least.
         int heirs = Math.clamp(state.members().size() - 1, 1, Tuning.DEFAULTS.heirSpread());
-        return new Status.Partitions(
-                state.partitions(), state.layout().unsettled(), shortOfCopies, moving, debt / heirs);
+        return new Status.Partitions(state.partitions(), recovering, shortOfCopies, moving, debt / heirs);
     }
 }

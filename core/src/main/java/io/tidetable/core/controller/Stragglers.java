@@ -3,7 +3,6 @@ package io.tidetable.core.controller;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,15 +17,15 @@ final class Stragglers {
 
     private static final int STRIKES = 3;
     private static final double SMOOTHING = 0.05;
-    private static final Duration FIRST_PROBATION = Duration.ofSeconds(60);
 
     private final Office office;
     private final Map<Peer, Long> firstRoundNanos = new LinkedHashMap<>();
     private final Map<Peer, Integer> lateness = new HashMap<>();
-    private final Probation probation = new Probation(FIRST_PROBATION);
+    private final Sidelines sidelines;
     private double[] records = {};
 
-    Stragglers(Office office) {
+    Stragglers(Office office, Sidelines sidelines) {
+        this.sidelines = sidelines;
         this.office = office;
     }
 
@@ -60,29 +59,12 @@ final class Stragglers {
             boolean late = nanos > state.intervalNanos() / 2 && nanos > 3 * excuse * usualNanos;
             int history = (lateness.getOrDefault(owner, 0) << 1 | (late ? 1 : 0)) & WINDOW;
             lateness.put(owner, history);
-            if (Integer.bitCount(history) >= STRIKES && !slow(owner.name()) && slowCount() < firstRoundNanos.size() / 4)
-                markSlow(owner);
+            if (Integer.bitCount(history) >= STRIKES) sidelines.late(owner.name());
         });
-    }
-
-    private void markSlow(Peer owner) {
-        if (!office.tuning().balance()) return;
-        if (owner.equals(office.self())) office.ports().controlLog().resign();
-        probation.begin(owner.name(), office.now());
-    }
-
-    private long slowCount() {
-        return office.state().members().stream()
-                .filter(member -> slow(member.name()))
-                .count();
     }
 
     private static long median(Collection<Long> values) {
         return values.stream().sorted().skip(values.size() / 2).findFirst().orElse(0L);
-    }
-
-    boolean slow(String node) {
-        return probation.holds(node, office.now());
     }
 
     /** Each partition's cost as an owner's load: 1 for its rows, and 1 on average for its records. */

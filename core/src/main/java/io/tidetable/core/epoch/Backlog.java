@@ -94,13 +94,24 @@ final class Backlog {
             won.accept(done);
         }
         if (moved) waiting.forEach(submission -> compare(submission, position));
-        if (rewind || attempts.isEmpty() || attempts.getFirst().from != committed) {
-            attempts.forEach(attempt -> attempt.over = true);
-            attempts.clear();
-            unrouted.clear();
-            taken = committed;
-        }
+        if (rewind || attempts.isEmpty() || attempts.getFirst().from != committed) dropAttempts();
         takeAll();
+    }
+
+    /** Leaves its batches to be sent elsewhere. An attempt that has been reported may still commit. */
+    void abandon(String why) {
+        waiting.forEach(submission ->
+                submission.reply(new Reply.Unknown(submission.request().id(), why)));
+        waiting.clear();
+        heldBytes = 0;
+        dropAttempts();
+    }
+
+    private void dropAttempts() {
+        attempts.forEach(attempt -> attempt.over = true);
+        attempts.clear();
+        unrouted.clear();
+        taken = committed;
     }
 
     void compare(Submission submission, StreamPosition position) {

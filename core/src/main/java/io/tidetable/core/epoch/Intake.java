@@ -36,6 +36,7 @@ public final class Intake {
     private static final Duration ROUTING_GRACE = Duration.ofMillis(60);
 
     private static final int MOST_BATCHES = 50_000;
+    private static final String SIDELINED = "this node is sidelined, and takes no input";
 
     private final Context context;
     private final ClusterState state;
@@ -101,6 +102,8 @@ public final class Intake {
         if (!lease.held())
             return Optional.of(new Reply.Refused(
                     request.id(), Refusal.UNAVAILABLE, "this node is cut off from the control majority"));
+        if (state.spares(context.self().name()))
+            return Optional.of(new Reply.Refused(request.id(), Refusal.UNAVAILABLE, SIDELINED));
         if (position.closed() && !request.closes())
             return Optional.of(new Reply.Refused(
                     request.id(),
@@ -126,6 +129,7 @@ public final class Intake {
             boolean rewind = generation != state.generation();
             generation = state.generation();
             streams.forEach((id, stream) -> stream.follow(state.stream(id), rewind, witness::remember));
+            if (state.spares(context.self().name())) streams.values().forEach(stream -> stream.abandon(SIDELINED));
             sealed.removeIf(attempt -> attempt.over);
             if (rewind) tick = null;
             witness.reconcile();

@@ -12,6 +12,7 @@ import java.util.function.LongConsumer;
 public final class SourcePlanner implements Sources.Positions {
     private final Context context;
     private List<Member> members = List.of();
+    private List<String> sidelined = List.of();
     private int jobVersion = -1;
 
     public SourcePlanner(Context context) {
@@ -20,11 +21,14 @@ public final class SourcePlanner implements Sources.Positions {
 
     public void reconcile() {
         ClusterState state = context.state();
-        if (jobVersion == state.job().number() && members.equals(List.copyOf(state.members()))) return;
+        if (jobVersion == state.job().number()
+                && members.equals(List.copyOf(state.members()))
+                && sidelined.equals(List.copyOf(state.sidelined()))) return;
+        sidelined = List.copyOf(state.sidelined());
         jobVersion = state.job().number();
         members = List.copyOf(state.members());
         List<String> nodes = members.stream()
-                .filter(member -> !member.draining())
+                .filter(member -> !member.draining() && !state.spares(member.name()))
                 .map(Member::name)
                 .sorted()
                 .toList();

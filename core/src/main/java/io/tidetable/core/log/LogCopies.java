@@ -152,7 +152,7 @@ public final class LogCopies {
                 segment.entries.removeFirst();
         }
         // Just after a commit the tails are at their shortest.
-        if (journal.wantsSnapshot()) {
+        if (journal.wantsSnapshot() && !state.spares(context.self().name())) {
             journal.snapshot(JournalRecord.CODEC.encode(new JournalRecord.Segments(segments.entrySet().stream()
                     .map(e -> e.getValue().tail(e.getKey()))
                     .toList())));

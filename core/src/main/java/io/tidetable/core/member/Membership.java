@@ -37,10 +37,12 @@ public final class Membership {
     private final Set<Peer> linked = new LinkedHashSet<>();
     private final Set<String> retiring = new TreeSet<>();
     private ToMember.Invite invite = new ToMember.Invite(0, "");
+    private final DiskProbe disk;
     private @Nullable Peer askedForState;
 
     /** @param changed called after each change of the state, while this incarnation is a member */
-    public Membership(Context context, Lease lease, Runnable changed) {
+    public Membership(Context context, Lease lease, DiskProbe disk, Runnable changed) {
+        this.disk = disk;
         this.context = context;
         this.state = context.state();
         this.lease = lease;
@@ -48,16 +50,17 @@ public final class Membership {
     }
 
     public void start() {
-        join();
+        disk.start(this::join);
         context.every(JOIN_PERIOD, this::join);
     }
 
     private void join() {
-        if (lease.held()) return;
+        if (lease.held() || !disk.tried()) return;
         NodeConfig config = context.config();
         var join = new ToController.Join(
                 new Member(config.self(), config.weight(), config.domain(), false),
                 context.ports().mark().cluster(),
+                disk.full(),
                 retiring());
         Set<String> addresses = new LinkedHashSet<>(config.seeds());
         addresses.add(config.self().address());
@@ -133,8 +136,16 @@ public final class Membership {
         context.ports().controlLog().retire(node);
     }
 
+    /** Whether the name is surely no node's. A node that reaches no controller cannot tell. */
+    public boolean stranger(String node) {
+        return lease.held()
+                && state.isMember(context.self())
+                && !state.knows(node)
+                && !context.ports().controlLog().voters().contains(node);
+    }
+
     public List<String> retiring() {
-        retiring.removeAll(state.retired());
+        retiring.removeIf(node -> state.retired().contains(node) || stranger(node));
         return List.copyOf(retiring);
     }
 }

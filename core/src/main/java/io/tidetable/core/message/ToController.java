@@ -17,7 +17,7 @@ public sealed interface ToController extends Message {
      * @param cluster the cluster that its disk belongs to, or 0
      * @param retiring machines that an operator retired through this node
      */
-    record Join(Member member, long cluster, List<String> retiring) implements ToController {}
+    record Join(Member member, long cluster, boolean diskFull, List<String> retiring) implements ToController {}
 
     record WantState() implements ToController {}
 
@@ -33,11 +33,20 @@ public sealed interface ToController extends Message {
             List<Peer> stalled,
             boolean diskStalled,
             boolean diskLate,
+            Disk disk,
             List<Integer> warm,
             List<String> retiring,
             Status.NodeLoad load,
             List<String> problems)
             implements ToController {}
+
+    /**
+     * What a node's latest trial writes showed.
+     *
+     * @param full whether a new file could not be written
+     * @param bestSyncNanos 0 until there have been enough of them, while the worst is endless
+     */
+    record Disk(boolean full, long bestSyncNanos, long worstSyncNanos) {}
 
     /**
      * The answer to a tick.

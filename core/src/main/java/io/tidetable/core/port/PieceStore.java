@@ -21,4 +21,10 @@ public interface PieceStore {
     void drop(int partition, Predicate<PieceId> unwanted);
 
     long diskBytes();
+
+    /** Overwrites and syncs one block of a scratch file. A failure ends nothing. It calls back on any thread. */
+    void trySync(Consumer<Boolean> worked);
+
+    /** The same with a new file of that size, which it then deletes. One try at a time. */
+    void tryRoom(long bytes, Consumer<Boolean> worked);
 }

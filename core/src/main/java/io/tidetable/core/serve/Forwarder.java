@@ -77,6 +77,8 @@ public final class Forwarder {
             return new Reply.Refused(
                     request.id(), Refusal.INVALID, "node '" + node + "' is up and holds partitions: drain it first");
         }
+        if (membership.stranger(node))
+            return new Reply.Refused(request.id(), Refusal.INVALID, "no node named '" + node + "' has ever joined");
         membership.retire(node);
         return new Reply.Done(request.id());
     }

@@ -37,6 +37,8 @@ public final class ClusterState implements ControlLog.Machine {
     private final Map<String, Peer> absent = new TreeMap<>();
     private final LinkedHashSet<Long> expelled = new LinkedHashSet<>();
     private final Set<String> retired = new TreeSet<>();
+    private final Set<String> vacated = new TreeSet<>();
+    private final Set<String> sidelined = new TreeSet<>();
     private final List<JobVersion> jobs = new ArrayList<>();
     private final Streams streams = new Streams();
     private Placement[] placements = {};
@@ -70,11 +72,16 @@ public final class ClusterState implements ControlLog.Machine {
             case Decision.Admit admit -> {
                 members.put(admit.member().name(), admit.member());
                 absent.remove(admit.member().name());
+                if (vacated.contains(admit.member().name()))
+                    drain(admit.member().name(), true);
             }
             case Decision.Expel expel -> expel(expel.peer());
-            case Decision.Drain drain ->
-                members.computeIfPresent(
-                        drain.node(), (_, m) -> new Member(m.peer(), m.weight(), m.domain(), drain.draining()));
+            case Decision.Drain drain -> drain(drain.node(), drain.draining());
+            case Decision.Vacate vacate -> {
+                include(vacated, vacate.node(), vacate.draining());
+                drain(vacate.node(), vacate.draining());
+            }
+            case Decision.Sideline sideline -> include(sidelined, sideline.node(), sideline.sidelined());
             case Decision.Retire retire -> retired.add(retire.node());
             case Decision.Assign assign -> assign(assign);
             case Decision.Groom groom -> {
@@ -97,6 +104,15 @@ public final class ClusterState implements ControlLog.Machine {
         checkpoints = Collections.nCopies(found.partitions(), Checkpoints.NONE).toArray(Checkpoints[]::new);
         heads = new long[found.partitions()];
         layout = null;
+    }
+
+    private void drain(String node, boolean draining) {
+        members.computeIfPresent(node, (_, m) -> new Member(m.peer(), m.weight(), m.domain(), draining));
+    }
+
+    private static void include(Set<String> nodes, String node, boolean included) {
+        if (included) nodes.add(node);
+        else nodes.remove(node);
     }
 
     private void expel(Peer peer) {
@@ -184,7 +200,9 @@ public final class ClusterState implements ControlLog.Machine {
                         List.of(placements),
                         List.of(checkpoints),
                         LongStream.of(heads).boxed().toList(),
-                        streams.all())
+                        streams.all(),
+                        List.copyOf(vacated),
+                        List.copyOf(sidelined))
                 .encode();
     }
 
@@ -202,6 +220,8 @@ public final class ClusterState implements ControlLog.Machine {
         replace(recent, image.recent());
         replace(expelled, image.expelled());
         replace(retired, image.retired());
+        replace(vacated, image.vacated());
+        replace(sidelined, image.sidelined());
         replace(jobs, image.jobs());
         members.clear();
         image.members().forEach(member -> members.put(member.name(), member));
@@ -279,6 +299,30 @@ public final class ClusterState implements ControlLog.Machine {
     public boolean isMember(Peer peer) {
         Member member = members.get(peer.name());
         return member != null && member.peer().equals(peer);
+    }
+
+    /** Whether the member is to be given partitions. */
+    public boolean fit(Member member) {
+        return !member.draining() && !sidelined.contains(member.name());
+    }
+
+    public List<Member> fitMembers() {
+        return members.values().stream().filter(this::fit).toList();
+    }
+
+    /** By name, so a restart does not end it. */
+    public Set<String> sidelined() {
+        return sidelined;
+    }
+
+    /** Whether the node is sidelined, and enough others are fit to do without it. */
+    public boolean spares(String node) {
+        return sidelined.contains(node) && fitMembers().size() >= Trio.SIZE;
+    }
+
+    /** Whether a node of that name has ever been a member. */
+    public boolean knows(String node) {
+        return members.containsKey(node) || absent.containsKey(node);
     }
 
     /** The last incarnation of each node that was a member and is not now. */

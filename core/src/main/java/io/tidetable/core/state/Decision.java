@@ -22,7 +22,14 @@ public sealed interface Decision {
 
     record Expel(Peer peer) implements Disruptive {}
 
+    /** Drains the node's present incarnation, which is about to stop. */
     record Drain(String node, boolean draining) implements Decision {}
+
+    /** An operator's drain, which outlasts restarts, or its end. */
+    record Vacate(String node, boolean draining) implements Decision {}
+
+    /** Keeps partitions and input off a node that is slow or whose disk is unwell, or lets them back. */
+    record Sideline(String node, boolean sidelined) implements Decision {}
 
     record Retire(String node) implements Decision {}
 

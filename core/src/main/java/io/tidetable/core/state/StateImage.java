@@ -4,6 +4,7 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Codec;
 import io.tidetable.wire.MalformedException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /** The stored and sent form of a {@link ClusterState}. */
@@ -26,8 +27,10 @@ record StateImage(
         List<Placement> placements,
         List<Checkpoints> checkpoints,
         List<Long> heads,
-        List<StreamPosition> streams) {
-    static final int FORMAT = 1;
+        List<StreamPosition> streams,
+        List<String> vacated,
+        List<String> sidelined) {
+    static final int FORMAT = 2;
     private static final Codec<StateImage> CODEC = Codec.of(StateImage.class);
 
     byte[] encode() {
@@ -36,9 +39,11 @@ record StateImage(
 
     static StateImage decode(byte[] bytes) {
         int format = ByteBuffer.wrap(bytes).getInt();
+        // Format 1 lacks the last two lists, and an empty list is one zero.
+        if (format == 1) return CODEC.decode(Arrays.copyOf(bytes, bytes.length + 2));
         if (format != FORMAT)
             throw new MalformedException(
-                    "the control state has format " + format + ", and this version reads " + FORMAT);
+                    "the control state has format " + format + ", and this version reads up to " + FORMAT);
         return CODEC.decode(bytes);
     }
 }

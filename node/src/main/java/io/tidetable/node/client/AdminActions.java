@@ -10,6 +10,7 @@ final class AdminActions {
         return switch (request) {
             case Request.Deploy deploy -> "deploy a jar of " + deploy.job().jar().length + " bytes";
             case Request.Drain drain -> (drain.draining() ? "drain " : "undrain ") + printable(drain.node());
+            case Request.HandOver handOver -> "hand over the partitions of " + printable(handOver.node());
             case Request.Retire retire -> "retire " + printable(retire.node());
             case Request.AcceptReplay _ -> "accept replayed state";
             case Request.GetJob _ -> "fetch the job";

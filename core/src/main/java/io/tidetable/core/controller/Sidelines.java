@@ -1,0 +1,146 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Trio;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which nodes are kept from partitions and input. Such a node stays a member, so it still hands out its history
+ * and frees its disk, and it costs no outage when it restarts.
+ *
+ * <pre>
+ * fit -> sidelined   its tasks are late, or its disk is slow, stalled or full
+ * sidelined -> fit   its probation is over, and its trial writes are all quick
+ * </pre>
+ */
+final class Sidelines {
+    private static final Logger LOG = LoggerFactory.getLogger(Sidelines.class);
+
+    /** Nothing shows that an idle node has become fast again, so it waits long. */
+    private static final Duration LATE_PROBATION = Duration.ofSeconds(60);
+
+    private static final int DISK_PROBATION_STALLS = 4;
+
+    /** A disk is slow if its syncs take longer than this, and than so many times those of most others. */
+    private static final long SLOW_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final int SLOWER_THAN_MOST = 4;
+
+    private final Office office;
+    private final ClusterState state;
+    private final Roster roster;
+    private final Duration firstDiskProbation;
+    private final Probation lateProbation = new Probation(LATE_PROBATION);
+    private final Probation diskProbation;
+    private final Set<String> pending = new TreeSet<>();
+    private long sidelinedNanos;
+
+    Sidelines(Office office, Roster roster) {
+        this.office = office;
+        this.roster = roster;
+        state = office.state();
+        firstDiskProbation = office.tuning().stallAfter().multipliedBy(DISK_PROBATION_STALLS);
+        diskProbation = new Probation(firstDiskProbation);
+        sidelinedNanos = Lease.never(office.now());
+    }
+
+    void late(String node) {
+        if (office.tuning().balance() && canSpareOne()) sideline(node, lateProbation, "its tasks are late");
+    }
+
+    void diskFailed(String node) {
+        sideline(node, diskProbation, "its disk is full, failing or stalled");
+    }
+
+    /** Nodes that merely lag go one at a time and stay few, so that overload sets off no storm of repairs. */
+    private boolean canSpareOne() {
+        long sidelined = state.members().stream()
+                .filter(member -> state.sidelined().contains(member.name()))
+                .count();
+        return sidelined < state.members().size() / 4
+                && state.fitMembers().size() > Trio.SIZE
+                && office.now() - sidelinedNanos > office.tuning().stallAfter().toNanos();
+    }
+
+    private void sideline(String node, Probation probation, String why) {
+        if (state.sidelined().contains(node) || !pending.add(node)) return;
+        LOG.warn("sidelining {}: {}", node, why);
+        sidelinedNanos = office.now();
+        probation.begin(node, office.now());
+        office.tally().nodesSetAside++;
+    }
+
+    /** Judges the disks. Gives the decisions that let nodes back. */
+    List<Decision> review() {
+        Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
+        long limit = slowSyncNanos(heartbeats.values());
+        List<Decision> decisions = new ArrayList<>(0);
+        heartbeats.forEach((peer, heartbeat) -> {
+            ToController.Disk disk = heartbeat.disk();
+            String node = peer.name();
+            if (disk.full()) {
+                diskFailed(node);
+            } else if (!state.sidelined().contains(node)) {
+                if (disk.bestSyncNanos() > limit && canSpareOne()) sideline(node, diskProbation, "its disk is slow");
+            } else if (disk.worstSyncNanos() <= limit && served(node)) {
+                LOG.info("{} may take partitions again", node);
+                decisions.add(new Decision.Sideline(node, false));
+            }
+        });
+        return decisions;
+    }
+
+    /** A new controller does not know the sentences, and takes each for a first one. */
+    private boolean served(String node) {
+        return office.sinceNanos() > firstDiskProbation.toNanos()
+                && !lateProbation.holds(node, office.now())
+                && !diskProbation.holds(node, office.now());
+    }
+
+    /** Disks do not all slow down at one instant, so the others count with their worst. */
+    private static long slowSyncNanos(Collection<ToController.Heartbeat> heartbeats) {
+        long[] worst = heartbeats.stream()
+                .mapToLong(heartbeat -> heartbeat.disk().worstSyncNanos())
+                .sorted()
+                .toArray();
+        long usual = worst.length == 0 ? 0 : worst[worst.length / 2];
+        return Math.max(SLOW_SYNC_NANOS, SLOWER_THAN_MOST * Math.min(usual, Long.MAX_VALUE / SLOWER_THAN_MOST));
+    }
+
+    /** The decisions that sideline nodes. What it returns must be proposed at once. */
+    List<Decision> take() {
+        List<Decision> decisions = pending.stream()
+                .<Decision>map(node -> new Decision.Sideline(node, true))
+                .toList();
+        pending.clear();
+        return decisions;
+    }
+
+    List<String> problems() {
+        Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
+        long limit = slowSyncNanos(heartbeats.values());
+        List<String> problems = new ArrayList<>(0);
+        heartbeats.forEach((peer, heartbeat) -> {
+            ToController.Disk disk = heartbeat.disk();
+            long syncNanos = state.sidelined().contains(peer.name()) && disk.bestSyncNanos() > 0
+                    ? disk.worstSyncNanos()
+                    : disk.bestSyncNanos();
+            if (disk.full()) problems.add(peer.name() + ": its disk is full or failing");
+            else if (syncNanos > limit) problems.add(peer.name() + ": its disk is slow");
+        });
+        return problems;
+    }
+}

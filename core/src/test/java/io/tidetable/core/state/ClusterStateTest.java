@@ -1,0 +1,55 @@
+package io.tidetable.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.port.Peer;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClusterStateTest {
+    /** As the first release stored it: n1 is draining, and stream s is at 3. */
+    private static final String FORMAT_1 = """
+AAAAAQAAAAAAAAABAAAAAAAAAAcAAAH0AAAAAAAAAAAAAAAAAAAAAgAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAgAAAAAAAAAA
+AAAAAAAAAAAAAAAAAAAAAQAAAAAAAAAJAQJuMQAAAAAAAAAFAWE/8AAAAAAAAAABAAAAAAEAAAAAAAAAAAAAAAAAAAAAAAAAAAEA
+AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAEAAAAAAAAAAAEAAAAAAXMAAAAAAAAAAwEAAAAAAAAAAQAAAAAAAAAAAAAA
+AAAAAAMBAAAAAAAAAAAAAAAAAAAAAwAAAAAAAAAE
+""";
+
+    private final ClusterState state = new ClusterState();
+
+    private void decide(Decision decision) {
+        state.apply(new Proposal(state.version(), 0, List.of(decision)));
+        state.restore(state.snapshot());
+    }
+
+    private void restartN1(long incarnation) {
+        decide(new Decision.Expel(state.member("n1").peer()));
+        decide(new Decision.Admit(new Member(new Peer("n1", incarnation, "a"), 1, "", false)));
+    }
+
+    @Test
+    void theFirstFormatOpensWhole() {
+        state.restore(Base64.getMimeDecoder().decode(FORMAT_1));
+
+        assertThat(state.cluster()).isEqualTo(7);
+        assertThat(state.member("n1").draining()).isTrue();
+        assertThat(state.stream(new StreamId(0, "s")).spans()).containsExactly(new Span(0, 3, 4));
+        assertThat(state.sidelined()).isEmpty();
+    }
+
+    @Test
+    void aRestartEndsAHandoverButNotAnOperatorsDrain() {
+        state.restore(Base64.getMimeDecoder().decode(FORMAT_1));
+        restartN1(6);
+        assertThat(state.member("n1").draining()).isFalse();
+
+        decide(new Decision.Vacate("n1", true));
+        restartN1(7);
+        assertThat(state.member("n1").draining()).isTrue();
+
+        decide(new Decision.Vacate("n1", false));
+        restartN1(8);
+        assertThat(state.member("n1").draining()).isFalse();
+    }
+}

@@ -1,0 +1,164 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.port.Lane;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.Placement;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.Status;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nodes that are slow, full, drained or retired, under load. Every script must settle and keep every promise. */
+class UnfitNodesTest extends Script {
+    private Server node;
+
+    UnfitNodesTest() {
+        super(setup(10, true));
+    }
+
+    @BeforeEach
+    void begin() {
+        work();
+        world.timeline.runFor(2 * SECOND);
+        node = follower();
+    }
+
+    @AfterEach
+    void settles() {
+        try (trial) {
+            trial.settle(Set.of());
+            trial.judge();
+        }
+    }
+
+    @Test
+    void aCrawlingDiskCostsOneOutageAndReturnsOnceMended() {
+        node.handicaps.diskSlowdown = 4000;
+        assertStaysOut(20);
+        node.handicaps.diskSlowdown = 1;
+        within(20, () -> seats() > 0);
+    }
+
+    @Test
+    void aDiskThatKeepsUpWithEpochsButHoldsUpdatesLosesItsSeatsWithoutAnExpulsion() {
+        Peer incarnation = state.member(node.name).peer();
+        node.handicaps.diskSlowdown = 500;
+        assertStaysOut(10);
+        assertThat(status().problems()).containsExactly(node.name + ": its disk is slow");
+        assertThat(state.isMember(incarnation)).isTrue();
+        node.handicaps.diskSlowdown = 1;
+    }
+
+    @Test
+    void aFullDiskCostsOneOutageAndReturnsOnceFreed() {
+        node.drive().setFull(true);
+        assertStaysOut(30);
+        assertThat(status().problems()).containsExactly(node.name + ": its disk is full or failing");
+        node.drive().setFull(false);
+        within(20, () -> seats() > 0);
+    }
+
+    @Test
+    void aDiskThatSoonFailsAgainWaitsTwiceAsLong() {
+        assertThat(List.of(secondsOutForASlowSpell(), secondsOutForASlowSpell()))
+                .containsExactly(8L, 16L);
+    }
+
+    @Test
+    void epochsAreOnTimeWithinTenSecondsOfANodeSlowingDown() {
+        node.handicaps.workSlowdown = 600;
+        node.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = 50 * MILLI;
+        world.timeline.runFor(10 * SECOND);
+
+        assertThat(seats()).isZero();
+        assertThat(status().counters().shadowTakeovers()).isPositive();
+        for (int look = 0; look < 200; look++) {
+            assertThat(status().lagMillis()).isLessThan(1000);
+            world.timeline.runFor(100 * MILLI);
+        }
+        var batch = new Request.Produce(0, 0, state.job().catalog().sourceIndex("moves"), "s", 0, 5, 0, new byte[0]);
+        assertThat(((Reply.Refused) answer(node, batch)).reason()).isEqualTo(Refusal.UNAVAILABLE);
+        node.handicaps.workSlowdown = 1;
+    }
+
+    @Test
+    void statusStaysHealthyThroughADrainWhichThenOutlastsARestart() {
+        assertThat(answer(leader(), new Request.Drain(0, node.name, true))).isInstanceOf(Reply.Done.class);
+        long deadline = world.now() + 30 * SECOND;
+        for (Status status = status(); !shows(status, "drained"); status = status()) {
+            assertThat(status.problems()).isEmpty();
+            assertThat(world.now()).isLessThan(deadline);
+        }
+        assertThat(IntStream.range(0, state.partitions()).mapToObj(state::placement))
+                .allMatch(Placement::fullyCopied);
+
+        node.kill();
+        node.start();
+        world.timeline.runFor(10 * SECOND);
+        assertThat(shows(status(), "drained")).isTrue();
+    }
+
+    @Test
+    void aMoveIsShortOfCopiesOnceTheReplacedHeirIsLost() {
+        answer(leader(), new Request.Drain(0, node.name, true));
+        within(
+                10,
+                () -> IntStream.range(0, state.partitions())
+                        .anyMatch(p -> !state.placement(p).fullyCopied()));
+        assertThat(status().partitions().shortOfCopies()).isZero();
+        node.kill();
+        within(1, () -> state.member(node.name) == null);
+
+        assertThat(status().partitions().shortOfCopies()).isPositive();
+        node.start();
+    }
+
+    @Test
+    void aNameThatNoNodeHasIsNotRetired() {
+        assertThat(((Reply.Refused) answer(node, new Request.Retire(0, "n9"))).message())
+                .contains("'n9'");
+        world.timeline.runFor(SECOND);
+        assertThat(state.retired()).isEmpty();
+    }
+
+    /** For a minute, no epoch is aborted and no partition moves. */
+    private void assertStaysOut(int withinSeconds) {
+        within(withinSeconds, () -> state.sidelined().contains(node.name) && seats() == 0);
+        world.timeline.runFor(15 * SECOND);
+        long generation = state.generation();
+        world.timeline.runFor(60 * SECOND);
+        assertThat(state.generation()).isEqualTo(generation);
+        assertThat(shows(status(), "slow")).isTrue();
+    }
+
+    private long secondsOutForASlowSpell() {
+        node.handicaps.diskSlowdown = 500;
+        within(20, () -> state.sidelined().contains(node.name));
+        long since = world.now();
+        node.handicaps.diskSlowdown = 1;
+        within(60, () -> state.sidelined().isEmpty());
+        return Math.round((double) (world.now() - since) / SECOND);
+    }
+
+    private boolean shows(Status status, String condition) {
+        return status.nodes().stream()
+                .anyMatch(each -> each.id().equals(node.name) && each.state().equals(condition));
+    }
+
+    private long seats() {
+        return IntStream.range(0, state.partitions())
+                .filter(p -> state.placement(p).assigned().names().contains(node.name))
+                .count();
+    }
+}

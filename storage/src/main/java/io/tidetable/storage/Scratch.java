@@ -1,0 +1,46 @@
+package io.tidetable.storage;
+
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** Writes that only show whether the disk works. */
+record Scratch(Folder folder) {
+    private static final String SYNC_FILE = "probe";
+    private static final String ROOM_FILE = "probe-room";
+
+    void trySync(Consumer<Boolean> worked) {
+        attempt(() -> fill(SYNC_FILE, folder.disk().blockBytes()), worked);
+    }
+
+    void tryRoom(long bytes, Consumer<Boolean> worked) {
+        attempt(
+                () -> {
+                    try {
+                        fill(ROOM_FILE, bytes);
+                    } finally {
+                        folder.disk().delete(ROOM_FILE);
+                    }
+                },
+                worked);
+    }
+
+    private void attempt(Tasks.Io io, Consumer<Boolean> worked) {
+        folder.tasks().run(folder.threads().readers(), () -> {
+            try {
+                io.run();
+            } catch (IOException unwell) {
+                worked.accept(false);
+                return;
+            }
+            worked.accept(true);
+        });
+    }
+
+    private void fill(String name, long bytes) throws IOException {
+        try (Disk.File file = folder.disk().open(name);
+                var frames = new FrameWriter(folder.buffers(), file, 0, 0)) {
+            frames.putZeros(bytes);
+            frames.sync();
+        }
+    }
+}
