@@ -7,7 +7,7 @@ import threading
 import time
 
 from . import model
-from .connections import Http, Redis, RedisError
+from .connections import Http
 from .record import OK, changed_nothing
 
 # The short ones lose replies, and keep callers from all piling up on one silent node. The long one outlasts a node's own tries.
@@ -46,8 +46,7 @@ class Client:
         if len(keys) == 1:
             call = self.http.call(node, row_path(keys[0]), timeout=timeout)
         else:
-            body = {"keys": [dict(zip(("table", "key"), key.split(":"))) for key in keys]}
-            call = self.http.call(node, "/v1/read", json.dumps(body), timeout)
+            call = self.http.call(node, "/v1/read", keys_body(keys), timeout)
         answer = call["answer"]
         if "epoch" in answer:
             rows = answer["rows"] if len(keys) > 1 else [answer["row"]]
@@ -59,6 +58,10 @@ class Client:
 
 def row_path(key):
     return "/v1/tables/{}/rows/{}".format(*key.split(":"))
+
+
+def keys_body(keys):
+    return json.dumps({"keys": [dict(zip(("table", "key"), key.split(":"))) for key in keys]})
 
 
 class Reader(Client):
@@ -107,7 +110,10 @@ class Updater(Client):
         if status != OK or self.chance(0.03):
             self._postpone(update)
         if self.chance(0.04):
-            self.read(self.any_node(), list({key, *self.some_keys()}))
+            self._read_back(list({key, *self.some_keys()}))
+
+    def _read_back(self, keys):
+        self.read(self.any_node(), keys)
 
     def _postpone(self, update):
         delay = self.random.choice((0, self.random.uniform(0, 20)))
@@ -200,46 +206,6 @@ class Producer(Client):
         call = http.call(node, path, "\n".join(lines), timeout, drop_reply=drop_reply)
         self.run.record.add("send", batches=[batch["id"] for batch in batches], forged=forged, **call)
         return call["status"]
-
-
-class RedisReader(Client):
-    """Reads over one connection after another, each to any node, and passes no token between them."""
-
-    def step(self):
-        node, connected = self.any_node(), time.monotonic()
-        try:
-            redis = Redis(self.run.access, node, self.name)
-        except (OSError, RedisError):
-            return
-        try:
-            for _ in range(self.random.randint(1, 60)):
-                self._read(redis, node, connected)
-                time.sleep(self.random.expovariate(self.run.pace))
-        except OSError:
-            pass
-        finally:
-            redis.close()
-
-    def _read(self, redis, node, connected):
-        keys = self.some_keys()
-        call = {"session": self.name, "node": node, "connected": connected, "t0": time.monotonic(), "answer": {}}
-        try:
-            if len(keys) == 1:
-                epoch, stale, rows = None, False, [redis.call("HGETALL", *keys)]
-            else:
-                epoch, stale, rows = redis.call("TT.GET", *keys)
-            call.update(status=OK, epoch=epoch, stale=bool(stale),
-                        rows=[model.packed(key, typed(row)) for key, row in zip(keys, rows, strict=True)])
-        except RedisError as error:
-            prefix = str(error).split()[0]
-            call.update(status=503 if prefix in ("STALE", "UNAVAILABLE", "OVERLOADED") else 400, answer={"error": str(error)})
-        self.run.record.add("read", keys=keys, t1=time.monotonic(), **call)
-
-
-def typed(pairs):
-    if not pairs:
-        return None
-    return {name: text if name == "last_video" else json.loads(text) for name, text in zip(pairs[::2], pairs[1::2])}
 
 
 class Watcher(Client):

@@ -74,17 +74,21 @@ class RedisError(Exception):
 class Redis:
     """One RESP2 connection."""
 
-    def __init__(self, access, node, name):
-        self._socket = access.connect(node, 2, 7.0)
+    def __init__(self, access, node, name, timeout=7.0):
+        self.node, self.connected = node, time.monotonic()
+        self._socket = access.connect(node, 2, timeout)
         self._replies = self._socket.makefile("rb")
         if access.credentials:
             self.call("AUTH", *access.credentials.split(":", 1))
         self.call("CLIENT", "SETNAME", name)
 
     def call(self, *words):
+        self.send(*words)
+        return self._reply()
+
+    def send(self, *words):
         parts = [word.encode() for word in words]
         self._socket.sendall(b"*%d\r\n" % len(parts) + b"".join(b"$%d\r\n%s\r\n" % (len(p), p) for p in parts))
-        return self._reply()
 
     def close(self):
         self._replies.close()

@@ -14,12 +14,18 @@ def keep_copy(folder):
     shutil.copytree(folder, old_copy(folder))
 
 
+def swap_in(folder, other):
+    shutil.rmtree(folder)
+    shutil.copytree(other, folder)
+
+
 def harm(folder, kind, random):
     """Returns what was harmed. An `old` disk needs an earlier `keep_copy`."""
-    if kind in ("empty", "old"):
+    if kind == "empty":
         shutil.rmtree(folder)
-        if kind == "old":
-            shutil.copytree(old_copy(folder), folder)
+        return folder.name
+    if kind == "old":
+        swap_in(folder, old_copy(folder))
         return folder.name
     file = random.choice(sorted(path for path in folder.rglob("*") if path.is_file() and path.stat().st_size))
     # Files are padded with zeros, where damage would test nothing.

@@ -1,11 +1,12 @@
 """What a record says must have happened: the place of each write, and so every row at every epoch."""
 import bisect
 import collections
-import itertools
 import math
 from dataclasses import dataclass, field
 
 from . import replay
+from .high_water import HighWater
+from .ledger import Ledger
 from .record import OK, changed_nothing
 
 
@@ -42,24 +43,13 @@ def epoch_of(ack):
     return ack["answer"]["stamp" if ack["op"] == "update" else "epoch"]
 
 
-class HighWater:
-    """The highest of some values, as of any time."""
-
-    def __init__(self, timed_values, lowest=0):
-        ordered = sorted(timed_values)
-        self._times = [time for time, _ in ordered]
-        self._highest = list(itertools.accumulate((value for _, value in ordered), max, initial=lowest))
-
-    def before(self, time):
-        return self._highest[bisect.bisect_left(self._times, time)]
-
-
 class History:
     def __init__(self, entries):
         self.entries = collections.defaultdict(list)
         for entry in entries:
             self.entries[entry["op"]].append(entry)
         self.start, = self.entries["start"]
+        self.ledger = Ledger(self.entries)
         self.reads = [read for read in self.entries["read"] if read["status"] == OK]
         self.final_reads = [read for read in self.reads if read.get("final") and not read["stale"]]
 

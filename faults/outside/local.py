@@ -1,12 +1,16 @@
 """A cluster of child processes on loopback."""
+import contextlib
 import os
+import shutil
 import signal
 import socket
 import subprocess
 
+from . import disks
+
 PORTS_PER_NODE = 10
 # Short enough that checkpoints and clean-up are under way when faults strike.
-SETTINGS = ("--partitions=64", "--param=N=4", "--checkpoint-age=5s")
+SETTINGS = ("--partitions=64", "--param=N=4", "--checkpoint-age=5s", "--memory-limit=48MiB")
 
 
 def free_base_port(node_count):
@@ -24,14 +28,19 @@ def free_base_port(node_count):
 
 class Node:
     def __init__(self, name, address, folder, command):
-        self.name, self.address, self.data = name, address, folder / name
-        self._command = [*command, f"--id={name}", f"--bind={address}", f"--data={self.data}"]
-        self._log = folder / f"{name}.log"
+        self.name, self.address, self.data, self.log = name, address, folder / name, folder / f"{name}.log"
+        self._command = [*command, f"--bind={address}", f"--data={self.data}"]
         self.process = None
 
     def start(self):
-        with open(self._log, "a") as log:
-            self.process = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        with open(self.log, "a") as log:
+            self.process = subprocess.Popen([*self._command, f"--id={self.name}"], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def replace(self):
+        """Makes this a new machine at the same address, with a new id and no data."""
+        shutil.rmtree(self.data)
+        shutil.rmtree(disks.old_copy(self.data), ignore_errors=True)
+        self.name += "r"
 
     def kill(self):
         self.process.kill()
@@ -52,7 +61,9 @@ def kill(nodes):
         node.process.wait()
 
 
-def start_cluster(tidetable, folder, node_count, base_port, settings):
+@contextlib.contextmanager
+def cluster(tidetable, folder, node_count, base_port, settings):
+    folder.mkdir(parents=True, exist_ok=True)
     subprocess.run([tidetable, "secrets", "create", folder / "secrets", "--hosts", "localhost"], check=True,
                    stdout=subprocess.DEVNULL)
     addresses = [f"127.0.0.1:{base_port + n * PORTS_PER_NODE}" for n in range(node_count)]
@@ -61,4 +72,7 @@ def start_cluster(tidetable, folder, node_count, base_port, settings):
     nodes = [Node(f"n{n + 1}", address, folder, command) for n, address in enumerate(addresses)]
     for node in nodes:
         node.start()
-    return nodes
+    try:
+        yield nodes
+    finally:
+        kill(nodes)

@@ -1,17 +1,21 @@
 """Seeded faults on a local cluster. Each starts from a whole cluster, and ends with every process running."""
+import dataclasses
 import random
+import subprocess
 import time
 
-from . import disks
+from . import disks, salvage
 from .local import kill
 
 FAULTS = ("crash", "crash_three_voters", "crash_all", "crash_during_recovery", "pause", "pause_majority", "harm_disks",
-          "crash_all_and_harm_disks")
+          "crash_all_and_harm_disks", "foreign_disk", "retire", "crash_all_and_retire")
+FOREIGN_DISK_LIMIT = 60
 
 
 class Nemesis:
-    def __init__(self, nodes, recorder, seed):
-        self.nodes, self.recorder = nodes, recorder
+    def __init__(self, nodes, recorder, seed, commands, foreign_disk=None):
+        """`foreign_disk` is a data folder of another cluster."""
+        self.nodes, self.recorder, self.commands, self._foreign_disk = nodes, recorder, commands, foreign_disk
         self.random = random.Random(seed)
         self.status = None
 
@@ -27,7 +31,7 @@ class Nemesis:
     def run(self, faults):
         for fault in faults:
             self.status = self.recorder.await_whole()
-            if not self.status:
+            if self.recorder.record.is_stuck:
                 return
             self._wait(0.5, 2)
             getattr(self, fault)()
@@ -76,6 +80,57 @@ class Nemesis:
         self._kill("kill all", self.nodes)
         self._harm(self._victims(2))
         self._restart(self.nodes)
+
+    def foreign_disk(self):
+        """The node must exit, and say why. It then returns with an empty disk."""
+        node, = self._victims(1)
+        kill([node])
+        disks.swap_in(node.data, self._foreign_disk)
+        self._note("disk foreign", [node])
+        logged = node.log.stat().st_size
+        node.start()
+        try:
+            code = node.process.wait(FOREIGN_DISK_LIMIT)
+        except subprocess.TimeoutExpired:
+            code = None
+        kill([node])
+        self.recorder.record.add("foreign", node=node.name, exit=code, log=node.log.read_bytes()[logged:].decode())
+        disks.harm(node.data, "empty", self.random)
+        node.start()
+
+    def retire(self):
+        victims = self._victims(self.random.randint(1, 2))
+        kill(victims)
+        self._replace(victims)
+
+    def crash_all_and_retire(self):
+        """With no quorum left, the others wait for the voters that are gone until those are retired."""
+        victims = self._victims(self.random.randint(1, 2))
+        self._kill("kill all", self.nodes)
+        self._restart([node for node in self.nodes if node not in victims])
+        self._wait(2, 6)
+        self._replace(victims)
+
+    def lose_three(self):
+        """Goes beyond the promise, so it comes last, after the recorder has finished."""
+        def survey(stage, nodes, after_seconds):
+            time.sleep(after_seconds)
+            access = dataclasses.replace(self.recorder.access, nodes=tuple(node.address for node in nodes))
+            salvage.survey(access, self.recorder.record, self.recorder.keys, stage)
+
+        victims = self._victims(3)
+        kill(victims)
+        survey("with three gone", [node for node in self.nodes if node not in victims], 3)
+        self._replace(victims)
+        survey("while they are replaced", self.nodes, 5)
+        survey("once they are replaced", self.nodes, 15)
+
+    def _replace(self, victims):
+        self._note("lost for good", victims)
+        for node in victims:
+            self.recorder.await_(f"{node.name} to be retired", lambda: self.commands.run("retire", node.name, "--force")["ok"])
+            node.replace()
+        self._restart(victims)
 
     def _harm(self, victims):
         for node in victims:

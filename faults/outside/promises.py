@@ -3,7 +3,8 @@ import collections
 import math
 
 from . import model
-from .history import HighWater, epoch_of
+from .high_water import HighWater
+from .history import epoch_of
 from .record import OK
 
 # P7 says "about a second".

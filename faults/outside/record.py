@@ -9,6 +9,21 @@
     fault    kind, nodes
     cut      nodes that could reach no control majority from t0 to t1
     stuck    what did not recover in time
+    command  words, t0, t1, ok, answer and error of one run of `tidetable`
+    foreign  node, and its exit and log when it was started on another cluster's disk
+    survey   stage, the rows that were served, and each node's status, after three machines were lost
+
+With the probe job:
+
+    probe    books, fed_books (those from Kafka, by partition), topic
+    page     book, entries
+    post     book, end (the offset after the page), and a call's fields; from Kafka only status and t1, when a consumer got it
+    audit    epoch, stale, books, and a call's fields; maybe final. A backup is an audit and a read, both with offsets.
+    times    epochs, each with its batch time
+    deploy   edition, t0 (of the first try), t1
+    drill    kind, t0, and what status or the command said
+    letters  causes, of all dead letters at the end
+    restored backup, and the rows, books and causes with which a restored cluster ended
 
 A call's fields are session, node, t0 (before sending), t1 (after the answer), status and answer.
 """
@@ -30,6 +45,12 @@ class Record:
     def __init__(self, path):
         self._file = open(path, "a", buffering=1)
         self._lock = threading.Lock()
+        self.is_stuck = False
+
+    def stuck(self, what):
+        self.is_stuck = True
+        self.add("stuck", what=what)
+        print(f"{time.monotonic():.1f} {time.strftime('%T')} STUCK: {what}", flush=True)
 
     def add(self, op, **fields):
         line = json.dumps({"op": op, "t": time.monotonic(), **fields}, separators=(",", ":"))

@@ -4,16 +4,21 @@ import threading
 import time
 import traceback
 
-from .clients import Client, Producer, Reader, RedisReader, Tracker, Updater, Watcher
+from .clients import Client, Producer, Reader, Tracker, Updater, Watcher
 from .connections import Http
 from .record import FORMAT, OK
+from .redis_clients import RedisReader, RedisUpdater
 
 RECOVERY_LIMIT = 120
+# Once anything is stuck the run has failed, and only its evidence is left to gather.
+LIMIT_ONCE_STUCK = 10
 
 
-def is_whole(status):
-    """Whether every node is up, and every partition has its three copies."""
-    return (status.get("healthy", False) and status["partitions"]["short_of_copies"] == 0
+def is_whole(status, upset=False):
+    """Whether every node is up, and every partition has its three copies. Unless a drill has upset it, it must be healthy too."""
+    partitions = status["partitions"]
+    return ((status["healthy"] or upset and status["controller"] and partitions["recovering"] == 0)
+            and partitions["short_of_copies"] == 0
             and all(node["state"] != "down" for node in status["nodes"]))
 
 
@@ -22,7 +27,7 @@ class Recorder:
         """`pace` is about how many calls a second each caller makes."""
         self.access, self.record, self.seed, self.pace = access, record, seed, pace
         # Keys and streams are new, so a used cluster will do.
-        prefix = secrets.token_hex(2)
+        prefix = self.prefix = secrets.token_hex(2)
         self.viewers = [f"{prefix}u{n}" for n in range(150)]
         self.videos = [f"{prefix}v{n}" for n in range(50)]
         self.streams = [f"{prefix}s{n}" for n in range(6)]
@@ -33,6 +38,8 @@ class Recorder:
         # A delete hides what a row had lost or doubled, so most rows are never deleted.
         self.deletable = set(self.updatable[::7])
         self.tracked_epoch = -1
+        self.model_size = None
+        self.upset = False
         self.stopping = threading.Event()
         self._threads = []
 
@@ -42,57 +49,71 @@ class Recorder:
             raise SystemExit("the cluster is not healthy, so nothing was recorded")
         http = Http(self.access)
         tables = http.call(self.access.nodes[0], "/v1/tables")["answer"]["tables"]
-        model_size, = (field["size"] for table in tables for field in table["fields"] if field["name"] == "model")
-        self.record.add("start", format=FORMAT, interval=status["interval_millis"] / 1000, model_size=model_size,
+        self.model_size, = (field["size"] for table in tables for field in table["fields"] if field["name"] == "model")
+        self.record.add("start", format=FORMAT, interval=status["interval_millis"] / 1000, model_size=self.model_size,
                         keys=self.keys, wall=time.time())
         clients = [Producer(self, f"producer{n}", stream) for n, stream in enumerate(self.streams)]
         clients += [Tracker(self, f"tracker{n}", has_session=False) for n in range(3)]
         clients += [Reader(self, f"reader{n}") for n in range(3)]
         clients += [RedisReader(self, f"redis{n}") for n in range(2)] + [Watcher(self, "watcher", has_session=False)]
         for n, node in enumerate(self.access.nodes):
-            clients += [Updater(self, f"updater{n}{twin}", node) for twin in "ab"]
+            clients += [Updater(self, f"updater{n}a", node), RedisUpdater(self, f"updater{n}b", node)]
             clients += [Reader(self, f"stranger{n}", node, has_session=False)]
-        self._threads = [threading.Thread(target=self._work, args=[c], name=c.name, daemon=True) for c in clients]
-        for thread in self._threads:
+        self.spawn(*clients)
+
+    def spawn(self, *clients):
+        threads = [threading.Thread(target=self._work, args=[c], name=c.name, daemon=True) for c in clients]
+        for thread in threads:
             thread.start()
+        self._threads += threads
+        return threads
 
     def finish(self):
         """Call this once the faults are healed."""
         self.await_whole()
         self.stopping.set()
-        deadline = time.monotonic() + RECOVERY_LIMIT
+        t0 = time.monotonic()
         for thread in self._threads:
-            thread.join(max(0, deadline - time.monotonic()))
+            thread.join(self._time_left(t0))
             if thread.is_alive():
-                self.record.add("stuck", what=f"{thread.name} got no answer")
+                self.record.stuck(f"{thread.name} got no answer")
         # By P6 a fresh read now holds everything. The wait also gives a refused write time to show, if it wrongly will.
         time.sleep(2)
         auditor = Client(self, "auditor", has_session=False)
-        deadline = time.monotonic() + RECOVERY_LIMIT
         for node in self.access.nodes:
-            while auditor.read(node, self.keys, final=True).get("stale", True):
-                if time.monotonic() > deadline:
-                    self.record.add("stuck", what=f"{node} gives no fresh read")
-                    break
-                time.sleep(0.2)
+            if not self.await_(f"a fresh read through {node}", lambda: not auditor.read(node, self.keys, final=True).get("stale", True)):
+                break
+
+    def await_(self, what, attempt):
+        """Attempts something until it succeeds, or records that it never did."""
+        t0 = time.monotonic()
+        while not attempt():
+            if not self._time_left(t0):
+                self.record.stuck(f"waited in vain for {what}")
+                return False
+            time.sleep(0.2)
+        return True
 
     def await_whole(self):
         """Returns the status once all nodes agree that the cluster is whole, or records that they never did."""
         http = Http(self.access)
-        deadline = time.monotonic() + RECOVERY_LIMIT
+        t0 = time.monotonic()
         while True:
             calls = [http.call(node, "/v1/status") for node in self.access.nodes]
-            unwell = [call for call in calls if call["status"] != OK or not is_whole(call["answer"])]
-            if not unwell or time.monotonic() > deadline:
+            unwell = [call for call in calls if call["status"] != OK or not is_whole(call["answer"], self.upset)]
+            if not unwell or not self._time_left(t0):
                 break
             time.sleep(0.3)
         http.close()
         for call in unwell:
-            self.record.add("stuck", what=f"{call['node']} says {call['answer'].get('problems', call['answer'])}")
+            self.record.stuck(f"{call['node']} says {call['answer'].get('problems', call['answer'])}")
         return None if unwell else calls[0]["answer"]
+
+    def _time_left(self, t0):
+        return max(0, t0 + (LIMIT_ONCE_STUCK if self.record.is_stuck else RECOVERY_LIMIT) - time.monotonic())
 
     def _work(self, client):
         try:
             client.work()
         except Exception:  # An answer that cannot be parsed must fail the run, not just end a thread.
-            self.record.add("stuck", what=f"{client.name} failed: {traceback.format_exc()}")
+            self.record.stuck(f"{client.name} failed: {traceback.format_exc()}")

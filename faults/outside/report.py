@@ -2,9 +2,11 @@
 import collections
 import itertools
 
+from . import drill_checks, ledger_checks, promises
 from .history import History
-from .promises import CHECKS, tries_while_cut_off
+from .ledger import accounts_in
 
+CHECKS = promises.CHECKS | ledger_checks.CHECKS | drill_checks.CHECKS
 SHOWN = 5
 
 
@@ -18,16 +20,48 @@ def report(entries):
           f"{len(history.refused)} refused and given up")
     print(f"reads: {len(history.reads)} of {sum(len(read['keys']) for read in history.reads)} rows, "
           f"{sum(read['stale'] for read in history.reads)} marked stale")
-    cut_off = collections.Counter(call["status"] for _, call in tries_while_cut_off(history))
+    cut_off = collections.Counter(call["status"] for _, call in promises.tries_while_cut_off(history))
     print(f"writes through cut-off nodes, by status (0 not sent, 1 no answer): {dict(sorted(cut_off.items()))}")
     commits = sorted(batch.acked for batch in history.batches)
     lapses = sorted(((after - before, before) for before, after in itertools.pairwise(commits)), reverse=True)
     print("longest times without a commit:", ", ".join(f"{length:.1f} s from {start:.0f}" for length, start in lapses[:SHOWN]))
+    seen = coverage(history)
     passed = True
     for name, check in CHECKS.items():
         violations = list(check(history))
-        print(f"{name}: " + (f"{len(violations)} VIOLATIONS" if violations else "held"))
+        verdict = f"{len(violations)} VIOLATIONS" if violations else "held" if any(seen.get(name, {"": 1}).values()) else "not tried"
+        print(f"{name}: {verdict}", *(f"[{count} {what}]" for what, count in seen.get(name, {}).items() if verdict != "not tried"))
         for violation in violations[:SHOWN]:
             print("   ", violation)
         passed &= not violations
     return passed
+
+
+def coverage(history):
+    """How much each check had to judge, so that one with nothing to judge does not say that it held."""
+    entries, ledger = history.entries, history.ledger
+    fed = {name for probe in entries["probe"] for name in probe["fed_books"]}
+    drills = collections.Counter(drill["kind"] for drill in entries["drill"])
+    commands = collections.Counter((call["words"][0], call["ok"]) for call in entries["command"])
+    benches = [call["answer"] for call in entries["command"] if call["words"][0] == "bench"]
+    return {
+        "P2": {"updates acknowledged": len(history.updates),
+               "tries by the Redis protocol": sum("connected" in call for call in entries["update"])},
+        "P7": {"tries": sum(1 for _ in promises.tries_while_cut_off(history))},
+        "books": {"reads": len(ledger.audits),
+                  "entries by HTTP": sum(len(book.entries) for name, book in ledger.books.items() if name not in fed),
+                  "from Kafka": sum(len(ledger.books[name].entries) for name in fed)},
+        "fresh books": {"reads not marked stale": sum(not audit["stale"] for audit in ledger.audits)},
+        "dead letters": {"letters": sum(len(letters["causes"]) for letters in entries["letters"])},
+        "deploys": {"changes of jar": sum(a["edition"] != b["edition"] for a, b in itertools.pairwise(entries["deploy"]))},
+        "expiry": {"reads of an expired row at a known batch time": sum(
+            account.count > 0 and streak is None for audit in ledger.audits if audit["epoch"] in ledger.batch_times
+            for rows in audit["books"].values() for account, streak in zip(accounts_in(rows), rows[2]))},
+        "replays": {"accept-replay": commands["accept-replay", True]},
+        "drills": {**drills, "foreign disks": len(entries["foreign"]), "retired": commands["retire", True]},
+        "backups": {"taken": commands["backup", True], "failed and run again": commands["backup", False]},
+        "restores": {"checked": len(entries["restored"]), "failed and run again": commands["restore", False]},
+        "three lost": {f"of {len(history.start['keys'])} rows served {survey['stage']}": str(len(survey["rows"]))
+                       for survey in entries["survey"]},
+        "bench": {rate: round(answer.get(rate, 0)) for answer in benches for rate in ("events_per_s", "reads_per_s", "updates_per_s")},
+    }

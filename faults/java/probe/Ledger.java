@@ -1,0 +1,79 @@
+package probe;
+
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.JobBuilder;
+import io.tidetable.api.Source;
+import io.tidetable.api.Table;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * A book is one stream, with accounts of its own. Its row in {@code books} says how many entries were posted, and so what
+ * every one of its accounts must hold in that epoch. outside/ledger.py is the model.
+ */
+final class Ledger {
+    private static final Duration LIFETIME = Duration.ofMillis(2250);
+
+    /** A throw always fires. The other two fire only in a job that was deployed with {@code traps=on}. */
+    enum Trap { NONE, THROW, HANG, DICE }
+
+    private final boolean trapped;
+    private final Table accounts;
+    private final Table books;
+    private final Table recent;
+    private final IntegerField count;
+    private final IntegerField chain;
+    private final IntegerField time;
+    private final IntegerField streak;
+    private final IntegerField luck;
+    private final IntegerField posted;
+    private final IntegerField recentStreak;
+    private final Edition edition;
+
+    Ledger(JobBuilder job, boolean trapped) {
+        this.trapped = trapped;
+        accounts = job.table("accounts");
+        edition = new Edition(accounts);
+        count = accounts.integer("count");
+        chain = accounts.integer("chain");
+        time = accounts.integer("time");
+        streak = accounts.integer("streak");
+        luck = accounts.integer("luck");
+        books = job.table("books");
+        posted = books.integer("posted");
+        recent = job.table("recent");
+        recent.expireAfter(LIFETIME);
+        recentStreak = recent.integer("streak");
+    }
+
+    void wire(Source source, String name) {
+        var book = source.key("book");
+        var account = source.key("account");
+        var line = source.integer("line");
+        var trap = source.choice("trap", Trap.class);
+
+        var passed = source.keyBy(account).fold("post_" + name, accounts, (entry, row, context) -> {
+            row.add(count, 1);
+            row.set(chain, (row.get(chain) * 31 + entry.get(line)) % 1_000_000_007);
+            // What `recent` must hold, worked out without expiry.
+            boolean lapsed = context.timeMillis() - row.get(time) >= LIFETIME.toMillis();
+            row.set(streak, lapsed ? 1 : row.get(streak) + 1);
+            row.set(time, context.timeMillis());
+            edition.post(row);
+            context.emit(entry);
+            // Last, so that a throw has writes and an emitted record to take back.
+            if (entry.get(trap) == Trap.THROW) {
+                throw new IllegalStateException("trap " + entry.get(book) + " " + entry.get(line) + ";");
+            }
+            if (trapped && entry.get(trap) == Trap.DICE) {
+                row.set(luck, System.nanoTime());
+            }
+            while (trapped && entry.get(trap) == Trap.HANG) {
+                Thread.interrupted();
+                LockSupport.park();
+            }
+        });
+        passed.keyBy(book).fold("sum_" + name, books, (entry, row, context) -> row.add(posted, 1));
+        passed.keyBy(account).fold("touch_" + name, recent, (entry, row, context) -> row.add(recentStreak, 1));
+    }
+}

@@ -1,0 +1,26 @@
+package probe;
+
+import io.tidetable.api.Job;
+import io.tidetable.api.JobBuilder;
+import io.tidetable.api.Source;
+import io.tidetable.api.Table;
+
+/** The job of a fault run: Tidewater, a ledger whose rows can be checked alone, and rows that only fill memory. */
+public final class Probe implements Job {
+    private static final int BALLAST_FLOATS = 65_536;
+
+    @Override
+    public void define(JobBuilder job) {
+        new Tidewater(job).wire();
+
+        Ledger ledger = new Ledger(job, job.parameter("traps", "off").equals("on"));
+        ledger.wire(job.source("entries"), "entries");
+        ledger.wire(job.source("feed"), "feed");
+
+        Source sacks = job.source("sacks");
+        Table ballast = job.table("ballast");
+        ballast.floats("sand", BALLAST_FLOATS);
+        var count = ballast.integer("count");
+        sacks.keyBy(sacks.key("name")).fold("fill", ballast, (sack, row, context) -> row.add(count, 1));
+    }
+}

@@ -1,0 +1,143 @@
+"""What an operator and a bad job do to a cluster. Drills run one after another, while faults strike on a schedule of their own."""
+import itertools
+import json
+import threading
+import time
+
+from .clients import Client, row_path
+from .drill_checks import asks_to_accept, is_at_memory_limit, names_hang
+from .ledger import EDITIONS
+from .record import OK
+
+DRILLS = ("deploy", "backup", "kafka", "hang", "dice", "memory")
+# A sack makes a row of 256 KiB, so this is 2 GiB.
+MOST_SACKS = 8192
+SACKS_A_BATCH = 64
+DICE_SECONDS = 45
+# Lineage that holds dice can fail a replay until a checkpoint covers it.
+DICE_AFTERMATH_COMMITS = 25
+
+
+class Operator(Client):
+    def __init__(self, probe, drills, trapper):
+        super().__init__(probe.recorder, "operator", has_session=False)
+        self.probe, self.drills, self.trapper = probe, drills, trapper
+        self._sacks = 0
+        self._ending = threading.Event()
+
+    def start(self):
+        self._thread, = self.run.spawn(self)
+
+    def stop(self):
+        """Waits until every drill has run once, and the present one has ended."""
+        self._ending.set()
+        self._thread.join()
+
+    def work(self):
+        for deal in itertools.count():
+            for drill in self.random.sample(self.drills, len(self.drills)):
+                if self._ending.wait(self.random.uniform(0.5, 4)) and deal > 0 or self.run.record.is_stuck:
+                    return
+                print(f"{time.monotonic():.1f} {time.strftime('%T')} drill: {drill}", flush=True)
+                t0 = time.monotonic()
+                self.run.record.add("drill", kind=drill, t0=t0, **getattr(self, drill)() or {})
+                self.run.upset = False
+
+    def deploy(self):
+        """Deploys the other jar. Before that, one whose vector has another length must be refused."""
+        other, = set(EDITIONS) - {self.probe.edition}
+        clash = self.probe.commands.run(*self.probe.deploy_words(other, N=self.run.model_size + 1))
+        self.probe.deploy(other)
+        return {"clash_accepted": clash["ok"]}
+
+    def backup(self):
+        self.run.await_("a backup", self.probe.back_up)
+
+    def kafka(self):
+        self.run.upset = True
+        self.probe.broker.kill()
+        self.run.record.add("fault", kind="kill the broker", nodes=[])
+        time.sleep(self.random.uniform(0, 3))
+        self.probe.broker.start()
+        time.sleep(10)
+
+    def hang(self):
+        self.run.upset = True
+        self.probe.deploy(self.probe.edition, traps="on")
+        self.trapper.write(1, "hang")
+        key = f"{self.trapper.book}-{self.trapper.entries[-1].account}"
+        problems = self._problems_once(lambda problems: names_hang(problems, key), self.trapper.send)
+        time.sleep(self.random.uniform(0, 4))
+        self.probe.deploy(self.probe.edition)
+        self.run.await_("the entry that hung, after a mended jar", self.trapper.send)
+        return {"key": key, "problems": problems}
+
+    def dice(self):
+        """Runs code that is not deterministic until a fault makes a node replay it, and then follows the runbook."""
+        def roll():
+            if self.trapper.send():
+                self.trapper.write(40, "dice")
+
+        self.run.upset = True
+        self.probe.deploy(self.probe.edition, traps="on")
+        problems = self._problems_once(asks_to_accept, roll, DICE_SECONDS)
+        self.probe.deploy(self.probe.edition)
+        commits = 0
+
+        def is_calm():
+            nonlocal commits
+            if asks_to_accept(self._problems()):
+                self.probe.commands.run("accept-replay")
+                commits = 0
+            elif self.trapper.send():
+                self.trapper.write(1)
+                commits += 1
+            return commits > DICE_AFTERMATH_COMMITS and self.trapper.send()
+
+        self.run.await_("status to stop asking for accept-replay, and input to commit", is_calm)
+        return {"problems": problems}
+
+    def memory(self):
+        """Makes rows until input is pushed back on. Then reads and deletes them, and the batch that was held must commit."""
+        self.run.upset = True
+        first = self._sacks
+        problems = self._problems_once(is_at_memory_limit, lambda: self._sacks - first < MOST_SACKS and self._send_sacks())
+        made = self._sacks
+        self._send_sacks()
+        self.run.await_("a read at the memory limit", lambda: "epoch" in self._call(f"ballast:{self.run.prefix}{first}")["answer"])
+        self._delete_sacks(first, made)
+        self.run.await_("input, after deletes have freed memory", self._send_sacks)
+        self._delete_sacks(made, self._sacks)
+        return {"problems": problems, "made": made - first}
+
+    def _send_sacks(self):
+        names = (json.dumps({"name": f"{self.run.prefix}{self._sacks + n}"}) for n in range(SACKS_A_BATCH))
+        path = f"/v1/sources/sacks/events?stream={self.run.prefix}&offset={self._sacks}"
+        sent = self.http.call(self.any_node(), path, "\n".join(names), 2.0)["status"] == OK
+        self._sacks += SACKS_A_BATCH if sent else 0
+        return sent
+
+    def _delete_sacks(self, first, end):
+        node = self.any_node()
+
+        def delete(key):
+            nonlocal node
+            deleted = self._call(key, '{"delete": true}', node)["status"] == OK
+            node = node if deleted else self.any_node()
+            return deleted
+
+        all(self.run.await_("a delete at the memory limit", lambda: delete(f"ballast:{self.run.prefix}{n}")) for n in range(first, end))
+
+    def _call(self, key, body=None, node=None):
+        return self.http.call(node or self.any_node(), row_path(key), body, 2.0)
+
+    def _problems(self):
+        return self.http.call(self.any_node(), "/v1/status", timeout=2.0)["answer"].get("problems", [])
+
+    def _problems_once(self, wanted, provoke, seconds=90):
+        """Provokes the cluster until its status has the wanted problem. Returns the last problems seen."""
+        deadline = time.monotonic() + seconds
+        while not wanted(problems := self._problems()) and time.monotonic() < deadline:
+            provoke()
+            time.sleep(0.05)
+        return problems

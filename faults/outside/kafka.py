@@ -1,0 +1,104 @@
+"""A real Kafka broker, and a caller that writes books to it."""
+import base64
+import json
+import queue
+import subprocess
+import threading
+import time
+import uuid
+
+from . import ledger
+from .clients import Client
+from .commands import BUILT
+from .ledger_clients import draw_entry, event_of
+from .record import OK
+
+
+def java(*arguments):
+    jdk = subprocess.check_output([BUILT / "tidetable/bin/find-jdk"], text=True).strip()
+    return [f"{jdk}/bin/java", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1",
+            "-cp", f"{BUILT}/kafka/*:{BUILT}/feeder", *arguments]
+
+
+class Broker:
+    """Has neither TLS nor credentials. Unless `address` is on 127.0.0.1, it listens on every interface."""
+
+    def __init__(self, address, folder):
+        self.address = address
+        folder.mkdir(parents=True)
+        self.log = open(folder / "kafka.log", "a")
+        self._settings = folder / "server.properties"
+        host, _, port = address.rpartition(":")
+        bind, controller = address if host == "127.0.0.1" else f"0.0.0.0:{port}", f"127.0.0.1:{int(port) + 1}"
+        self._settings.write_text("\n".join((
+            "process.roles=broker,controller", "node.id=1", f"controller.quorum.voters=1@{controller}",
+            f"listeners=PLAINTEXT://{bind},CONTROLLER://{controller}", f"advertised.listeners=PLAINTEXT://{address}",
+            "controller.listener.names=CONTROLLER",
+            f"log.dirs={folder / 'data'}", "broker.session.timeout.ms=3000", "broker.heartbeat.interval.ms=500",
+            "offsets.topic.replication.factor=1", "transaction.state.log.replication.factor=1",
+            "transaction.state.log.min.isr=1", "transaction.state.log.num.partitions=1", "log.cleaner.enable=false")))
+        cluster_id = base64.urlsafe_b64encode(b"\0" + uuid.uuid4().bytes[1:]).decode().rstrip("=")
+        subprocess.run(java("kafka.tools.StorageTool", "format", "-t", cluster_id, "-c", self._settings), check=True,
+                       stdout=self.log, stderr=self.log)
+        self.start()
+
+    def start(self):
+        self._process = subprocess.Popen(java("kafka.Kafka", self._settings), stdout=self.log, stderr=self.log)
+
+    def kill(self):
+        self._process.kill()
+        self._process.wait()
+
+
+class Feeder(Client):
+    """Writes one book to each partition, with aborted transactions and malformed values. Records what a consumer then finds."""
+
+    def __init__(self, run, broker, topic, books):
+        super().__init__(run, "feeder")
+        self.books = books
+        self._process = subprocess.Popen(java("Feeder", broker.address, topic, str(len(books))), text=True, bufsize=1,
+                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=broker.log)
+        self._written = self._committed = self._found = 0
+        self._ready = queue.SimpleQueue()
+        threading.Thread(target=self._listen, daemon=True).start()
+        self._await_ready()
+
+    def step(self):
+        count = self.random.randint(1, 30)
+        for _ in range(count):
+            partition = self.random.randrange(len(self.books))
+            entry = draw_entry(self.random, self._written, "malformed" if self.chance(0.005) else None)
+            self._written += 1
+            # The cluster leaves out the field that its source lacks.
+            value = json.dumps(event_of(self.books[partition], entry) | {"entry": entry})
+            print(partition, value[:-1] if entry.trap == "malformed" else value, file=self._process.stdin)
+        aborted = self.chance(0.2)
+        print("abort" if aborted else "commit", file=self._process.stdin)
+        self._await_ready()
+        self._committed += 0 if aborted else count
+        time.sleep(0.2)
+
+    def finish(self):
+        while self._found < self._committed:
+            time.sleep(0.1)
+
+    def kill(self):
+        self._process.kill()
+        self._process.wait()
+
+    def _await_ready(self):
+        if not self._ready.get():
+            raise ChildProcessError("Kafka's producer has exited; see kafka.log")
+
+    def _listen(self):
+        for line in self._process.stdout:
+            if line == "ready\n":
+                self._ready.put(True)
+                continue
+            partition, offset, value = line.rstrip("}\n").split(" ", 2)
+            entry = ledger.Entry(*json.loads(value + "}")["entry"])._replace(offset=int(offset))
+            book = self.books[int(partition)]
+            self.run.record.add("page", book=book, entries=[entry])
+            self.run.record.add("post", book=book, end=entry.offset + 1, status=OK, t1=time.monotonic())
+            self._found += 1
+        self._ready.put(False)

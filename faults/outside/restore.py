@@ -1,0 +1,48 @@
+"""Restores the probe's latest backup into an empty cluster, and records how that cluster ends."""
+import itertools
+import time
+
+from . import ledger, model
+from .clients import keys_body
+from .connections import Http
+from .ledger_clients import post
+from .record import OK
+
+ENTRIES_A_REQUEST = 20_000
+
+
+class Restore:
+    def __init__(self, probe, access, commands):
+        self.probe, self.recorder, self.commands = probe, probe.recorder, commands
+        self._http = Http(access)
+        self._nodes = itertools.cycle(access.nodes)
+        self._backup = None
+
+    def load(self):
+        """Runs the command again whenever a fault interrupts it."""
+        backup = self.probe.backup
+        if self.recorder.await_("a restore", lambda: self.commands.run("restore", backup)["ok"]):
+            self._backup = backup
+
+    def finish(self):
+        """Call this once the first cluster's callers have stopped. Every book is sent again from its start, and Kafka goes on."""
+        if not self._backup:
+            self.recorder.record.stuck("no backup was restored")
+            return
+        for keeper in self.probe.keepers:
+            for start in range(0, len(keeper.entries), ENTRIES_A_REQUEST):
+                entries = keeper.entries[start:start + ENTRIES_A_REQUEST]
+                self.recorder.await_("a resend to the restored cluster",
+                                     lambda: post(self._http, next(self._nodes), keeper.book, entries, 12.0)["status"] == OK)
+        time.sleep(2)
+        self.recorder.await_("a fresh read of the restored cluster", self._read)
+
+    def _read(self):
+        keys = self.recorder.keys + [key for book in self.probe.books for key in ledger.keys_of(book)]
+        answer = self._http.call(next(self._nodes), "/v1/read", keys_body(keys))["answer"]
+        if answer.get("stale", True):
+            return False
+        rows = dict(zip(keys, answer["rows"], strict=True))
+        self.recorder.record.add("restored", backup=self._backup.name, rows=[model.packed(key, rows[key]) for key in self.recorder.keys],
+                                 books=ledger.packed(self.probe.books, rows.get), causes=self.probe.dead_letters(self.commands) or [])
+        return True
