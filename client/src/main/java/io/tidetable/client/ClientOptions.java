@@ -36,7 +36,7 @@ public record ClientOptions(
     }
 
     public static ClientOptions of(List<String> addresses) {
-        return new ClientOptions(addresses, Credentials.NONE, null, Duration.ofSeconds(10), Duration.ofMillis(2), null);
+        return new ClientOptions(addresses, Credentials.NONE, null, Duration.ofSeconds(10), Duration.ofMillis(5), null);
     }
 
     public ClientOptions withCredentials(String account, String secret) {

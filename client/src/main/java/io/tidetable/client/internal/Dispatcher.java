@@ -37,9 +37,10 @@ final class Dispatcher {
     Dispatcher(ClientOptions options, ClientOptions.Network network) {
         this.options = options;
         loop = network.loops().next();
-        links = new Links(options, loop, network.channelType());
+        Packets packets = new Packets(loop);
+        links = new Links(options, loop, packets, network.channelType());
         view = new ClusterView(options.addresses());
-        outbox = new Outbox(loop, options.gather());
+        outbox = new Outbox(loop, packets, options.gather(), links::pointNodes);
     }
 
     static RefusedException closedRefusal() {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to one node, used once. Requests wait until the hello is answered, so one that is lost before then
- * is known not to have arrived. What is sent in one turn of the event loop leaves in one write.
+ * is known not to have arrived. {@link Packets} says when they leave.
  */
 final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -39,6 +39,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private final String address;
     private final ClientOptions options;
     private final EventLoop loop;
+    private final Packets packets;
     private final LongObjectHashMap<Pending> pending = new LongObjectHashMap<>();
     private final List<Pending> unwritten = new ArrayList<>();
     private @Nullable Channel channel;
@@ -50,7 +51,8 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private long unansweredSince;
     private long lastId = HELLO_ID;
 
-    Link(String address, ClientOptions options, EventLoop loop) {
+    Link(String address, ClientOptions options, EventLoop loop, Packets packets) {
+        this.packets = packets;
         this.address = address;
         this.options = options;
         this.loop = loop;
@@ -212,14 +214,13 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private ByteBuf buffer() {
-        if (out == null) {
-            out = Objects.requireNonNull(channel).alloc().ioBuffer(512);
-            loop.execute(this::flush);
-        }
+        boolean first = out == null;
+        if (out == null) out = Objects.requireNonNull(channel).alloc().ioBuffer(512);
+        packets.written(this, first);
         return out;
     }
 
-    private void flush() {
+    void flush() {
         if (out == null || channel == null) return;
         ByteBuf full = out;
         out = null;

@@ -22,13 +22,15 @@ final class Links {
 
     private final ClientOptions options;
     private final EventLoop loop;
+    private final Packets packets;
     private final Class<? extends SocketChannel> channelType;
     private final List<Map<String, Link>> lanes = List.of(new HashMap<>(), new HashMap<>());
     private final Map<String, Long> suspectedAt = new HashMap<>();
 
-    Links(ClientOptions options, EventLoop loop, Class<? extends SocketChannel> channelType) {
+    Links(ClientOptions options, EventLoop loop, Packets packets, Class<? extends SocketChannel> channelType) {
         this.options = options;
         this.loop = loop;
+        this.packets = packets;
         this.channelType = channelType;
     }
 
@@ -36,11 +38,16 @@ final class Links {
         Map<String, Link> links = lanes.get(lane.ordinal());
         Link link = links.get(address);
         if (link == null || (link.failed() && now - link.failedNanos() > RECONNECT_NANOS)) {
-            link = new Link(address, options, loop);
+            link = new Link(address, options, loop, packets);
             links.put(address, link);
             link.connect(channelType);
         }
         return link;
+    }
+
+    /** How many nodes have been sent point requests. */
+    int pointNodes() {
+        return lanes.get(Lane.POINT.ordinal()).size();
     }
 
     void suspect(String address, long now) {

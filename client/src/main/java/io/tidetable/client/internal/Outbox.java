@@ -4,36 +4,53 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntSupplier;
 
 /**
- * Hands calls from any thread to the event loop. A packet costs a node far more than a request does, so patient calls
- * that follow closely on the last hand-over wait for the next one. Any other call takes those with it at once.
+ * Hands calls from any thread to the event loop. A packet costs a node far more than a request does, so a stream of
+ * patient calls is taken in steps, and a node's share of it waits for company if that is likely to come. Any other call
+ * takes all with it at once.
  */
 final class Outbox {
+    /** The steps in a gathering period. */
+    private static final int STEPS = 5;
+
+    /** A stream has ended after this many steps without a call. Its callers may be waiting for their answers. */
+    private static final int QUIET_STEPS = 2;
+
     private final EventLoop loop;
-    private final long gatherNanos;
+    private final Packets packets;
+    private final IntSupplier nodes;
+    private final long stepNanos;
     private final Queue<Call<?>> calls = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean drainQueued = new AtomicBoolean();
-    private final AtomicBoolean timerSet = new AtomicBoolean();
-
+    private final AtomicBoolean stepping = new AtomicBoolean();
     private volatile long drainedNanos;
+    private double callsPerStep;
+    private int drained;
 
-    Outbox(EventLoop loop, Duration gather) {
+    /** @param nodes over how many nodes the calls are spread */
+    Outbox(EventLoop loop, Packets packets, Duration gather, IntSupplier nodes) {
         this.loop = loop;
-        this.gatherNanos = gather.toNanos();
-        this.drainedNanos = System.nanoTime() - gatherNanos;
+        this.packets = packets;
+        this.nodes = nodes;
+        stepNanos = gather.toNanos() / STEPS;
+        drainedNanos = System.nanoTime() - gather.toNanos();
     }
 
     /** @throws RejectedExecutionException if the event loop has ended */
     void add(Call<?> call, boolean patient, long now) {
         calls.add(call);
-        long holdNanos = patient ? drainedNanos + gatherNanos - now : 0;
-        if (holdNanos <= 0) {
-            if (drainQueued.compareAndSet(false, true)) loop.execute(() -> drain(drainQueued));
-        } else if (timerSet.compareAndSet(false, true)) {
-            var unused = loop.schedule(() -> drain(timerSet), holdNanos, TimeUnit.NANOSECONDS);
+        if (patient && stepNanos > 0 && (stepping.get() || !quiet(now))) {
+            startStepping();
+        } else if (drainQueued.compareAndSet(false, true)) {
+            loop.execute(() -> {
+                drainQueued.set(false);
+                drain();
+            });
         }
     }
 
@@ -42,11 +59,35 @@ final class Outbox {
         if (calls.isEmpty()) return;
         long now = System.nanoTime();
         drainedNanos = now;
-        for (Call<?> call; (call = calls.poll()) != null; ) call.attempt(now);
+        for (Call<?> call; (call = calls.poll()) != null; drained++) call.attempt(now);
     }
 
-    private void drain(AtomicBoolean cause) {
-        cause.set(false);
-        drain();
+    private boolean quiet(long now) {
+        return now - drainedNanos > (QUIET_STEPS - 0.5) * stepNanos;
+    }
+
+    private void startStepping() {
+        if (!stepping.get() && stepping.compareAndSet(false, true)) stepLater();
+    }
+
+    /** Steps keep to the clock, so that clients which share a loop share its wake-ups. */
+    private void stepLater() {
+        var unused = loop.schedule(
+                this::step, stepNanos - Math.floorMod(System.nanoTime(), stepNanos), TimeUnit.NANOSECONDS);
+    }
+
+    private void step() {
+        drained = 0;
+        packets.hold(this::drain);
+        callsPerStep += (drained - callsPerStep) / 16;
+        boolean ended = quiet(System.nanoTime());
+        boolean companyLikely = callsPerStep * STEPS >= nodes.getAsInt();
+        packets.sendHeldFor(companyLikely && !ended ? STEPS - 1 : 0);
+        if (!ended) {
+            stepLater();
+            return;
+        }
+        stepping.set(false);
+        if (!calls.isEmpty()) startStepping();
     }
 }
