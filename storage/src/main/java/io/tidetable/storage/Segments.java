@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Segments {
     private final Folder folder;
     private final String prefix;
+    private final double mostGrowth;
     private final List<Segment> sealed = new ArrayList<>();
     private final Deque<Segment> spares = new ArrayDeque<>();
     private @Nullable Segment active;
@@ -29,6 +30,7 @@ final class Segments {
     Segments(Folder folder, PieceId.Kind kind) {
         this.folder = folder;
         this.prefix = Segment.prefix(kind);
+        mostGrowth = kind == PieceId.Kind.LINEAGE ? 2.1 : 1.75;
     }
 
     /** The files on disk, oldest first and not yet opened. None is appended to again, since its tail may be torn. */
@@ -84,8 +86,8 @@ final class Segments {
     }
 
     /**
-     * The emptiest file, if sealed files take over 1.75 times their live bytes. Lineage that dies evenly settles at twice
-     * by itself, so this copies only a small tail of it, and whatever outlives its neighbours.
+     * The emptiest file, if sealed files take too many times their live bytes. Lineage dies evenly and settles at twice by
+     * itself, so only what outlives its neighbours is copied.
      */
     @Nullable
     Segment toCompact() {
@@ -93,10 +95,10 @@ final class Segments {
         Segment emptiest = null;
         for (Segment segment : sealed) {
             sealedLiveBytes += segment.liveBytes;
-            if (segment.dense || segment.liveBytes == 0 || fill(segment) > 4.0 / 7) continue;
+            if (segment.dense || segment.liveBytes == 0 || fill(segment) > 1 / mostGrowth) continue;
             if (emptiest == null || fill(segment) < fill(emptiest)) emptiest = segment;
         }
-        return diskBytes(sealed) > sealedLiveBytes * 7 / 4 + fileBytes() ? emptiest : null;
+        return diskBytes(sealed) > sealedLiveBytes * mostGrowth + fileBytes() ? emptiest : null;
     }
 
     /** As of the last {@link #tidy}. Any thread. */
