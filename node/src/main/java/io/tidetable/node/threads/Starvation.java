@@ -2,27 +2,41 @@ package io.tidetable.node.threads;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Notices when yielding workers get next to no processor, as on a machine that is busy with other things or flooded with
- * reads. Yielding then protects nothing: epochs are late, and reads turn stale. Any thread.
+ * Says when workers must stop yielding: on a machine that is busy with other things or flooded with reads, they would get
+ * next to no processor. Yielding then protects nothing: epochs are late, reads turn stale, and each pause of the JVM lasts
+ * until a starved worker has had its turn. Any thread.
  */
 final class Starvation {
     private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-    /** A worker of low priority gets a tenth of a core that one other thread wants all the time. */
+    /** Workers that share their cores with a few others of their kind still get more than this. */
     private static final int LEAST_SHARE_INVERSE = 8;
 
     private static final long RELIEF_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Below this, a core that yielding workers can have is rare. */
+    private static final double LEAST_HEADROOM = 0.2;
+
+    /** The relief crew's own time counts against the headroom, so little of it is enough to try yielding again. */
+    private static final double LEAST_HEADROOM_IN_RELIEF = 0.1;
+
     private final LongSupplier clock;
+    private final DoubleSupplier headroom;
     private final AtomicLong elapsedNanos = new AtomicLong();
     private final AtomicLong processorNanos = new AtomicLong();
+    private final AtomicLong sampledNanos;
     private volatile long reliefEndNanos;
+    private volatile boolean crowded;
 
-    Starvation(LongSupplier clock) {
+    /** @param headroom the share of the cores left by normal threads since it was last asked */
+    Starvation(LongSupplier clock, DoubleSupplier headroom) {
         this.clock = clock;
+        this.headroom = headroom;
         reliefEndNanos = clock.getAsLong();
+        sampledNanos = new AtomicLong(reliefEndNanos);
     }
 
     /** Counts one task of a yielding worker. */
@@ -36,6 +50,10 @@ final class Starvation {
 
     /** Whether workers should compete as equals for now. */
     boolean needsRelief() {
-        return clock.getAsLong() - reliefEndNanos < 0;
+        long now = clock.getAsLong();
+        long sampled = sampledNanos.get();
+        if (now - sampled >= SAMPLE_NANOS && sampledNanos.compareAndSet(sampled, now))
+            crowded = headroom.getAsDouble() < (crowded ? LEAST_HEADROOM_IN_RELIEF : LEAST_HEADROOM);
+        return crowded || now - reliefEndNanos < 0;
     }
 }

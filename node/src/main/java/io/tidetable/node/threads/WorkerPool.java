@@ -33,13 +33,14 @@ public final class WorkerPool implements Workers {
     private final Semaphore forYielding = new Semaphore(0);
 
     private final Semaphore forRelief = new Semaphore(0);
-    private final Starvation starvation = new Starvation(System::nanoTime);
+    private final Starvation starvation;
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean stopped;
 
     public WorkerPool(ProtocolThread host, int count, WorkerPriority priority) {
         this.host = host;
         this.count = count;
+        starvation = new Starvation(System::nanoTime, priority.headroom());
         Thread.Builder yielding = Thread.ofPlatform().name("worker-", 1).daemon();
         Thread.Builder relief = Thread.ofPlatform().name("relief-", 1).daemon();
         for (int i = 0; i < count; i++) {

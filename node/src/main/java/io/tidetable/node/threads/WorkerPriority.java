@@ -7,6 +7,8 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+import java.util.function.DoubleSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,22 +22,28 @@ public enum WorkerPriority {
     IDLE;
 
     private static final Logger LOG = LoggerFactory.getLogger(WorkerPriority.class);
+    private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
     private static final int THIS_THREAD = 0;
     private static final int PRIO_PROCESS = 0;
     private static final int SCHED_IDLE = 5;
     private static final int NICE = 10;
 
     void applyToThisThread() throws Throwable {
-        if (this == NORMAL || !System.getProperty("os.name").equals("Linux")) return;
-        int result;
-        try (Arena arena = Arena.ofConfined()) {
-            result = this == LOW
-                    ? (int) libc("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
-                            .invokeExact(PRIO_PROCESS, THIS_THREAD, NICE)
-                    : (int) libc("sched_setscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS))
-                            .invokeExact(THIS_THREAD, SCHED_IDLE, arena.allocate(JAVA_INT));
+        if (this == NORMAL || !LINUX) return;
+        int result = (int) libc("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
+                .invokeExact(PRIO_PROCESS, THIS_THREAD, NICE);
+        if (this == IDLE) {
+            try (Arena arena = Arena.ofConfined()) {
+                result |= (int) libc("sched_setscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS))
+                        .invokeExact(THIS_THREAD, SCHED_IDLE, arena.allocate(JAVA_INT));
+            }
         }
         if (result != 0) LOG.warn("the system refused to lower a worker's priority; reads may wait behind batches");
+    }
+
+    /** The share of the cores that such workers could have had since it was last asked. */
+    DoubleSupplier headroom() {
+        return this == IDLE && LINUX ? new Headroom(Path.of("/proc"))::share : () -> 1;
     }
 
     private static MethodHandle libc(String name, FunctionDescriptor signature) {

@@ -10,12 +10,23 @@ class StarvationTest {
     private static final long MILLI = 1_000_000;
 
     private final AtomicLong now = new AtomicLong();
-    private final Starvation starvation = new Starvation(now::get);
+    private double headroom = 1;
+    private final Starvation starvation = new Starvation(now::get, () -> headroom);
 
     @Test
     void workersThatShareTheirCoresGoOnYielding() {
         for (int i = 0; i < 1000; i++) starvation.record(5 * MILLI, MILLI);
         starvation.record(20 * MILLI, 0);
+        assertThat(starvation.needsRelief()).isFalse();
+    }
+
+    @Test
+    void workersStopYieldingOnCrowdedCoresBeforeTheyStarve() {
+        headroom = 0.05;
+        now.addAndGet(1000 * MILLI);
+        assertThat(starvation.needsRelief()).isTrue();
+        headroom = 0.5;
+        now.addAndGet(1000 * MILLI);
         assertThat(starvation.needsRelief()).isFalse();
     }
 
