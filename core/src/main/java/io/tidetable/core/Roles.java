@@ -168,7 +168,7 @@ final class Roles {
             case ToRunner message -> {
                 if (envelope.generation() == context.state().generation()) run(from, message);
             }
-            case ToLog.ToCopy message -> copies.receive(from, message);
+            case ToLog.ToCopy message -> copies.receive(from, envelope.generation(), message);
             case ToLog.Synced synced -> groupCommit.synced(from, synced);
             case ToLog.Fenced fenced -> logs.fenced(from, fenced);
             case ToLog.Started started -> logs.started(from, started);

@@ -8,7 +8,7 @@ import java.time.Duration;
  * @param suspectAfter silence after which the controller expels a node
  * @param stallAfter how long a link or disk may make no progress, or a disk stay slow, before a node is set aside; also how
  *     long repairs give way to a recovery
- * @param updateLinger the least time between two group commits of updates
+ * @param updateLinger the time between two group commits of a busy stream of updates
  * @param rangeBytes input gathered for one read task
  * @param epochBytes input that one node offers to one epoch
  * @param backlogBytes uncommitted input that one node holds before it pushes back
@@ -41,7 +41,7 @@ public record Tuning(
     public static final Tuning DEFAULTS = new Tuning(
             Duration.ofMillis(1500),
             Duration.ofSeconds(3),
-            Duration.ofMillis(2),
+            Duration.ofMillis(6),
             1 << 20,
             48L << 20,
             128L << 20,

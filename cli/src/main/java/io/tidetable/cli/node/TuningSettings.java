@@ -26,7 +26,7 @@ final class TuningSettings {
             names = "--update-linger",
             paramLabel = "TIME",
             converter = Units.TimeOrZero.class,
-            description = "The least time between two group commits of updates.")
+            description = "The time between two group commits of a busy stream of updates.")
     Duration updateLinger = DEFAULTS.updateLinger();
 
     @Option(

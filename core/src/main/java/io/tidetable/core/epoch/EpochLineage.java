@@ -2,6 +2,7 @@ package io.tidetable.core.epoch;
 
 import io.tidetable.core.history.Lineage;
 import io.tidetable.core.history.Replica;
+import io.tidetable.core.history.RequestLedger;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Piece;
@@ -20,7 +21,7 @@ record EpochLineage(CommittedEpoch epoch, int jobVersion, Map<Integer, List<LogE
     record Change(Replica replica, long term, long head, EpochRun.Outcome outcome) {}
 
     /** @param busyNanos what replaying it is likely to take */
-    record Written(Replica replica, Piece piece, List<LogEntry> updates, long busyNanos) {}
+    record Written(Replica replica, Piece piece, RequestLedger.Applied updates, long busyNanos) {}
 
     List<Written> write(List<Change> changes) {
         double nanosPerRecord = nanosPerRecord(changes);
@@ -33,7 +34,10 @@ record EpochLineage(CommittedEpoch epoch, int jobVersion, Map<Integer, List<LogE
             Piece piece = new Lineage(jobVersion, epoch.timeMillis(), applied, outcome.digests())
                     .toPiece(id, outcome.inputs());
             written.add(new Written(
-                    change.replica, piece, applied, PIECE_NANOS + (long) (nanosPerRecord * (outcome.records() + 1))));
+                    change.replica,
+                    piece,
+                    RequestLedger.Applied.of(applied),
+                    PIECE_NANOS + (long) (nanosPerRecord * (outcome.records() + 1))));
         }
         return written;
     }

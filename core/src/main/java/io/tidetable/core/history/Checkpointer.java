@@ -22,6 +22,8 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Checkpointer {
     private static final int MOST_WRITING = 4;
+    private static final double FULL_PACE_PRESSURE = 3;
+    private static final double LEAST_PACE = 1.0 / 8;
 
     private static final class Job {
         final Replica replica;
@@ -29,6 +31,7 @@ public final class Checkpointer {
         final CheckpointWriter writer;
         final ReplayDebt.Amount covered;
         long bytes;
+        boolean urgent;
         boolean written;
 
         Job(Replica replica, Decision.Checkpoint checkpoint, long since) {
@@ -46,6 +49,9 @@ public final class Checkpointer {
     private final Map<Integer, Job> jobs = new LinkedHashMap<>();
     private long toldTakeover;
     private long paceNanos;
+    /** The replay debt, as a multiple of its limit. */
+    private double pressure;
+
     private long settledNanos;
     private long written;
     private long writtenBytes;
@@ -131,6 +137,8 @@ public final class Checkpointer {
             if (costliest == null || replica.debt.nanos() > costliest.debt.nanos()) costliest = replica;
             if (largest == null || replica.debt.bytes() > largest.debt.bytes()) largest = replica;
         }
+        pressure = Math.max(
+                (double) nanos / Math.max(1, tuning.replayDebt().toNanos()), (double) bytes / tuning.lineageBytes());
         if (nanos > tuning.replayDebt().toNanos()) return Optional.ofNullable(costliest);
         return Optional.ofNullable(bytes > tuning.lineageBytes() ? largest : aged);
     }
@@ -155,6 +163,7 @@ public final class Checkpointer {
                 replica,
                 new Decision.Checkpoint(partition, placement.assigned().term(), epoch, base),
                 base ? 0 : replica.deltaFrom);
+        job.urgent = replica.diverged || !placement.fullyCopied();
         jobs.put(partition, job);
         if (base) replica.deltaFrom = replica.head;
         writeNext(job);
@@ -170,13 +179,22 @@ public final class Checkpointer {
             writtenBytes += piece.bytes();
             long now = context.now();
             long sendAt = Math.max(paceNanos, now);
-            paceNanos = sendAt + (long) (1e9 * piece.bytes() / context.tuning().bulkBytesPerSecond());
+            paceNanos = sendAt + (long) (1e9 * piece.bytes() / bytesPerSecond(job));
             context.host().after(sendAt - now, () -> {
                 if (current(job))
                     keeper.replicate(
                             List.of(piece), () -> stored(job, piece.id().last()));
             });
         });
+    }
+
+    /**
+     * Updates wait for the disk behind a checkpoint, and a later checkpoint covers more lineage for the same bytes. So only
+     * a repair, or a debt far over its limit, gets the full pace.
+     */
+    private double bytesPerSecond(Job job) {
+        double haste = job.urgent ? 1 : Math.clamp((pressure - 1) / (FULL_PACE_PRESSURE - 1), 0, 1);
+        return context.tuning().bulkBytesPerSecond() * Math.max(LEAST_PACE, haste * haste);
     }
 
     private void stored(Job job, boolean last) {

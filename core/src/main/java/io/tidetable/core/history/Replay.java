@@ -41,7 +41,7 @@ record Replay(Replica replica, Catalog catalog, Map<Integer, Program> programs, 
         var task = new Program.Task(
                 replica.rows, lineage.updates().stream().map(LogEntry::body).toList());
         List<Long> digests = program.replay(epoch, lineage.timeMillis(), task, Lineage.inputs(piece));
-        lineage.updates().forEach(replica.ledger::add);
+        replica.ledger.add(RequestLedger.Applied.of(lineage.updates()));
         replica.ledger.expire(epoch);
         for (int table = 0; table < lineage.digests().size(); table++) {
             if (!lineage.digests().get(table).equals(digests.get(table))) {

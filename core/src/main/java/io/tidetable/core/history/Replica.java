@@ -1,8 +1,6 @@
 package io.tidetable.core.history;
 
-import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.port.Rows;
-import java.util.List;
 
 /**
  * One partition in this node's memory, as its owner or as an heir that is warming up.
@@ -70,9 +68,9 @@ public final class Replica {
     }
 
     /** Call when an epoch that changed this partition has committed. */
-    public void committed(long epoch, List<LogEntry> updates, long busyNanos, long lineageBytes, long now) {
+    public void committed(long epoch, RequestLedger.Applied updates, long busyNanos, long lineageBytes, long now) {
         head = epoch;
-        updates.forEach(ledger::add);
+        ledger.add(updates);
         debt.add(busyNanos, lineageBytes, now);
     }
 }

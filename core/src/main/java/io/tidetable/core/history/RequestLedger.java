@@ -4,6 +4,7 @@ import io.tidetable.core.message.LogEntry;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,24 +46,29 @@ public final class RequestLedger {
         return Partitioning.hash(body, 0, body.length);
     }
 
-    public void add(LogEntry entry) {
-        add(new long[] {
-            entry.requestHigh(),
-            entry.requestLow(),
-            bodyHash(entry.body()),
-            entry.stamp(),
-            entry.position(),
-            entry.expires()
-        });
+    /** Updates in the ledger's own form. Any thread may make it, and adding it is quick. */
+    public record Applied(long[] entries) {
+        public static Applied of(List<LogEntry> updates) {
+            LongBuffer out = LongBuffer.allocate(updates.size() * WIDTH);
+            for (LogEntry entry : updates) {
+                out.put(entry.requestHigh()).put(entry.requestLow()).put(bodyHash(entry.body()));
+                out.put(entry.stamp()).put(entry.position()).put(entry.expires());
+            }
+            return new Applied(out.array());
+        }
     }
 
-    private void add(long[] entry) {
+    public void add(Applied applied) {
+        for (int at = 0; at < applied.entries.length; at += WIDTH) add(applied.entries, at);
+    }
+
+    private void add(long[] source, int at) {
         Page page = pages.isEmpty() ? null : pages.getLast();
-        if (page == null || page.count == PAGE_ENTRIES || entry[STAMP] >= page.entries[STAMP] + PAGE_EPOCHS) {
+        if (page == null || page.count == PAGE_ENTRIES || source[at + STAMP] >= page.entries[STAMP] + PAGE_EPOCHS) {
             page = new Page();
             pages.add(page);
         }
-        page.add(entry);
+        page.add(source, at);
     }
 
     /** @param leastExpiry the id cannot have been logged with an earlier expiry, so older pages are passed over */
@@ -84,8 +90,9 @@ public final class RequestLedger {
     }
 
     void restore(byte[] encoded) {
-        long[] entry = new long[WIDTH];
-        for (var in = ByteBuffer.wrap(encoded).asLongBuffer(); in.hasRemaining(); add(entry)) in.get(entry);
+        long[] entries = new long[encoded.length / Long.BYTES];
+        ByteBuffer.wrap(encoded).asLongBuffer().get(entries);
+        add(new Applied(entries));
     }
 
     private static final class Page {
@@ -96,15 +103,15 @@ public final class RequestLedger {
         int count;
         long expires;
 
-        void add(long[] entry) {
+        void add(long[] source, int at) {
             if (count * WIDTH == entries.length) {
                 entries = Arrays.copyOf(entries, 2 * entries.length);
                 index = new char[2 * index.length];
                 for (int number = 0; number < count; number++) link(number);
             }
-            System.arraycopy(entry, 0, entries, count * WIDTH, WIDTH);
+            System.arraycopy(source, at, entries, count * WIDTH, WIDTH);
             link(count++);
-            expires = Math.max(expires, entry[EXPIRES]);
+            expires = Math.max(expires, source[at + EXPIRES]);
         }
 
         private void link(int number) {

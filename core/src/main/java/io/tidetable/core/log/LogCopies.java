@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's copies of update logs, as a member of trios, its own included. A copy holds only the entries that no
  * committed epoch is known to hold, since lineage keeps the rest.
+ *
+ * <p>Appends go to the journal as they came, and nearly all are committed before anyone asks for them. So they are sorted
+ * into their segments only on demand. A segment's end may then trail its log's, but only by committed entries.
  */
 public final class LogCopies {
     private record SegmentId(int partition, long term) {}
@@ -46,12 +49,16 @@ public final class LogCopies {
         }
     }
 
+    private static final ToLog.Synced NONE_FENCED = new ToLog.Synced(List.of());
+
     private final Context context;
     private final ClusterState state;
     private final Journal journal;
+    private final JournalGate gate;
     private final IntPredicate holdsWhole;
     private final DiskWatch disk;
     private final Map<SegmentId, Segment> segments = new LinkedHashMap<>();
+    private final List<ToLog.Append> unsorted = new ArrayList<>();
     private long trimmedFor = -1;
     private @Nullable Layout droppedFor;
 
@@ -61,6 +68,7 @@ public final class LogCopies {
         this.holdsWhole = holdsWhole;
         state = context.state();
         journal = context.ports().journal();
+        gate = new JournalGate(context);
         disk = new DiskWatch(context);
         // R12: these segments get no more appends, which are addressed to the incarnation that began them.
         journal.recover().forEach(record -> take(JournalRecord.CODEC.decode(record)));
@@ -80,9 +88,25 @@ public final class LogCopies {
         }
     }
 
-    public void receive(Peer from, ToLog.ToCopy message) {
+    public static List<ToLog.Appended> entriesOf(ToLog.Append append) {
+        return ((JournalRecord.Entries) JournalRecord.CODEC.decode(append.record())).entries();
+    }
+
+    private void sort() {
+        unsorted.forEach(append -> take(JournalRecord.CODEC.decode(append.record())));
+        unsorted.clear();
+    }
+
+    /** @param generation the sender's, which every new term raises */
+    public void receive(Peer from, long generation, ToLog.ToCopy message) {
+        if (message instanceof ToLog.Append append && generation == state.generation()) {
+            unsorted.add(append);
+            write(append.record(), from, NONE_FENCED);
+            return;
+        }
+        sort();
         switch (message) {
-            case ToLog.Append append -> append(from, append.entries());
+            case ToLog.Append append -> append(from, entriesOf(append));
             case ToLog.Start start -> start(from, start.segments());
             case ToLog.Fence fence -> fence(from, fence.takeovers());
         }
@@ -119,8 +143,11 @@ public final class LogCopies {
 
     private void write(JournalRecord record, Peer owner, ToLog.ToOwner answer) {
         take(record);
-        journal.append(
-                JournalRecord.CODEC.encode(record), disk.watching(() -> context.send(owner, Lane.PROMPT, answer)));
+        write(JournalRecord.CODEC.encode(record), owner, answer);
+    }
+
+    private void write(byte[] record, Peer owner, ToLog.ToOwner answer) {
+        gate.append(owner, record, disk.watching(() -> context.send(owner, Lane.PROMPT, answer)));
     }
 
     /** R12: the answer covers every append accepted, synced yet or not. */
@@ -140,6 +167,7 @@ public final class LogCopies {
     public void reconcile() {
         if (droppedFor != state.layout()) {
             droppedFor = state.layout();
+            sort();
             segments.keySet()
                     .removeIf(id ->
                             id.term < state.placement(id.partition).active().term());
@@ -147,16 +175,17 @@ public final class LogCopies {
         long committed = state.committed();
         if (trimmedFor == committed) return;
         trimmedFor = committed;
+        unsorted.removeIf(append -> append.newestStamp() <= committed);
+        if (!journal.wantsSnapshot() || state.spares(context.self().name())) return;
+        // Just after a commit the tails are at their shortest.
+        sort();
         for (Segment segment : segments.values()) {
             while (!segment.entries.isEmpty() && segment.entries.getFirst().stamp() <= committed)
                 segment.entries.removeFirst();
         }
-        // Just after a commit the tails are at their shortest.
-        if (journal.wantsSnapshot() && !state.spares(context.self().name())) {
-            journal.snapshot(JournalRecord.CODEC.encode(new JournalRecord.Segments(segments.entrySet().stream()
-                    .map(e -> e.getValue().tail(e.getKey()))
-                    .toList())));
-        }
+        gate.snapshot(JournalRecord.CODEC.encode(new JournalRecord.Segments(segments.entrySet().stream()
+                .map(e -> e.getValue().tail(e.getKey()))
+                .toList())));
     }
 
     public boolean diskStalled() {

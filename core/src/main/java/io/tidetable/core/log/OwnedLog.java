@@ -6,11 +6,11 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Placement;
 import io.tidetable.core.state.Trio;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -39,13 +39,16 @@ final class OwnedLog {
     private static final int POSITION_BITS = 36;
 
     final int partition;
-    final Map<PendingUpdate.RequestId, PendingUpdate> pending = new LinkedHashMap<>();
+    final Deque<PendingUpdate> pending = new ArrayDeque<>();
     final Set<Peer> asked = new HashSet<>();
     private final Set<String> answered = new HashSet<>();
     private final List<String> whole = new ArrayList<>();
     private @Nullable Tail longest;
     private int started;
     Trio trio;
+    /** The trio's, once an update has been sent to it. */
+    GroupCommit.Outlet[] outlets = {};
+
     Phase phase;
 
     /** The segment whose tail {@link #pending} is, or is to be. */
@@ -63,6 +66,7 @@ final class OwnedLog {
     /** Goes on under a new term of the same owner. Its own entries hold all that any member has. */
     void renew(Trio next) {
         trio = next;
+        outlets = new GroupCommit.Outlet[0];
         phase = Phase.LOADING;
         started = 0;
         whole.clear();
@@ -99,7 +103,7 @@ final class OwnedLog {
                 partition,
                 trio.term(),
                 nextPosition,
-                pending.values().stream().map(update -> update.entry).toList());
+                pending.stream().map(update -> update.entry).toList());
     }
 
     /** Returns whether that was the last of the three. */

@@ -12,8 +12,8 @@ import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Layout;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Placement;
+import io.tidetable.wire.Request;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +30,7 @@ public final class OwnedLogs {
     private final @Nullable OwnedLog[] logs;
     private final Set<OwnedLog> inactive = new LinkedHashSet<>();
     private final Set<OwnedLog> nonEmpty = new LinkedHashSet<>();
+    private final PendingIds ids = new PendingIds();
     private @Nullable Layout seen;
     private long toldTakeover;
     private long pendingBytes;
@@ -49,6 +50,7 @@ public final class OwnedLogs {
             for (int partition = 0; partition < logs.length; partition++) follow(partition, state.placement(partition));
         }
         nonEmpty.removeIf(this::dropCommitted);
+        ids.forgetUpTo(state.committed());
         advance();
         if (toldTakeover != state.takeovers()) {
             toldTakeover = state.takeovers();
@@ -66,7 +68,7 @@ public final class OwnedLogs {
                 && placement.active().term() == log.trio.term()) {
             log.phase = OwnedLog.Phase.ACTIVE;
             log.source = log.trio;
-            log.pending.values().forEach(PendingUpdate::save);
+            log.pending.forEach(PendingUpdate::save);
             inactive.remove(log);
         }
         if (log != null && log.trio.term() == placement.assigned().term()) return;
@@ -84,9 +86,10 @@ public final class OwnedLogs {
     }
 
     private void abandon(OwnedLog log) {
-        for (PendingUpdate update : log.pending.values()) {
+        for (PendingUpdate update : log.pending) {
             update.abandon();
-            pendingBytes -= update.entry.weight();
+            ids.remove(update);
+            pendingBytes -= update.weight;
         }
         inactive.remove(log);
         nonEmpty.remove(log);
@@ -94,14 +97,12 @@ public final class OwnedLogs {
 
     /** An update that its epoch's lineage holds is on three disks, whatever became of its append. */
     private boolean dropCommitted(OwnedLog log) {
-        for (Iterator<PendingUpdate> updates = log.pending.values().iterator(); updates.hasNext(); ) {
-            PendingUpdate update = updates.next();
-            if (update.entry.stamp() > state.committed()) return false;
+        while (!log.pending.isEmpty() && log.pending.getFirst().stamp <= state.committed()) {
+            PendingUpdate update = log.pending.removeFirst();
             update.save();
-            pendingBytes -= update.entry.weight();
-            updates.remove();
+            pendingBytes -= update.weight;
         }
-        return true;
+        return log.pending.isEmpty();
     }
 
     private void advance() {
@@ -171,8 +172,14 @@ public final class OwnedLogs {
 
     void add(OwnedLog log, PendingUpdate update) {
         if (log.pending.isEmpty()) nonEmpty.add(log);
-        log.pending.put(update.requestId(), update);
-        pendingBytes += update.entry.weight();
+        log.pending.add(update);
+        ids.add(update);
+        pendingBytes += update.weight;
+    }
+
+    @Nullable
+    PendingUpdate pending(int partition, Request.Update request) {
+        return ids.find(partition, request.requestHigh(), request.requestLow());
     }
 
     public long pendingBytes() {
@@ -184,8 +191,8 @@ public final class OwnedLogs {
         OwnedLog log = Objects.requireNonNull(logs[partition]);
         if (log.pending.isEmpty()) return List.of();
         List<LogEntry> entries = new ArrayList<>(log.pending.size());
-        for (PendingUpdate update : log.pending.values()) {
-            if (update.entry.stamp() <= epoch) entries.add(update.entry);
+        for (PendingUpdate update : log.pending) {
+            if (update.stamp <= epoch) entries.add(update.entry);
         }
         return entries;
     }

@@ -9,25 +9,27 @@ import java.util.List;
 
 /** A logged update whose epoch has not committed. */
 final class PendingUpdate {
-    record RequestId(long high, long low) {}
-
     private record Waiter(Caller caller, long id) {}
 
     final LogEntry entry;
-    private final List<Waiter> waiters = new ArrayList<>(1);
+
+    // Copied from the entry, so that a commit's pass over all updates touches one object for each.
+    final long stamp;
+    final int weight;
+
+    private List<Waiter> waiters = List.of();
     private boolean saved;
     private int copies;
 
     PendingUpdate(LogEntry entry) {
         this.entry = entry;
-    }
-
-    RequestId requestId() {
-        return new RequestId(entry.requestHigh(), entry.requestLow());
+        stamp = entry.stamp();
+        weight = entry.weight();
     }
 
     /** Answers once the update is on three disks. */
     void await(Caller caller, long id) {
+        if (waiters.isEmpty()) waiters = new ArrayList<>(1);
         waiters.add(new Waiter(caller, id));
         if (saved) save();
     }
@@ -40,13 +42,13 @@ final class PendingUpdate {
     void save() {
         saved = true;
         for (Waiter waiter : waiters) waiter.caller.reply(new Reply.Saved(waiter.id, entry.stamp(), entry.position()));
-        waiters.clear();
+        waiters = List.of();
     }
 
     /** R7: once logged, it is never refused. */
     void abandon() {
         for (Waiter waiter : waiters)
             waiter.caller.reply(new Reply.Unknown(waiter.id, "the partition moved before the update was saved"));
-        waiters.clear();
+        waiters = List.of();
     }
 }

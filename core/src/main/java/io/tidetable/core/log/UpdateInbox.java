@@ -3,7 +3,6 @@ package io.tidetable.core.log;
 import io.tidetable.core.member.Context;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -14,6 +13,9 @@ import java.util.function.Consumer;
 final class UpdateInbox {
     /** A flood must not keep the protocol thread from its other work. */
     private static final int MOST_PER_ROUND = 2048;
+
+    /** Fewer are a few callers that each wait for their answer, and get rounds of half the length. */
+    private static final int BUSY_ROUND = 12;
 
     private final Context context;
     private final Consumer<Updates.Checked> taker;
@@ -39,8 +41,10 @@ final class UpdateInbox {
     }
 
     private void round() {
-        if (drain() > 1) {
-            context.host().after(untilNextRound(), this::round);
+        int count = drain();
+        if (count > 1) {
+            long linger = context.tuning().updateLinger().toNanos();
+            context.host().after(untilNextRound(count >= BUSY_ROUND ? linger : linger / 2), this::round);
             return;
         }
         roundDue.set(false);
@@ -48,13 +52,8 @@ final class UpdateInbox {
     }
 
     /** Rounds keep to the wall clock, so that where clocks agree an heir syncs its owners' rounds together. */
-    private long untilNextRound() {
-        long linger = context.tuning().updateLinger().toNanos();
-        return linger == 0
-                ? 0
-                : linger
-                        - Math.floorMod(
-                                TimeUnit.MILLISECONDS.toNanos(context.host().wallMillis()), linger);
+    private long untilNextRound(long linger) {
+        return linger == 0 ? 0 : linger - Math.floorMod(context.host().wallNanos(), linger);
     }
 
     private int drain() {

@@ -93,14 +93,13 @@ public final class Updates {
         if (!lease.held()) refuse(update, Refusal.UNAVAILABLE, "this node is cut off from the control majority");
         else if (log == null) refuse(update, Refusal.NOT_OWNER, "another node owns partition " + update.partition);
         else if (log.phase != OwnedLog.Phase.ACTIVE || replica == null) return false;
-        else if (!answerRetry(update, log, replica.ledger())) append(update, log);
+        else if (!answerRetry(update, replica.ledger())) append(update, log);
         return true;
     }
 
-    private boolean answerRetry(Checked update, OwnedLog log, RequestLedger ledger) {
+    private boolean answerRetry(Checked update, RequestLedger ledger) {
         Request.Update request = update.request;
-        PendingUpdate pending =
-                log.pending.get(new PendingUpdate.RequestId(request.requestHigh(), request.requestLow()));
+        PendingUpdate pending = logs.pending(update.partition, request);
         if (pending != null) {
             if (Arrays.equals(pending.entry.body(), request.body())) pending.await(update.caller, request.id());
             else refuseReuse(update);
@@ -148,7 +147,7 @@ public final class Updates {
                     request.body()));
             pending.await(update.caller, request.id());
             logs.add(log, pending);
-            groupCommit.add(log.trio, pending);
+            groupCommit.add(log, pending);
         }
     }
 

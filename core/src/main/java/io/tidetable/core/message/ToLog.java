@@ -10,7 +10,11 @@ public sealed interface ToLog extends Message {
     /** For an owner. */
     sealed interface ToOwner extends ToLog {}
 
-    record Append(List<Appended> entries) implements ToCopy {}
+    /**
+     * @param newestStamp no entry has a later one
+     * @param record the entries as the journal keeps them
+     */
+    record Append(long newestStamp, byte[] record) implements ToCopy {}
 
     record Appended(long term, LogEntry entry) {}
 

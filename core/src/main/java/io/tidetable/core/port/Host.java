@@ -1,12 +1,19 @@
 package io.tidetable.core.port;
 
+import java.util.concurrent.TimeUnit;
+
 /** The protocol thread of one incarnation. All protocol code, and every callback of every port, runs on it. */
 public interface Host {
     /** Monotonic time. Any thread. */
     long nanos();
 
-    /** Calendar time, which may jump. It is used for batch time alone. */
+    /** Calendar time, which may jump. It decides nothing but batch time and the phase of rounds. */
     long wallMillis();
+
+    /** The same, as finely as the clock allows. */
+    default long wallNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(wallMillis());
+    }
 
     long randomLong();
 

@@ -23,7 +23,7 @@ class RequestLedgerTest {
         List<LogEntry> entries = LongStream.range(0, 200_000)
                 .mapToObj(id -> entry(id, 1 + id / 500))
                 .toList();
-        entries.forEach(ledger::add);
+        ledger.add(RequestLedger.Applied.of(entries));
         ledger.expire(401);
 
         for (LogEntry entry : entries) {
@@ -38,10 +38,10 @@ class RequestLedgerTest {
     @Test
     void aDeltaHoldsJustTheIdsAppliedSinceAndASliceIgnoresLaterOnes() {
         RequestLedger ledger = new RequestLedger();
-        ledger.add(entry(1, 5));
-        ledger.add(entry(2, 6));
+        ledger.add(RequestLedger.Applied.of(List.of(entry(1, 5))));
+        ledger.add(RequestLedger.Applied.of(List.of(entry(2, 6))));
         List<RequestLedger.Slice> slices = ledger.slices();
-        ledger.add(entry(3, 7));
+        ledger.add(RequestLedger.Applied.of(List.of(entry(3, 7))));
 
         RequestLedger restored = new RequestLedger();
         slices.forEach(slice -> restored.restore(slice.encode(5)));

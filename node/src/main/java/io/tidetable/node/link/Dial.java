@@ -17,7 +17,6 @@ import io.tidetable.node.link.Handshake.Welcome;
 import io.tidetable.node.net.Address;
 import io.tidetable.node.net.SparseLog;
 import io.tidetable.node.net.Transport;
-import io.tidetable.wire.Limits;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +52,7 @@ final class Dial {
         this.route = route;
         this.listener = listener;
         knock = new Knock(
-                Limits.WIRE_VERSION,
+                Handshake.VERSION,
                 route.trust.tls().isPresent(),
                 route.lane,
                 route.self.incarnation(),

@@ -25,6 +25,9 @@ import java.util.Optional;
  * a mismatch gets a clear error. Later versions may only append to them.
  */
 final class Handshake {
+    /** Of the messages between nodes. Those of clients have a version of their own. */
+    static final int VERSION = 2;
+
     static final int MAGIC = 0x54545031;
     /** In place of the listener's incarnation, for a hail. */
     static final long ANYONE = 0;

@@ -5,6 +5,8 @@ import io.netty.channel.EventLoopGroup;
 import io.tidetable.core.port.Host;
 import io.tidetable.node.net.Transport;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -51,6 +53,11 @@ public final class ProtocolThread implements Host, AutoCloseable {
     @Override
     public long wallMillis() {
         return System.currentTimeMillis();
+    }
+
+    @Override
+    public long wallNanos() {
+        return Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS);
     }
 
     @Override

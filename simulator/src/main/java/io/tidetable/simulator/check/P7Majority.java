@@ -2,6 +2,7 @@ package io.tidetable.simulator.check;
 
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
+import io.tidetable.core.log.LogCopies;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToLog;
 import io.tidetable.simulator.job.Tokens;
@@ -47,7 +48,7 @@ public final class P7Majority implements Invariant {
     @Override
     public void sent(Server from, Server to, Message message) {
         if (mustNotLog.isEmpty() || !(message instanceof ToLog.Append append)) return;
-        for (ToLog.Appended appended : append.entries()) {
+        for (ToLog.Appended appended : LogCopies.entriesOf(append)) {
             boolean forbidden = mustNotLog.remove(appended.entry().requestHigh()) && leaseOver(from);
             require(!forbidden, () -> from + " is cut off, but logged a new update");
         }
