@@ -45,7 +45,7 @@ final class EventSource extends RichParallelSourceFunction<byte[]> {
     public void run(SourceContext<byte[]> out) throws IOException, InterruptedException {
         int shard = getRuntimeContext().getTaskInfo().getIndexOfThisSubtask();
         try (RedisClient client = Shards.client();
-                ServerSocket port = new ServerSocket(shards.eventPort(shard), 0, InetAddress.getByName(Shards.HOST))) {
+                ServerSocket port = new ServerSocket(shards.eventPort(shard), 0, InetAddress.getLoopbackAddress())) {
             var valkey = shards.connect(client, shard).sync();
             Thread.ofPlatform().daemon().name("accept").start(() -> accept(port, out));
             String seen = "0";

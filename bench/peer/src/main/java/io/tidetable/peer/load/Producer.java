@@ -11,6 +11,7 @@ import io.tidetable.peer.Input.Kind;
 import io.tidetable.peer.Row;
 import io.tidetable.peer.Shards;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +34,7 @@ final class Producer implements AutoCloseable {
     Producer(Workload workload, Shards shards, int stream) throws IOException {
         this.workload = workload;
         this.stream = stream;
-        socket = new Socket(Shards.HOST, shards.eventPort(stream % shards.count()));
+        socket = new Socket(InetAddress.getLoopbackAddress(), shards.eventPort(stream % shards.count()));
         socket.setTcpNoDelay(true);
     }
 
