@@ -8,6 +8,12 @@
   </parent>
   <artifactId>tidetable-engine</artifactId>
   <description>The versioned off-heap table and the job runtime</description>
+  <properties>
+    <!-- Under "release", javac's warning about sun.misc.Unsafe cannot be turned off. See journal/record-layout.md. -->
+    <maven.compiler.release/>
+    <maven.compiler.source>25</maven.compiler.source>
+    <maven.compiler.target>25</maven.compiler.target>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.tidetable</groupId>
@@ -28,4 +34,17 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <compilerArgs combine.children="append">
+            <arg>-XDignore.symbol.file</arg>
+            <arg>-Xlint:-options</arg>
+          </compilerArgs>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -10,6 +10,7 @@ public interface EpochRun {
      * What it takes to run one partition's task again.
      *
      * @param digests for each table by number, a digest of what the task wrote
+     * @param busyNanos the time that went on work which a replay does too
      */
     record Outcome(int partition, List<byte[]> inputs, List<Long> digests, long records, long busyNanos) {}
 

@@ -62,6 +62,11 @@ public final class Buffer {
         end = Varints.put(reserve(Varints.MOST_BYTES), value);
     }
 
+    /** The same, for a value that nearly always takes one byte. */
+    public void addSmall(long value) {
+        end = Varints.putSmall(reserve(Varints.MOST_BYTES), value);
+    }
+
     /** Adds the bytes behind their length. */
     public void addSized(long address, int length) {
         addVarint(length);

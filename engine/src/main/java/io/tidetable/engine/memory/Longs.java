@@ -37,16 +37,13 @@ public final class Longs {
         array[size++] = second;
     }
 
-    /** Adds that many values, of any content, and returns where they start. */
-    public int extend(int count) {
-        if (array.length - size < count) grow(count);
-        size += count;
-        return size - count;
+    public int capacity() {
+        return array.length;
     }
 
-    /** Valid until the next addition. */
-    public long[] array() {
-        return array;
+    public void removeFirst(int count) {
+        size -= count;
+        System.arraycopy(array, count, array, 0, size);
     }
 
     public long removeLast() {

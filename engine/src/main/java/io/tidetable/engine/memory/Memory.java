@@ -1,13 +1,12 @@
 package io.tidetable.engine.memory;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
-import com.dynatrace.hash4j.hashing.ByteAccess;
-import io.tidetable.wire.Partitioning;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.reflect.Field;
+import sun.misc.Unsafe;
 
 /**
  * Access to off-heap memory by address. Nothing is checked here: a {@link Gate}, a {@link Buffer} or a {@link Space}
@@ -15,7 +14,10 @@ import java.lang.foreign.MemorySegment;
  *
  * <p>Each of those ends in {@link #SLACK}. So a short value is handled in whole words, with no branch on its length
  * for the processor to mispredict.
+ *
+ * <p>The checks of a memory segment would add a fifth to an event's cost, and quadruple it until the code is fully compiled.
  */
+@SuppressWarnings("removal")
 public final class Memory {
     /** How far past the end of a value it is safe to read. */
     public static final int SLACK = 64;
@@ -23,7 +25,7 @@ public final class Memory {
     public static final int TWO_WORDS = 2 * Long.BYTES;
 
     private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-    private static final Access ACCESS = new Access();
+    private static final Unsafe UNSAFE = unsafe();
 
     /** Two words of ones end here, and two of zeros start. */
     private static final long MASK_EDGE =
@@ -37,42 +39,51 @@ public final class Memory {
     }
 
     public static long getLong(long at) {
-        return ALL.get(JAVA_LONG_UNALIGNED, at);
+        return UNSAFE.getLong(at);
     }
 
     public static void putLong(long at, long value) {
-        ALL.set(JAVA_LONG_UNALIGNED, at, value);
+        UNSAFE.putLong(at, value);
     }
 
     public static int getInt(long at) {
-        return ALL.get(JAVA_INT_UNALIGNED, at);
+        return UNSAFE.getInt(at);
     }
 
     public static void putInt(long at, int value) {
-        ALL.set(JAVA_INT_UNALIGNED, at, value);
+        UNSAFE.putInt(at, value);
     }
 
     public static byte getByte(long at) {
-        return ALL.get(JAVA_BYTE, at);
+        return UNSAFE.getByte(at);
     }
 
     public static void putByte(long at, byte value) {
-        ALL.set(JAVA_BYTE, at, value);
+        UNSAFE.putByte(at, value);
     }
 
     /** The ranges may overlap. */
     public static void copy(long from, long to, int length) {
-        MemorySegment.copy(ALL, JAVA_BYTE, from, ALL, JAVA_BYTE, to, length);
+        UNSAFE.copyMemory(from, to, length);
     }
 
-    /** Copies to a place whose next {@link #SLACK} bytes may be spoilt; for up to two words, only those two are. */
-    public static void spill(long from, long to, int length) {
-        if (length > TWO_WORDS) {
-            copy(from, to, Math.max(length, SLACK));
-        } else if (length > 0) {
-            putLong(to, getLong(from));
-            putLong(to + Long.BYTES, getLong(from + Long.BYTES));
+    /** For ranges that do not overlap, and are mostly the size of an event. */
+    public static void copyShort(long from, long to, int length) {
+        if (length < TWO_WORDS || length > 4 * TWO_WORDS) {
+            copy(from, to, length);
+            return;
         }
+        int last = length - TWO_WORDS;
+        copyTwoWords(from, to, 0);
+        copyTwoWords(from, to, Math.min(last, TWO_WORDS));
+        copyTwoWords(from, to, Math.min(last, 2 * TWO_WORDS));
+        copyTwoWords(from, to, last);
+    }
+
+    /** The same, to a place whose first two words may be spoilt however short the value is. */
+    public static void spill(long from, long to, int length) {
+        if (length > TWO_WORDS) copyShort(from, to, length);
+        else if (length > 0) copyTwoWords(from, to, 0);
     }
 
     public static void read(long from, byte[] to, int at, int length) {
@@ -96,41 +107,36 @@ public final class Memory {
     }
 
     public static boolean isZero(long at, int length) {
-        long end = at + length;
-        for (; at + Long.BYTES <= end; at += Long.BYTES) if (getLong(at) != 0) return false;
-        for (; at < end; at++) if (getByte(at) != 0) return false;
-        return true;
+        for (; length > Long.BYTES; length -= Long.BYTES, at += Long.BYTES) if (getLong(at) != 0) return false;
+        return (getLong(at) & mask(length)) == 0;
     }
 
     /** @param length one or more */
     public static boolean equal(long a, long b, int length) {
         for (; length > TWO_WORDS; length -= Long.BYTES, a += Long.BYTES, b += Long.BYTES)
             if (getLong(a) != getLong(b)) return false;
-        long mask = MASK_EDGE - length;
-        long low = (getLong(a) ^ getLong(b)) & getLong(mask);
-        long high = (getLong(a + Long.BYTES) ^ getLong(b + Long.BYTES)) & getLong(mask + Long.BYTES);
+        long low = (getLong(a) ^ getLong(b)) & mask(length);
+        long high = (getLong(a + Long.BYTES) ^ getLong(b + Long.BYTES)) & mask(length - Long.BYTES);
         return (low | high) == 0;
     }
 
-    /** The hash that {@link Partitioning} gives these bytes. */
-    public static long hash(long at, int length) {
-        return Partitioning.hash(ACCESS, at, length, ACCESS);
+    /** A word whose first bytes are ones: that many, which is from -8 to 16. */
+    static long mask(int bytes) {
+        return getLong(MASK_EDGE - bytes);
     }
 
-    private static final class Access implements ByteAccess<Access> {
-        @Override
-        public byte getByte(Access unused, long at) {
-            return Memory.getByte(at);
-        }
+    private static void copyTwoWords(long from, long to, int offset) {
+        putLong(to + offset, getLong(from + offset));
+        putLong(to + offset + Long.BYTES, getLong(from + offset + Long.BYTES));
+    }
 
-        @Override
-        public int getInt(Access unused, long at) {
-            return Memory.getInt(at);
-        }
-
-        @Override
-        public long getLong(Access unused, long at) {
-            return Memory.getLong(at);
+    private static Unsafe unsafe() {
+        try {
+            Field field = Unsafe.class.getDeclaredField("theUnsafe");
+            field.setAccessible(true);
+            return (Unsafe) field.get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this JDK has no sun.misc.Unsafe", e);
         }
     }
 }

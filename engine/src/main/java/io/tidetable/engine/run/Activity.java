@@ -18,22 +18,24 @@ final class Activity {
     private final Plan plan;
     private final AtomicLong sinceNanos = new AtomicLong(IDLE);
 
-    /** {@link #READING} and an offset, or | stage: 32 | key length: 32 |. */
-    private final AtomicLong subject = new AtomicLong();
+    /**
+     * A word with {@link #READING} and an offset, or with | stage: 32 | key length: 32 | and then the key. That is a copy,
+     * since the watchdog may look just as the record's own memory is given up.
+     */
+    private final MemorySegment subject = Memory.allocate(Long.BYTES + Limits.KEY_BYTES);
 
-    /** A copy, since the watchdog may look just as the record's own memory is given up. */
-    private final MemorySegment key = Memory.allocate(Limits.KEY_BYTES);
-
-    private final long keyAddress = key.address();
+    private final long address = subject.address();
     private volatile String stream = "";
 
     Activity(Plan plan) {
         this.plan = plan;
     }
 
-    /** Every few dozen records: reading the clock for each would cost as much as a cache miss. */
-    void progress() {
-        sinceNanos.setRelease(System.nanoTime());
+    /** Every few dozen records: reading the clock for each would cost as much as a cache miss. Returns the time. */
+    long progress() {
+        long now = System.nanoTime();
+        sinceNanos.setRelease(now);
+        return now;
     }
 
     void rest() {
@@ -45,13 +47,14 @@ final class Activity {
     }
 
     void atOffset(long offset) {
-        subject.setRelease(READING | offset);
+        Memory.putLong(address, READING | offset);
     }
 
-    void at(Plan.Stage stage, Slots record) {
-        int length = Math.min(record.length(stage.key()), Limits.KEY_BYTES);
-        Memory.spill(record.address(stage.key()), keyAddress, length);
-        subject.setRelease((long) stage.id() << 32 | length);
+    /** @param key the slot of the record's key */
+    void at(int stage, Slots record, int key) {
+        int length = Math.min(record.length(key), Limits.KEY_BYTES);
+        Memory.putLong(address, (long) stage << 32 | length);
+        Memory.spill(record.address(key), address + Long.BYTES, length);
     }
 
     Duration stalledFor() {
@@ -61,10 +64,10 @@ final class Activity {
 
     /** Exact on the thread itself, or while it is stuck. */
     String describe() {
-        long now = subject.get();
+        long now = subject.get(ValueLayout.JAVA_LONG, 0);
         if (now < 0) return "the read task at offset " + (now & ~READING) + " of stream '" + stream + "'";
-        byte[] bytes = key.asSlice(0, now & Integer.MAX_VALUE).toArray(ValueLayout.JAVA_BYTE);
+        byte[] key = subject.asSlice(Long.BYTES, now & Integer.MAX_VALUE).toArray(ValueLayout.JAVA_BYTE);
         return "stage '" + plan.stages().get((int) (now >>> 32)).name() + "' on key '"
-                + new String(bytes, StandardCharsets.UTF_8) + "'";
+                + new String(key, StandardCharsets.UTF_8) + "'";
     }
 }

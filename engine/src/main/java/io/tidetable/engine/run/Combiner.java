@@ -2,7 +2,7 @@ package io.tidetable.engine.run;
 
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.job.Plan;
-import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.tuple.RecordStore;
 import io.tidetable.engine.tuple.Slots;
@@ -17,9 +17,8 @@ final class Combiner {
     }
 
     private static final long ADDRESS = (1L << 48) - 1;
-    private static final int LINE = 64;
 
-    private record Views(Plan.Stage stage, KeyedFlow.Merge merge, Slots into, Slots from) {}
+    private record Views(Plan.Stage stage, int key, KeyedFlow.Merge merge, Slots into, Slots from) {}
 
     /** Records that wait for {@link #mergeStaged}, since the fold that emitted them may still throw. */
     final RecordStore staged = new RecordStore();
@@ -27,23 +26,27 @@ final class Combiner {
     final RecordStore merged = new RecordStore();
 
     private final Views[] views;
+    private final int leastEntryBytes;
     private final Rejects rejects;
     private final Activity activity;
-    private final long[] guesses = new long[ProbeBatch.SIZE];
+    private final Warmer warmer = new Warmer(ProbeBatch.SIZE);
 
     /** Each slot holds 16 bits of a hash, and the address of an entry in {@link #merged}. */
     private long[] index = new long[64];
 
-    @SuppressWarnings("UnusedVariable") // Keeps the loads from being optimised away.
-    private long sink;
-
     Combiner(Plan plan, Activity activity, Rejects rejects) {
         this.activity = activity;
         this.rejects = rejects;
+        leastEntryBytes = plan.stages().stream()
+                .filter(stage -> stage.merge() != null)
+                .mapToInt(stage -> RecordStore.leastBytes(stage.input()))
+                .min()
+                .orElse(1);
         views = new Views[plan.stages().size()];
         for (Plan.Stage stage : plan.stages())
             if (stage.merge() != null)
-                views[stage.id()] = new Views(stage, stage.merge(), new Slots(stage.input()), new Slots(stage.input()));
+                views[stage.id()] = new Views(
+                        stage, stage.key(), stage.merge(), new Slots(stage.input()), new Slots(stage.input()));
     }
 
     /** Valid until the next call. */
@@ -69,16 +72,17 @@ final class Combiner {
 
     private void merge(long entry) {
         long hash = RecordStore.hash(entry);
-        Views of = views[RecordStore.stage(entry)];
+        int stage = RecordStore.stage(entry);
+        Views of = views[stage];
         Slots record = of.from.point(RecordStore.slots(entry));
-        int key = of.stage.key();
+        int key = of.key;
         int probe = (int) hash;
         for (long found; (found = index[probe & index.length - 1]) != 0; probe++) {
             long other = found & ADDRESS;
             if (found != (tag(hash) | other)
-                    || RecordStore.stage(other) != of.stage.id()
-                    || !RecordStore.sameKey(of.into.point(RecordStore.slots(other)), record, key)) continue;
-            activity.at(of.stage, record);
+                    || RecordStore.stage(other) != stage
+                    || !record.hasRun(key, RecordStore.slots(other))) continue;
+            activity.at(stage, record, key);
             try {
                 merged.merge(other, of.into, record, RecordStore.weight(entry), of.merge, key);
             } catch (Throwable e) {
@@ -86,8 +90,7 @@ final class Combiner {
             }
             return;
         }
-        index[probe & index.length - 1] =
-                tag(hash) | merged.add(of.stage.id(), record, hash, RecordStore.weight(entry));
+        index[probe & index.length - 1] = tag(hash) | merged.add(stage, record, hash, RecordStore.weight(entry));
         if (merged.size() > index.length / 3) grow();
     }
 
@@ -97,17 +100,13 @@ final class Combiner {
     }
 
     private void warm(int from, int to) {
-        for (int i = from; i < to; i++)
-            guesses[i - from] = index[(int) RecordStore.hash(staged.entry(i)) & index.length - 1];
         long spare = merged.entry(0);
-        long sum = 0;
-        for (int i = 0; i < to - from; i++) {
-            long guess = guesses[i];
+        for (int i = from; i < to; i++) {
+            long guess = index[(int) RecordStore.hash(staged.entry(i)) & index.length - 1] & ADDRESS;
             // Without a branch, whose wrong guesses would keep the misses apart.
-            long entry = (guess & ADDRESS) | (spare & (((guess & ADDRESS) - 1) >> 63));
-            sum += Memory.getByte(entry) + Memory.getByte(entry + LINE) + Memory.getByte(entry + LINE + 23);
+            warmer.set(i - from, guess | (spare & ((guess - 1) >> 63)));
         }
-        sink += sum;
+        warmer.load(to - from, leastEntryBytes);
     }
 
     private void grow() {

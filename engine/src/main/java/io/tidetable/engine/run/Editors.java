@@ -13,9 +13,9 @@ import java.util.List;
 final class Editors {
 
     private final Store store;
-    final ProbeBatch probes = new ProbeBatch();
     private final List<RowEditor> editors = new ArrayList<>();
     private final BitSet bound = new BitSet();
+    private final BitSet touched = new BitSet();
 
     Editors(Plan plan, Store store) {
 
@@ -28,13 +28,13 @@ final class Editors {
         return editors.get(table);
     }
 
-    void prefetch(TaskState task, int[] tables, long[] hashes, int count) {
-        long done = 0;
-        for (int i = 0; i < count; i++) {
-            // Tables that share a bit only lose their prefetch.
-            if ((done & 1L << tables[i]) != 0) continue;
-            done |= 1L << tables[i];
-            probes.touch(of(task, tables[i]), tables[i], tables, hashes, count);
+    /** @param mixed whether the probes may be for more than one table */
+    void prefetch(TaskState task, ProbeBatch probes, int count, boolean mixed) {
+        touched.clear();
+        for (int i = 0; i < (mixed ? count : 1); i++) {
+            int table = ProbeBatch.table(probes.probe(i));
+            if (!touched.get(table)) probes.touch(of(task, table), table, count);
+            touched.set(table);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.tidetable.engine.run;
 
-import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.job.Catalogs;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.memory.Buffer;
@@ -10,8 +9,6 @@ import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
 import java.nio.charset.StandardCharsets;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a partition's updates and input against its rows, on one thread. Epochs and replays both come through here.
@@ -27,10 +24,11 @@ final class Folder {
     private final int version;
     private final Editors editors;
     private final RecordBatch batch;
+    private final ProbeBatch probes;
     private final StageContext[] contexts;
-    private final StageContext.Position position = new StageContext.Position();
     private final Buffer amended = new Buffer();
     private final Buffer key = new Buffer();
+    private byte[] input = {};
     private int amendedUpTo;
     private int untilCheck;
 
@@ -43,29 +41,21 @@ final class Folder {
         version = plan.version();
         editors = new Editors(plan, program.store);
         batch = new RecordBatch(plan, hotKeys);
+        probes = batch.probes;
         contexts = plan.stages().stream()
-                .map(stage -> new StageContext(stage, plan, shuffle, position))
+                .map(stage -> new StageContext(stage, plan, shuffle))
                 .toArray(StageContext[]::new);
     }
 
     /** Returns the input as a replay must get it. */
-    byte[] run(TaskState task, int round, byte[] input) {
-        position.epoch = task.epoch;
-        position.timeMillis = task.timeMillis;
-        position.replaying = task.replaying;
+    byte[] run(TaskState task, int round, byte[] records) {
         shuffle.sendFrom(task.partition.partition(), round + 1);
         if (round == 0) for (int from = 0; from < task.updates.size(); from += ProbeBatch.SIZE) update(task, from);
+        input = records;
         amended.truncate(0);
         amendedUpTo = 0;
         batch.open(input);
-        while (batch.advance()) {
-            activity.progress();
-            editors.prefetch(task, batch.tables, batch.hashes, batch.size);
-            for (int i = 0; i < batch.size; i++) apply(task, round, input, i);
-            if (task.replaying) continue;
-            batch.vote();
-            shuffle.combine();
-        }
+        while (batch.advance()) runBatch(task, round);
         batch.reportLeader();
         editors.release(task);
         if (amendedUpTo == 0) return input;
@@ -82,36 +72,58 @@ final class Folder {
         RowUpdate[] updates = new RowUpdate[Math.min(ProbeBatch.SIZE, task.updates.size() - from)];
         for (int i = 0; i < updates.length; i++) {
             updates[i] = RowUpdate.CODEC.decode(task.updates.get(from + i));
-            batch.tables[i] = updates[i].table();
-            batch.hashes[i] = Partitioning.hash(updates[i].key(), 0, updates[i].key().length);
+            probes.set(i, updates[i].table(), Partitioning.hash(updates[i].key(), 0, updates[i].key().length));
         }
-        editors.prefetch(task, batch.tables, batch.hashes, updates.length);
+        editors.prefetch(task, probes, updates.length, true);
         for (int i = 0; i < updates.length; i++) {
-            RowEditor row = editors.of(task, updates[i].table());
-            open(row, batch.hashes[i], updates[i].key(), editors.probes.probe(i));
+            RowEditor row = open(task, probes.probe(i), updates[i].key());
             row.apply(updates[i]);
             row.commit();
         }
     }
 
-    private void apply(TaskState task, int round, byte[] input, int index) {
-        Plan.Stage stage = batch.stage(index);
-        Slots record = batch.record(index);
-        KeyedFlow.Fold fold = stage.fold();
-        task.records++;
-        if (fold == null || stage.round() != round) {
-            applyBuiltIn(task, stage, record, index);
-            return;
+    private void runBatch(TaskState task, int round) {
+        activity.progress();
+        editors.prefetch(task, probes, batch.size, batch.mixed);
+        for (int from = 0; from < batch.size; from = batch.runEnd(from)) {
+            Plan.Stage stage = batch.stage(from);
+            int end = batch.runEnd(from);
+            if (stage.fold() != null && stage.round() == round) fold(task, stage, from, end);
+            else for (int i = from; i < end; i++) applyBuiltIn(task, stage, i);
         }
+        if (task.replaying) return;
+        batch.vote();
+        task.busyNanos -= shuffle.combine();
+    }
+
+    private void fold(TaskState task, Plan.Stage stage, int from, int end) {
         RowEditor row = editors.of(task, stage.table());
-        activity.at(stage, record);
-        if (!task.replaying && untilCheck-- == 0) check(task, stage, fold, record, row, index);
-        Throwable failure = attempt(task, stage, fold, record, row, index);
-        if (failure == null) {
-            row.commit();
-            return;
+        Slots record = batch.view(stage);
+        StageContext context = contexts[stage.id()].in(task);
+        for (int i = from; i < end; i++) {
+            long probe = probes.probe(i);
+            activity.at(stage.id(), record.point(batch.slots(i)), stage.key());
+            long seed = ProbeBatch.hash(probe) + ++task.records * 0xd1342543de82ef95L;
+            if (!task.replaying && untilCheck-- == 0) check(stage, record, row, context, probe, seed);
+            Throwable failure = context.attempt(record, row, probe, seed);
+            if (failure == null) row.commit();
+            else reject(task, stage, record, failure, i);
         }
-        undo(row);
+    }
+
+    /** Folds a record twice, to no effect, and reports it if the two wrote different values (R15). */
+    private void check(Plan.Stage stage, Slots record, RowEditor row, StageContext context, long probe, long seed) {
+        untilCheck = watchdog.checkEvery - 1;
+        long[] digests = new long[2];
+        for (int run = 0; run < digests.length; run++) {
+            digests[run] = context.attempt(record, row, probe, seed) == null ? row.digest() : 0;
+            undo(row);
+        }
+        if (digests[0] != digests[1]) watchdog.notDeterministic(version, activity.describe(), stage, context.epoch());
+    }
+
+    private void reject(TaskState task, Plan.Stage stage, Slots record, Throwable failure, int index) {
+        undo(editors.of(task, stage.table()));
         Slots letter = letters.of(stage, record, failure);
         amended.add(input, amendedUpTo, batch.start(index) - amendedUpTo);
         amended.addVarint(Plan.DEAD_LETTER_STAGE);
@@ -120,52 +132,19 @@ final class Folder {
         keep(task, letter);
     }
 
-    /** Folds a record, and returns what that threw. The caller commits or undoes it. */
-    private @Nullable Throwable attempt(
-            TaskState task, Plan.Stage stage, KeyedFlow.Fold fold, Slots record, RowEditor row, int index) {
-        StageContext context = contexts[stage.id()];
-        position.seed = batch.hashes[index] + task.records * 0xd1342543de82ef95L;
-        shuffle.mark();
-        open(row, record, stage.key(), index);
-        try {
-            fold.apply(record, row, context);
-        } catch (Throwable e) {
-            return Objects.requireNonNullElse(context.takeFailure(), e);
-        }
-        return context.takeFailure();
-    }
-
-    /** Folds a record twice, to no effect, and reports it if the two wrote different values (R15). */
-    private void check(TaskState task, Plan.Stage stage, KeyedFlow.Fold fold, Slots record, RowEditor row, int index) {
-        untilCheck = watchdog.checkEvery - 1;
-        long[] digests = new long[2];
-        for (int run = 0; run < digests.length; run++) {
-            Throwable failure = attempt(task, stage, fold, record, row, index);
-            digests[run] = failure == null ? row.digest() : 0;
-            undo(row);
-        }
-        if (digests[0] != digests[1]) watchdog.notDeterministic(version, activity.describe(), stage, task.epoch);
-    }
-
-    private void open(RowEditor row, Slots record, int slot, int index) {
-        row.open(batch.hashes[index], record.address(slot), record.length(slot), editors.probes.probe(index));
-    }
-
-    private void open(RowEditor row, long hash, byte[] bytes, int guessedProbe) {
-        row.open(hash, key.fill(bytes, 0, bytes.length), bytes.length, guessedProbe);
-    }
-
     private void undo(RowEditor row) {
         row.rollBack();
         shuffle.rollBack();
     }
 
-    private void applyBuiltIn(TaskState task, Plan.Stage stage, Slots record, int index) {
+    private void applyBuiltIn(TaskState task, Plan.Stage stage, int index) {
+        Slots record = batch.view(stage).point(batch.slots(index));
+        task.records++;
         if (stage.id() == Plan.DEAD_LETTER_STAGE) {
             keep(task, record);
         } else if (stage.fold() == null) {
             RowEditor row = editors.of(task, stage.table());
-            open(row, record, stage.key(), index);
+            row.open(probes.probe(index), record.address(stage.key()), record.length(stage.key()));
             row.replace(record, 1);
             row.commit();
         } else if (!task.replaying) {
@@ -177,9 +156,14 @@ final class Folder {
         byte[] name = (task.partition.partition() + "-" + task.epoch + "-" + task.deadLetters++)
                 .getBytes(StandardCharsets.UTF_8);
         letter.setNumber(letter.shape().slot(Catalogs.TIME), task.timeMillis);
-        RowEditor row = editors.of(task, 0);
-        open(row, Partitioning.hash(name, 0, name.length), name, 0);
+        RowEditor row = open(task, probes.set(ProbeBatch.SIZE, 0, Partitioning.hash(name, 0, name.length)), name);
         row.replace(letter, 0);
         row.commit();
+    }
+
+    private RowEditor open(TaskState task, long probe, byte[] bytes) {
+        RowEditor row = editors.of(task, ProbeBatch.table(probe));
+        row.open(probe, key.fill(bytes, 0, bytes.length), bytes.length);
+        return row;
     }
 }

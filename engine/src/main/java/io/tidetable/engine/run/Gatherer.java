@@ -131,7 +131,7 @@ final class Gatherer {
     }
 
     private void add(int stage, Slots record) {
-        merged.addVarint(stage);
+        merged.addSmall(stage);
         record.encode(merged);
     }
 }

@@ -2,12 +2,15 @@ package io.tidetable.engine.run;
 
 import io.tidetable.engine.memory.Bytes;
 import io.tidetable.engine.memory.Longs;
+import io.tidetable.engine.memory.Warmer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 
 /** The blocks of one round, as {@link Outbox} made them. They are sorted already, so each slice picks out its own runs. */
 final class Inbox {
+    private static final int MOST_WARMED_BYTES = 256 << 10;
+
     /** Where one bucket's records lie, in the order of the blocks. */
     static final class Runs {
         private final Longs entries = new Longs();
@@ -89,9 +92,18 @@ final class Inbox {
     }
 
     /** Adds the runs of the buckets from {@code first} up to {@code limit}, each to what {@code runsOf} gives for its bucket. */
-    void pick(int first, int limit, IntFunction<Runs> runsOf) {
-        for (Segment segment : segments)
-            for (int run = segment.firstRunFrom(first); run < segment.runs && segment.bucket(run) < limit; run++)
-                runsOf.apply(segment.bucket(run)).add(segment.block, segment.from(run), segment.from(run + 1));
+    void pick(int first, int limit, IntFunction<Runs> runsOf, Warmer warmer) {
+        for (Segment segment : segments) {
+            int run = segment.firstRunFrom(first);
+            int start = segment.from(run);
+            int from = start;
+            for (; run < segment.runs && segment.bucket(run) < limit; run++) {
+                int end = segment.from(run + 1);
+                runsOf.apply(segment.bucket(run)).add(segment.block, from, end);
+                from = end;
+            }
+            // In one sweep, since they will be copied a little from each block at a time.
+            warmer.load(segment.bytes, start, Math.min(from, start + MOST_WARMED_BYTES / segments.size()));
+        }
     }
 }

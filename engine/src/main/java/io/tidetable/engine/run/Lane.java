@@ -1,6 +1,7 @@
 package io.tidetable.engine.run;
 
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.memory.Warmer;
 import java.util.Arrays;
 
 /** All the buffers and flyweights that one thread needs to run a program. A lane is reused, by one thread at a time. */
@@ -11,6 +12,7 @@ final class Lane {
     final ReadTask reader;
     final Gatherer gatherer;
     final Folder folder;
+    final Warmer warmer = new Warmer(0);
 
     /** For each task of a slice, its ordered runs and then its partial ones. */
     final Inbox.Runs[] runs = new Inbox.Runs[2 * Slices.MOST_TASKS];

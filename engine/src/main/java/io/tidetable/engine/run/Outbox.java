@@ -2,12 +2,11 @@ package io.tidetable.engine.run;
 
 import io.tidetable.core.port.Routing;
 import io.tidetable.engine.memory.Buffer;
-import io.tidetable.engine.memory.Bytes;
-import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.tuple.Slots;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Records on their way to partitions, which {@link #seal} sorts into a segment for each node. A block is any number of
@@ -28,8 +27,10 @@ final class Outbox {
 
     private final Buffer data = new Buffer();
 
-    /** For each record, its bucket and where it starts. */
-    private final Longs records = new Longs();
+    /** For each record, its bucket and where it ends: | bucket: 32 | end: 32 |. */
+    private final Buffer records = new Buffer();
+
+    private final Buffer sorted = new Buffer();
 
     private final int[] places;
     private int sender = READ_TASK;
@@ -50,54 +51,46 @@ final class Outbox {
         sender = partition;
     }
 
-    int size() {
-        return records.size();
-    }
-
-    void truncate(int size) {
-        if (size < records.size()) data.truncate((int) records.get(size));
-        records.truncate(size);
+    void dropLast(int count) {
+        records.truncate(records.size() - count * Long.BYTES);
+        data.truncate(records.size() == 0 ? 0 : Memory.getInt(records.end() - Long.BYTES));
     }
 
     void addOrdered(int partition, int stage, Slots record) {
-        start(orderedBucket(partition));
         int header = data.size();
         if (sender != READ_TASK) data.addLong(sender);
-        data.addVarint(stage);
+        data.addSmall(stage);
         record.encode(data);
         if (sender != READ_TASK)
             Memory.putInt(data.start() + header + Integer.BYTES, data.size() - header - SENDER_BYTES);
+        end(orderedBucket(partition));
     }
 
     void addPartial(int partition, int stage, Slots record, long weight) {
-        start(partialBucket(partition));
         data.addVarint(weight);
-        data.addVarint(stage);
+        data.addSmall(stage);
         record.encode(data);
+        end(partialBucket(partition));
     }
 
     /** Empties this into a segment for each node, with no bytes for one that gets nothing. */
     List<byte[]> seal(int version, Routing routing) {
-        int count = records.size();
-        start(0);
         Arrays.fill(places, 0);
-        for (int i = 0; i < count; i++)
-            places[(int) (records.get(i) >>> 32)] += (int) records.get(i + 1) - (int) records.get(i);
-        byte[][] segments = layOut(version, routing);
-        int[] nodeOf = routing.nodeOfPartition();
-        for (int i = 0; i < count; i++) {
-            int bucket = (int) (records.get(i) >>> 32);
-            int from = (int) records.get(i);
-            int length = (int) records.get(i + 1) - from;
-            Memory.read(data.start() + from, segments[nodeOf[bucket >> 1]], places[bucket], length);
-            places[bucket] += length;
+        int from = 0;
+        for (long at = records.start(); at != records.end(); at += Long.BYTES) {
+            places[Memory.getInt(at + Integer.BYTES)] += Memory.getInt(at) - from;
+            from = Memory.getInt(at);
         }
-        truncate(0);
-        return List.of(segments);
+        int[] starts = layOut(version, routing);
+        scatter();
+        dropLast(records.size() / Long.BYTES);
+        return IntStream.range(0, routing.nodes())
+                .mapToObj(node -> Memory.read(sorted.start() + starts[node], starts[node + 1] - starts[node]))
+                .toList();
     }
 
-    /** Makes the segments with their directories, and turns each bucket's size into its place. */
-    private byte[][] layOut(int version, Routing routing) {
+    /** Writes the segments' directories, turns each bucket's size into its place, and returns where each segment starts. */
+    private int[] layOut(int version, Routing routing) {
         int[] nodeOf = routing.nodeOfPartition();
         int[] runs = new int[routing.nodes()];
         int[] bytes = new int[routing.nodes()];
@@ -106,30 +99,46 @@ final class Outbox {
             runs[nodeOf[bucket >> 1]]++;
             bytes[nodeOf[bucket >> 1]] += places[bucket];
         }
-        byte[][] segments = new byte[routing.nodes()][];
-        for (int node = 0; node < segments.length; node++) {
-            int start = runs[node] == 0 ? 0 : HEADER_BYTES + runs[node] * RUN_BYTES;
-            segments[node] = new byte[start + bytes[node]];
-            if (start == 0) continue;
-            Bytes.putInt(segments[node], 0, version);
-            Bytes.putInt(segments[node], Integer.BYTES, runs[node]);
-            bytes[node] = start;
-            runs[node] = 0;
+        int[] starts = new int[routing.nodes() + 1];
+        for (int node = 0; node < runs.length; node++) {
+            int directory = runs[node] == 0 ? 0 : HEADER_BYTES + runs[node] * RUN_BYTES;
+            starts[node + 1] = Math.addExact(starts[node], directory + bytes[node]);
+            bytes[node] = directory;
         }
+        long first = sorted.reserve(starts[runs.length]);
+        for (int node = 0; node < runs.length; node++)
+            if (runs[node] > 0) Memory.putLong(first + starts[node], pair(version, runs[node]));
+        Arrays.fill(runs, 0);
         for (int bucket = 0; bucket < places.length; bucket++) {
             if (places[bucket] == 0) continue;
             int node = nodeOf[bucket >> 1];
-            int entry = HEADER_BYTES + runs[node]++ * RUN_BYTES;
-            int start = bytes[node];
+            int place = starts[node] + bytes[node];
             bytes[node] += places[bucket];
-            places[bucket] = start;
-            Bytes.putInt(segments[node], entry, bucket);
-            Bytes.putInt(segments[node], entry + Integer.BYTES, bytes[node]);
+            places[bucket] = place;
+            Memory.putLong(
+                    first + starts[node] + HEADER_BYTES + (long) runs[node]++ * RUN_BYTES, pair(bucket, bytes[node]));
         }
-        return segments;
+        return starts;
     }
 
-    private void start(int bucket) {
-        records.add((long) bucket << 32 | data.size());
+    private void scatter() {
+        long source = data.start();
+        long target = sorted.start();
+        int from = 0;
+        for (long at = records.start(), end = records.end(); at != end; at += Long.BYTES) {
+            int bucket = Memory.getInt(at + Integer.BYTES);
+            int length = Memory.getInt(at) - from;
+            Memory.copyShort(source + from, target + places[bucket], length);
+            places[bucket] += length;
+            from += length;
+        }
+    }
+
+    private static long pair(int first, int second) {
+        return (long) second << 32 | Integer.toUnsignedLong(first);
+    }
+
+    private void end(int bucket) {
+        records.addLong(pair(data.size(), bucket));
     }
 }

@@ -14,9 +14,11 @@ import java.util.function.Predicate;
 /** One thread's running form of the {@link Step}s after a source or a stage, and the {@link Emitter} that feeds them. */
 class Pipe implements Emitter {
     private final Slots blank;
-    private final Branch next;
+    private final Shape shape;
+    final Branch next;
 
     Pipe(Shape shape, List<Step> steps, Plan plan, Shuffle shuffle) {
+        this.shape = shape;
         blank = new Slots(shape);
         next = junction(steps, plan, shuffle);
     }
@@ -32,8 +34,8 @@ class Pipe implements Emitter {
     }
 
     final Slots checked(Tuple record) {
-        if (record instanceof Slots slots && slots.shape() == blank.shape()) return slots;
-        throw new IllegalArgumentException("only a record of '" + blank.shape().name() + "' can be emitted here");
+        if (record instanceof Slots slots && slots.shape() == shape) return slots;
+        throw new IllegalArgumentException("only a record of '" + shape.name() + "' can be emitted here");
     }
 
     /** Hands a record to each branch. */
@@ -74,7 +76,7 @@ class Pipe implements Emitter {
     }
 
     @FunctionalInterface
-    private interface Branch {
+    interface Branch {
         void accept(Slots record);
     }
 }

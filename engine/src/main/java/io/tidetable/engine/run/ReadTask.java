@@ -4,6 +4,7 @@ import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.MalformedException;
@@ -55,6 +56,9 @@ final class ReadTask {
         boolean live = source >= 0
                 && source < pipes.length
                 && !plan.inlets().get(source).steps().isEmpty();
+        Slots event = live ? events[source] : null;
+        Pipe.Branch steps = live ? pipes[source].next : null;
+        long start = copy.start();
         long offset = first;
         for (; offset < first + ProbeBatch.SIZE && in.hasMore(); offset++) {
             int from = in.position();
@@ -65,15 +69,15 @@ final class ReadTask {
                 int length = in.length();
                 from = in.skip(length);
                 end = from + length;
-                if (!live) throw new MalformedException("the job does not read this source");
-                if (Rejected.isAt(batch, from, end)) {
+                if (event == null || steps == null) throw new MalformedException("the job does not read this source");
+                if (Memory.getByte(start + from) == -1 && Rejected.isAt(batch, from, end)) {
                     // Not a packed event, so it names no source to which it could be sent again.
                     Rejected bad = Rejected.unpack(batch, from, end);
                     post(input, offset, letters.of(bad.cause(), STAGE, "", bad.input(), 0, bad.input().length));
                     continue;
                 }
-                events[source].decodeChecked(copy.start() + from, copy.start() + end);
-                pipes[source].emit(events[source]);
+                event.decodeChecked(start + from, start + end);
+                steps.accept(event);
             } catch (Throwable e) {
                 shuffle.rollBack();
                 in.skip(end - in.position());

@@ -11,24 +11,30 @@ import java.lang.foreign.MemorySegment;
 
 /** The next few dozen records of a partition's input, decoded and hashed, so that their rows can be fetched together. */
 final class RecordBatch {
-    final int[] tables = new int[ProbeBatch.SIZE];
-    final long[] hashes = new long[ProbeBatch.SIZE];
+    final ProbeBatch probes = new ProbeBatch();
     int size;
+
+    /** Whether the records are for more than one table. */
+    boolean mixed;
 
     private final Plan.Stage[] stages;
     private final Slots[] views;
     private final int slotBytes;
     private final MemorySegment slots;
     private final long firstSlots;
-    private final int[] stageIds = new int[ProbeBatch.SIZE];
     private final int[] starts = new int[ProbeBatch.SIZE + 1];
+
+    // For each record that starts a run of one stage's, that stage and where the run ends.
+    private final int[] runStages = new int[ProbeBatch.SIZE];
+    private final int[] runEnds = new int[ProbeBatch.SIZE];
+
     private final HotKeys hotKeys;
     private final Buffer input = new Buffer();
 
     // The input's busiest key so far, as far as a vote by batches can tell.
     private long leaderHash;
     private long leaderRecords;
-    private int leaderStage;
+    private int leaderTable;
     private long leaderKey;
     private int leaderKeyLength;
 
@@ -53,18 +59,32 @@ final class RecordBatch {
 
     /** Moves on to the next records, and returns whether there are any. */
     boolean advance() {
-        long at = input.start() + starts[size];
-        for (size = 0; size < ProbeBatch.SIZE && at < input.end(); size++) at = decode(at, size);
-        starts[size] = (int) (at - input.start());
+        starts[0] = starts[size];
+        mixed = false;
+        for (size = 0; size < ProbeBatch.SIZE && starts[size] < input.size(); ) {
+            int from = size;
+            size = runEnds[from] = decodeRun(from);
+            mixed |= stage(from).table() != stage(0).table();
+        }
         return size > 0;
     }
 
-    Plan.Stage stage(int index) {
-        return stages[stageIds[index]];
+    /** The stage of the run that starts at that record. */
+    Plan.Stage stage(int from) {
+        return stages[runStages[from]];
     }
 
-    Slots record(int index) {
-        return views[stageIds[index]].point(firstSlots + (long) index * slotBytes);
+    int runEnd(int from) {
+        return runEnds[from];
+    }
+
+    /** A flyweight for the stage's records. */
+    Slots view(Plan.Stage stage) {
+        return views[stage.id()];
+    }
+
+    long slots(int index) {
+        return firstSlots + (long) index * slotBytes;
     }
 
     /** Where that record starts in the input, or for {@link #size} where the last ends. */
@@ -74,43 +94,55 @@ final class RecordBatch {
 
     /** Counts the ordered records. A leader that is rare in this batch makes way for a key that is not. */
     void vote() {
-        for (int i = 0; i < size; i++) if (stage(i).merge() == null) hotKeys.count(tables[i], 1);
-        int matches = matches(leaderHash);
-        leaderRecords += matches;
         int challenger = size / 2;
-        Plan.Stage stage = stage(challenger);
-        if (matches > size / 4 || stage.key() < 0 || hashes[challenger] == leaderHash) return;
-        int challenge = matches(hashes[challenger]);
-        if (challenge <= leaderRecords) return;
-        leaderHash = hashes[challenger];
+        Plan.Stage stage = stage(0);
+        for (int from = 0; from < size; from = runEnds[from]) {
+            if (from <= challenger) stage = stage(from);
+            if (stage(from).merge() == null) hotKeys.count(stage(from).table(), runEnds[from] - from);
+        }
+        if (stage.key() < 0 || stage.merge() != null) return;
+        long hash = ProbeBatch.hash(probes.probe(challenger));
+        int matches = leaderRecords == 0 ? 0 : matches(leaderHash);
+        leaderRecords += matches;
+        if (matches > size / 4 || (leaderRecords > 0 && hash == leaderHash)) return;
+        int challenge = matches(hash);
+        if (challenge <= Math.max(1, leaderRecords)) return;
+        Slots record = view(stage).point(slots(challenger));
+        leaderHash = hash;
         leaderRecords = challenge;
-        leaderStage = stage.id();
-        leaderKey = record(challenger).address(stage.key());
-        leaderKeyLength = record(challenger).length(stage.key());
+        leaderTable = stage.table();
+        leaderKey = record.address(stage.key());
+        leaderKeyLength = record.length(stage.key());
     }
 
     void reportLeader() {
-        if (leaderRecords > 0 && stages[leaderStage].key() >= 0)
-            hotKeys.offer(stages[leaderStage].table(), leaderKey, leaderKeyLength, leaderRecords);
-        leaderHash = -1;
+        if (leaderRecords > 0) hotKeys.offer(leaderTable, leaderKey, leaderKeyLength, leaderRecords);
     }
 
-    /** Returns where the next record starts. */
-    private long decode(long at, int index) {
-        Plan.Stage stage = stages[(int) Varints.getSmall(at)];
-        starts[index] = (int) (at - input.start());
-        stageIds[index] = stage.id();
-        tables[index] = stage.table();
-        Slots record = record(index);
-        long after = record.decode(Varints.afterSmall(at), input.end());
-        if (after > input.end()) throw new MalformedException("a record of a task's input is cut short");
-        hashes[index] = stage.key() < 0 ? 0 : record.hash(stage.key());
-        return after;
+    /** Decodes records for as long as they are of one stage, and returns the index after them. */
+    private int decodeRun(int from) {
+        long start = input.start();
+        long end = input.end();
+        long at = start + starts[from];
+        int id = (int) Varints.getSmall(at);
+        runStages[from] = id;
+        Slots record = views[id];
+        int key = stages[id].key();
+        int table = stages[id].table();
+        int index = from;
+        do {
+            at = record.point(slots(index)).decode(Varints.afterSmall(at), end);
+            if (at > end) throw new MalformedException("a record of a task's input is cut short");
+            probes.set(index, table, key < 0 ? 0 : record.hash(key));
+            starts[++index] = (int) (at - start);
+        } while (index < ProbeBatch.SIZE && at < end && Varints.getSmall(at) == id);
+        return index;
     }
 
     private int matches(long hash) {
         int matches = 0;
-        for (int i = 0; i < size; i++) matches += hashes[i] == hash ? 1 : 0;
+        for (long probe = probes.probe(0), end = probes.probe(size); probe != end; probe += ProbeBatch.PROBE_BYTES)
+            if (ProbeBatch.hash(probe) == hash) matches++;
         return matches;
     }
 }

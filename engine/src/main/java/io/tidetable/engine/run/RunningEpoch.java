@@ -91,7 +91,8 @@ final class RunningEpoch implements EpochRun {
         for (int next; !aborted && (next = nextSlice.getAndIncrement()) < slices.size(); ) {
             Slices.Slice slice = slices.get(next);
             for (Inbox.Runs runs : lane.runs) runs.clear();
-            inbox.pick(slice.firstBucket(), slice.bucketLimit(), bucket -> lane.runs[slice.placeOf(bucket)]);
+            inbox.pick(
+                    slice.firstBucket(), slice.bucketLimit(), bucket -> lane.runs[slice.placeOf(bucket)], lane.warmer);
             for (int i = 0; i < slice.tasks().size(); i++)
                 run(lane, slice.tasks().get(i), round, inbox, i);
         }
@@ -101,9 +102,9 @@ final class RunningEpoch implements EpochRun {
     }
 
     private void run(Lane lane, TaskState task, int round, Inbox inbox, int place) {
-        long start = System.nanoTime();
         lane.activity.progress();
         byte[] input = lane.gatherer.gather(inbox, round, lane.runs[2 * place], lane.runs[2 * place + 1]);
+        long start = System.nanoTime();
         task.partition.write(() -> {
             if (round == 0) task.partition.prepareFor(epoch, task.timeMillis);
             task.inputs.add(lane.folder.run(task, round, input));

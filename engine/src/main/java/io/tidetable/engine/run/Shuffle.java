@@ -20,8 +20,12 @@ final class Shuffle {
     private final int partitions;
     private final DeadLetters letters;
     private final Combiner combiner;
-    private int outboxMark;
-    private int stagedMark;
+    private final RecordStore staged;
+    private final Activity activity;
+
+    /** The records sent since the mark: | ordered: 32 | staged: 32 |. */
+    private long sent;
+
     private int nextRound;
 
     Shuffle(Plan plan, int partitions, DeadLetters letters, Activity activity) {
@@ -30,6 +34,8 @@ final class Shuffle {
         this.letters = letters;
         outbox = new Outbox(partitions);
         combiner = new Combiner(plan, activity, this::reject);
+        staged = combiner.staged;
+        this.activity = activity;
     }
 
     /** @param sender a partition, or {@link Outbox#READ_TASK} */
@@ -47,28 +53,32 @@ final class Shuffle {
         long hash = record.hash(key);
         // A retried record for a later round is passed along unmerged until then.
         if (stage.merge() != null && stage.round() == nextRound) {
-            combiner.staged.add(stage.id(), record, hash, 1);
+            staged.add(stage.id(), record, hash, 1);
+            sent++;
             return;
         }
         int partition = stage.table() == 0 ? deadLetterPartition(record, key) : Partitioning.ofHash(hash, partitions);
         outbox.addOrdered(partition, stage.id(), record);
+        sent += 1L << 32;
     }
 
     /** Starts a record, whose output {@link #rollBack} can drop. */
     void mark() {
-        outboxMark = outbox.size();
-        stagedMark = combiner.staged.size();
+        sent = 0;
     }
 
     void rollBack() {
-        outbox.truncate(outboxMark);
-        combiner.staged.truncate(stagedMark);
+        outbox.dropLast((int) (sent >>> 32));
+        staged.dropLast((int) sent);
     }
 
-    /** Between records, every few dozen. */
-    void combine() {
+    /** Between records, every few dozen. Returns the nanoseconds that it took. */
+    long combine() {
+        if (staged.size() == 0) return 0;
+        long start = activity.progress();
         combiner.mergeStaged();
         if (combiner.merged.bytes() > MOST_COMBINED_BYTES) flush();
+        return System.nanoTime() - start;
     }
 
     List<byte[]> seal(Routing routing) {

@@ -2,39 +2,65 @@ package io.tidetable.engine.run;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidetable.api.Context;
+import io.tidetable.api.KeyedFlow;
 import io.tidetable.api.Tuple;
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.table.RowEditor;
 import io.tidetable.engine.tuple.Slots;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** What a stage's fold sees of its epoch, on one thread. */
+/** Runs a stage's fold on one thread, and is what the fold sees of its epoch. */
 final class StageContext extends Pipe implements Context {
-    private final Position position;
+    private final KeyedFlow.@Nullable Fold fold;
+    private final int key;
+    private final Shuffle shuffle;
     private final Random random = new Random();
+    private long epoch;
+    private long timeMillis;
+    private boolean replaying;
+    private long seed;
     private @Nullable Throwable failure;
 
-    /** The record being folded, shared by all of a thread's stages. */
-    static final class Position {
-        long epoch;
-        long timeMillis;
-        boolean replaying;
-        long seed;
+    StageContext(Plan.Stage stage, Plan plan, Shuffle shuffle) {
+        super(stage.emits(), stage.then(), plan, shuffle);
+        this.fold = stage.fold();
+        this.key = stage.key();
+        this.shuffle = shuffle;
     }
 
-    StageContext(Plan.Stage stage, Plan plan, Shuffle shuffle, Position position) {
-        super(stage.emits(), stage.then(), plan, shuffle);
-        this.position = position;
+    StageContext in(TaskState task) {
+        epoch = task.epoch;
+        timeMillis = task.timeMillis;
+        replaying = task.replaying;
+        return this;
+    }
+
+    /** Folds a record into the probe's row, and returns the first thing thrown. The caller commits or undoes it. */
+    @Nullable
+    Throwable attempt(Slots record, RowEditor row, long probe, long seed) {
+        this.seed = seed;
+        shuffle.mark();
+        row.open(probe, record.address(key), record.length(key));
+        try {
+            Objects.requireNonNull(fold).apply(record, row, this);
+        } catch (Throwable e) {
+            if (failure == null) return e;
+        }
+        Throwable thrown = failure;
+        if (thrown != null) failure = null;
+        return thrown;
     }
 
     @Override
     public long epoch() {
-        return position.epoch;
+        return epoch;
     }
 
     @Override
     public long timeMillis() {
-        return position.timeMillis;
+        return timeMillis;
     }
 
     @Override
@@ -46,27 +72,19 @@ final class StageContext extends Pipe implements Context {
     @Override
     public void emit(Tuple record) {
         Slots checked = checked(record);
-        if (position.replaying) return;
+        if (replaying) return;
         try {
-            super.emit(checked);
+            next.accept(checked);
         } catch (Throwable e) {
             failure = e;
         }
     }
 
-    /** What was thrown downstream since the last call, if anything. */
-    @Nullable
-    Throwable takeFailure() {
-        Throwable thrown = failure;
-        if (thrown != null) failure = null;
-        return thrown;
-    }
-
     private final class Random implements RandomGenerator {
         @Override
         public long nextLong() {
-            position.seed += 0x9e3779b97f4a7c15L;
-            return Hashing.komihash5_0().hashLongLongToLong(position.seed, position.epoch);
+            seed += 0x9e3779b97f4a7c15L;
+            return Hashing.komihash5_0().hashLongLongToLong(seed, epoch);
         }
     }
 }

@@ -17,6 +17,8 @@ final class TaskState {
     final List<byte[]> inputs = new ArrayList<>();
     long records;
     long deadLetters;
+
+    /** The time in its folds, without gathering and merging, which a replay does not do. */
     long busyNanos;
 
     TaskState(Program.Task task, long epoch, long timeMillis, boolean replaying, int tables) {

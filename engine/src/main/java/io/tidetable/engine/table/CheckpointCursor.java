@@ -43,7 +43,7 @@ final class CheckpointCursor implements Rows.Cursor {
         return Objects.requireNonNull(partition.readAt(epoch, () -> {
             for (; table < partition.tableCount() && out.size() < Math.max(bytes, 1); table++, walk.restart()) {
                 VersionedTable rows = partition.existing(table);
-                walk.step(rows, out, bytes, row -> add(row, scratch));
+                walk.step(rows, scratch, bytes, row -> add(row, scratch));
                 if (rows != null && since != 0 && since < rows.sweeper.forgottenThrough())
                     throw new Rows.GoneException();
                 if (!walk.done()) break;

@@ -1,5 +1,6 @@
 package io.tidetable.engine.table;
 
+import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Slots;
@@ -35,7 +36,7 @@ final class ChunkLoader {
         int table = (int) (new PackedReader(chunk, from, chunk.length).varint() / CheckpointCursor.KINDS);
         Shape shape = partition.store.layout(table).shape;
         Slots fields = new Slots(shape).point(Scratch.emptied().packed.reserve(shape.slotBytes()));
-        RowDraft row = new RowDraft();
+        RowDraft row = Scratch.emptied().draft;
         row.bind(partition, table, epoch, Long.MIN_VALUE, true);
         PackedReader in = new PackedReader(chunk, from, chunk.length);
         for (; in.hasMore(); from = in.position()) {
@@ -51,7 +52,7 @@ final class ChunkLoader {
             if (fields.decodeChecked(copy + in.skip(length), copy + in.position()) < copy + in.position())
                 throw new MalformedException(
                         "a checkpoint has fields of '" + shape.name() + "' that the catalog lacks");
-            row.open(Memory.hash(key, keyLength), key, keyLength, 0);
+            row.open(Scratch.emptied().probes.set(0, table, KeyHash.of(key, keyLength)), key, keyLength);
             if (kind == CheckpointCursor.DELETED) row.drop();
             else row.fill(fields, 0);
             row.commit();

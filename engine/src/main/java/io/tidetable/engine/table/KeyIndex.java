@@ -50,7 +50,6 @@ final class KeyIndex {
     private final Consumer<Segment> retire;
     private volatile Segment[] directory;
     private int size;
-    private long foundSlot;
 
     KeyIndex(BlockPool pool, RowHeap heap, Consumer<Segment> retire) {
         this.pool = pool;
@@ -81,28 +80,16 @@ final class KeyIndex {
         }
     }
 
-    /**
-     * The same for the writer, trying first where {@link #guess} saw the key. Probing again, here and in {@link #replace},
-     * would hit the cache but mispredict its branches.
-     */
-    int find(int hash, long key, int length, int guessedProbe) {
-        long slot = segmentOf(hash).slot(guessedProbe);
-        long entry = Memory.getLong(slot);
-        if (!holds(entry, hash, key, length)) return find(hash, key, length);
-        foundSlot = slot;
-        return (int) entry;
-    }
-
     long homeSlot(int hash) {
         return segmentOf(hash).slot(hash);
     }
 
-    /** The probe that reaches the first entry with that hash, or a gap, and that entry's reference. It looks at no row. */
-    long guess(int hash) {
+    /** The reference in the first entry with that hash, or 0. It looks at no row. */
+    int guess(int hash) {
         Segment segment = segmentOf(hash);
         for (int probe = hash; ; probe++) {
             long entry = Memory.getLong(segment.slot(probe));
-            if (entry == 0 || hash(entry) == hash) return entry(probe, (int) entry);
+            if (entry == 0 || hash(entry) == hash) return (int) entry;
         }
     }
 
@@ -124,12 +111,6 @@ final class KeyIndex {
     /** Points an entry at another version, or removes it if that is 0. */
     void replace(int hash, int from, int to) {
         VarHandle.releaseFence();
-        if (to != 0 && foundSlot != 0 && Memory.getLong(foundSlot) == entry(hash, from))
-            Memory.putLong(foundSlot, entry(hash, to));
-        else probeAndReplace(hash, from, to);
-    }
-
-    private void probeAndReplace(int hash, int from, int to) {
         Segment segment = segmentOf(hash);
         int probe = hash;
         for (long found; (found = Memory.getLong(segment.slot(probe))) != entry(hash, from); probe++)
@@ -170,9 +151,7 @@ final class KeyIndex {
     }
 
     private boolean holds(long entry, int hash, long key, int length) {
-        if (hash(entry) != hash || (int) entry == 0) return false;
-        long row = heap.address((int) entry);
-        return Version.keyLength(Version.form(row)) == length && Memory.equal(row + Version.HEADER_BYTES, key, length);
+        return hash(entry) == hash && (int) entry != 0 && Version.hasKey(heap.address((int) entry), key, length);
     }
 
     private Segment segmentOf(int hash) {
@@ -201,7 +180,6 @@ final class KeyIndex {
             Arrays.fill(next, placeIn(next, from), placeIn(next, to), segment(entries, depth));
         }
         directory = next;
-        foundSlot = 0;
         retire.accept(old);
     }
 

@@ -2,7 +2,7 @@ package io.tidetable.engine.table;
 
 import io.tidetable.core.port.Rows;
 import io.tidetable.engine.memory.Gate;
-import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.wire.Catalog;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -42,11 +42,9 @@ public final class Partition implements Rows {
             if (rows == null) return null;
             Scratch scratch = Scratch.emptied();
             long copy = scratch.out.fill(key, 0, key.length);
-            int head = rows.index.find((int) Memory.hash(copy, key.length), copy, key.length);
-            int version = rows.asOf(head, epoch);
-            if (version == 0) return null;
-            long row = rows.heap.address(version);
-            if (!Version.isLive(row, Version.form(row), timeMillis)) return null;
+            int head = rows.index.find((int) KeyHash.of(copy, key.length), copy, key.length);
+            long row = rows.steadyAsOf(head, epoch, scratch.row);
+            if (row == 0 || !Version.isLive(row, Version.form(row), timeMillis)) return null;
             return store.layout(table).pack(row, scratch.packed).toArray();
         });
     }
@@ -69,7 +67,7 @@ public final class Partition implements Rows {
 
     @Override
     public void retain(long oldest, long[] pinned, long checkpointed) {
-        wish = new Wish(new Retention(oldest, pinned.length == 0 ? pinned : pinned.clone()), checkpointed);
+        wish = new Wish(new Retention(oldest, pinned.length == 0 ? Retention.NO_PINS : pinned.clone()), checkpointed);
     }
 
     @Override
@@ -110,7 +108,7 @@ public final class Partition implements Rows {
     public void overwrite(long epoch, Runnable work) {
         store.pool.setRecovering(true);
         boolean open = write(() -> {
-            retention = retention.narrow(new Retention(epoch, new long[0]));
+            retention = retention.narrow(new Retention(epoch, Retention.NO_PINS));
             reclaim(retention);
             work.run();
         });
@@ -121,6 +119,7 @@ public final class Partition implements Rows {
     public void prepareFor(long epoch, long timeMillis) {
         store.pool.setRecovering(false);
         Wish wanted = wish;
+        for (VersionedTable table : tables) if (table != null) table.log.shrink();
         reclaim(wanted.retention);
         for (VersionedTable table : tables) {
             if (table == null) continue;
@@ -168,7 +167,7 @@ public final class Partition implements Rows {
         VersionedTable found = existing(table);
         if (found != null) return found;
         VersionedTable[] more = Arrays.copyOf(tables, Math.max(tables.length, table + 1));
-        more[table] = new VersionedTable(store.pool);
+        more[table] = new VersionedTable(store.pool, () -> store.layout(table));
         tables = more;
         return more[table];
     }

@@ -1,78 +1,93 @@
 package io.tidetable.engine.table;
 
-import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Warmer;
+import java.lang.foreign.MemorySegment;
 
 /**
- * Brings a batch of rows into the cache before they are folded. Java has no prefetch, so it loads from them in tight
- * loops, whose misses overlap: first the index slots, then the rows, then the free slots that their copies will take.
+ * Finds a batch of rows and brings them into the cache before they are used. Java has no prefetch, so it loads from them
+ * in tight loops, whose misses overlap: first the index slots, then the rows. A probe is known by its address.
+ *
+ * <pre>
+ *  0  hash of the key
+ *  8  table
+ * 12  reference to the newest version of a key with that hash, or 0
+ * 16  that version's address
+ * 24  its slot's size
+ * </pre>
  */
 public final class ProbeBatch {
     public static final int SIZE = 64;
+    public static final int PROBE_BYTES = 32;
 
-    private static final int LINE = 64;
-    private static final int MOST_BYTES = 320;
+    private static final int TABLE = 8;
+    private static final int HEAD = 12;
+    private static final int ROW = 16;
+    private static final int CAPACITY = 24;
 
-    private final long[] addresses = new long[2 * SIZE];
-    private final int[] probes = new int[SIZE];
+    private final MemorySegment probes = Memory.allocate((SIZE + 1) * PROBE_BYTES);
+    private final long first = probes.address();
+    private final Warmer warmer = new Warmer(SIZE);
 
-    @SuppressWarnings("UnusedVariable") // Keeps the loads from being optimised away.
-    private long sink;
+    public static long hash(long probe) {
+        return Memory.getLong(probe);
+    }
 
-    /** Warms the rows with those hashes, out of the first {@code count}, whose entry in {@code tables} is {@code table}. */
-    public void touch(RowEditor editor, int table, int[] tables, long[] hashes, int count) {
-        VersionedTable rows = editor.table();
+    public static int table(long probe) {
+        return Memory.getInt(probe + TABLE);
+    }
+
+    static int head(long probe) {
+        return Memory.getInt(probe + HEAD);
+    }
+
+    static long row(long probe) {
+        return Memory.getLong(probe + ROW);
+    }
+
+    static int capacity(long probe) {
+        return Memory.getInt(probe + CAPACITY);
+    }
+
+    static void found(long probe, int head, RowHeap heap) {
+        Memory.putInt(probe + HEAD, head);
+        long place = heap.place(head);
+        Memory.putLong(probe + ROW, RowHeap.address(place, head));
+        Memory.putInt(probe + CAPACITY, RowHeap.capacityIn(place));
+    }
+
+    /** @param index up to {@link #SIZE}, which is for a row outside the batch */
+    public long probe(int index) {
+        return first + (long) index * PROBE_BYTES;
+    }
+
+    /** Returns the probe. */
+    public long set(int index, int table, long hash) {
+        long probe = probe(index);
+        Memory.putLong(probe, hash);
+        Memory.putLong(probe + TABLE, table);
+        return probe;
+    }
+
+    /** Finds and warms the rows of the draft's table among the first {@code count}. */
+    public void touch(RowDraft draft, int table, int count) {
+        KeyIndex index = draft.table().index;
+        RowHeap heap = draft.table().heap;
+        long end = probe(count);
         int slots = 0;
-        for (int i = 0; i < count; i++)
-            if (tables[i] == table) addresses[slots++] = rows.index.homeSlot((int) hashes[i]);
-        load(slots, 0);
+        for (long probe = first; probe != end; probe += PROBE_BYTES)
+            if (table(probe) == table) warmer.set(slots++, index.homeSlot((int) hash(probe)));
+        warmer.load(slots, 1);
         int found = 0;
-        int least = MOST_BYTES;
-        for (int i = 0; i < count; i++) {
-            if (tables[i] != table) continue;
-            long guess = rows.index.guess((int) hashes[i]);
-            probes[i] = KeyIndex.hash(guess);
-            int head = (int) guess;
+        int least = Integer.MAX_VALUE;
+        for (long probe = first; probe != end; probe += PROBE_BYTES) {
+            int head = table(probe) == table ? index.guess((int) hash(probe)) : 0;
             if (head == 0) continue;
-            addresses[found++] = rows.heap.address(head);
-            least = Math.min(least, rows.heap.capacity(head));
+            found(probe, head, heap);
+            warmer.set(found++, row(probe));
+            least = Math.min(least, capacity(probe));
         }
-        for (int n = 0, fresh; n < slots && !editor.overwrites() && (fresh = rows.heap.upcoming(n)) != 0; n++) {
-            addresses[found++] = rows.heap.address(fresh);
-            least = Math.min(least, rows.heap.capacity(fresh));
-        }
-        load(found, least - 1);
-    }
-
-    /** Where in the index that row of the batch was seen. */
-    public int probe(int index) {
-        return probes[index];
-    }
-
-    /** Warms the versions of the next entries: their headers, or if {@code whole} their first lines. */
-    void touchVersions(VersionedTable table, Longs entries, int from, boolean whole) {
-        int count = Math.min(SIZE, entries.size() - from);
-        int least = whole ? MOST_BYTES : 1;
-        for (int i = 0; i < count; i++) {
-            int version = (int) entries.get(from + i);
-            addresses[i] = table.heap.address(version);
-            least = Math.min(least, table.heap.capacity(version));
-        }
-        load(count, least - 1);
-    }
-
-    /** Loads each line from every address up to {@code last} bytes after it. */
-    private void load(int count, int last) {
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            long address = addresses[i];
-            sum += Memory.getByte(address);
-            if (last >= LINE) sum += Memory.getByte(address + LINE);
-            if (last >= 2 * LINE) sum += Memory.getByte(address + 2 * LINE);
-            if (last >= 3 * LINE) sum += Memory.getByte(address + 3 * LINE);
-            if (last >= 4 * LINE) sum += Memory.getByte(address + 4 * LINE);
-            sum += Memory.getByte(address + last);
-        }
-        sink += sum;
+        warmer.load(found, least);
+        draft.trustProbes();
     }
 }

@@ -5,7 +5,8 @@ import java.util.stream.LongStream;
 
 /** The epochs that stay readable: all from {@code oldest} on, and the pinned ones below it, in order. */
 record Retention(long oldest, long[] pins) {
-    static final Retention EVERYTHING = new Retention(0, new long[0]);
+    static final long[] NO_PINS = {};
+    static final Retention EVERYTHING = new Retention(0, NO_PINS);
 
     boolean holds(long epoch) {
         return epoch >= oldest || Arrays.binarySearch(pins, epoch) >= 0;

@@ -1,20 +1,23 @@
 package io.tidetable.engine.table;
 
-import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.tuple.Slots;
 
 /**
  * One record's changes to one row, which take effect together or not at all.
  *
- * <p>An epoch's first write to a row goes to a copy, which {@link #commit} publishes. Later records of that epoch, and
- * all of a replay, write in place and log the bytes that they overwrite.
+ * <p>A row is changed in place. An epoch's first record for it saves the old version, which readers go on with, and
+ * which undoes a failure. Later records, and those of a replay, keep a backup just for that. A row that is new, or
+ * changes its form or outgrows its slot, is written to another slot, which {@link #commit} publishes.
  */
-class RowDraft {
+public class RowDraft {
     // Not an enum, since storing a reference for every record would cost a write barrier.
     private static final int READING = 0;
-    private static final int ON_COPY = 1;
-    private static final int IN_PLACE = 2;
+    private static final int WRITING = 1;
+    private static final int WRITING_WITH_UNDO = 2;
+
+    /** Above this, noting each word that is overwritten is cheaper than a backup of the row. */
+    private static final int MOST_BACKUP_BYTES = 512;
 
     /** The address of the visible version's fields, and the size of their fixed part: 0 while the row is missing. */
     long fields;
@@ -29,94 +32,104 @@ class RowDraft {
     @SuppressWarnings("NullAway.Init")
     private VersionedTable table;
 
+    @SuppressWarnings("NullAway.Init")
+    private RowHeap heap;
+
+    @SuppressWarnings("NullAway.Init")
+    private VersionLog log;
+
     private long epoch;
     private long timeMillis;
     private long deadline = Long.MAX_VALUE;
     private boolean overwrites;
 
+    /** The form of the rows written now, but for the key's length. */
+    private int newForm;
+
     private long key;
     private int keyLength;
-    private int hash;
     private int head;
     private int copy;
+    private long saved;
+    private boolean probesStand;
     private long row;
     private long limit;
     private boolean deleted;
     private int mode;
 
-    /** Pairs of an address and the eight bytes that were there. */
-    private final Longs undo = new Longs();
+    private final Undo undo = new Undo(MOST_BACKUP_BYTES);
 
     void bind(Partition partition, int number, long epoch, long timeMillis, boolean overwrites) {
         this.table = partition.table(number);
+        this.heap = table.heap;
+        this.log = table.log;
         this.layout = partition.store.layout(number);
         this.epoch = epoch;
         this.timeMillis = timeMillis;
         this.overwrites = overwrites;
+        probesStand = false;
+        if (!overwrites) table.startEpoch(epoch);
     }
 
     VersionedTable table() {
         return table;
     }
 
-    boolean overwrites() {
-        return overwrites;
-    }
-
-    /** The deadline of the rows written from now on; {@link Long#MAX_VALUE} for none. */
+    /** The deadline of the rows written from now on; {@link Long#MAX_VALUE} for none. Call it after {@link #bind}. */
     void expireAt(long deadline) {
         this.deadline = deadline;
+        newForm = layout.count << Version.FIELDS_SHIFT | (deadline == Long.MAX_VALUE ? 0 : Version.MARKED);
     }
 
-    /**
-     * The key must stay where it is until {@link #commit} or {@link #rollBack}.
-     *
-     * @param guessedProbe from {@link ProbeBatch#probe}; any other number only costs time
-     */
-    public void open(long keyHash, long key, int length, int guessedProbe) {
-        this.keyHash = keyHash;
+    /** The probes of a batch say where its rows are, until one of those moves. */
+    void trustProbes() {
+        probesStand = true;
+    }
+
+    /** Moves to the row of a {@link ProbeBatch}'s probe. The key must stay where it is until {@link #commit} or {@link #rollBack}. */
+    public final void open(long probe, long key, int length) {
+        keyHash = ProbeBatch.hash(probe);
         this.key = key;
-        hash = (int) keyHash;
         keyLength = length;
         mode = READING;
         deleted = false;
-        head = table.index.find(hash, key, length, guessedProbe);
-        exists = false;
-        fixedBytes = 0;
-        if (head == 0) return;
-        long newest = table.heap.address(head);
-        int form = Version.form(newest);
-        if (Version.isLive(newest, form, timeMillis)) show(head, form);
+        head = ProbeBatch.head(probe);
+        if (head == 0 || !probesStand || !Version.hasKey(ProbeBatch.row(probe), key, length)) lookUp(probe);
+        long newest = ProbeBatch.row(probe);
+        if (head != 0 && Version.isLive(newest, Version.form(newest), timeMillis)) {
+            show(newest, ProbeBatch.capacity(probe), Version.form(newest));
+        } else {
+            exists = false;
+            fixedBytes = 0;
+        }
     }
 
     /** Returns the address of bytes at that offset from the fields, ready to be overwritten. */
-    long writable(int offset, int length) {
+    final long writable(int offset, int length) {
         if (mode == READING) startWriting();
-        if (mode == IN_PLACE) log(fields + offset, length);
+        if (mode == WRITING_WITH_UNDO) undo.note(fields + offset, length);
         return fields + offset;
     }
 
     /** Replaces the bytes of a tail field with some that lie outside the row. */
-    void setTail(int offset, long from, int length) {
+    final void setTail(int offset, long from, int length) {
         long lengthAt = writable(offset, Integer.BYTES);
         long to = tail(offset);
         if (length <= Memory.TWO_WORDS && offset == layout.lastTailField && to + Memory.TWO_WORDS <= limit) {
             Memory.putInt(lengthAt, length);
-            writable((int) (to - fields), Long.BYTES);
-            writable((int) (to - fields) + Long.BYTES, Long.BYTES);
-            Memory.spill(from, to, length);
+            Memory.spill(from, writable((int) (to - fields), Memory.TWO_WORDS), length);
         } else {
             Memory.copy(from, resize(offset, length), length);
         }
     }
 
     /** The address of the bytes of the tail field whose length lies at that offset. */
-    long tail(int offset) {
+    final long tail(int offset) {
         return fields + fixedBytes + layout.tailBytesBefore(fields, offset);
     }
 
     /** Gives a tail field a new length, keeping the bytes that fit, and returns their address, ready to be overwritten. */
-    long resize(int offset, int length) {
+    final long resize(int offset, int length) {
         int had = Memory.getInt(writable(offset, Integer.BYTES));
         int before = layout.tailBytesBefore(fields, offset);
         int all = layout.tailBytesBefore(fields, fixedBytes);
@@ -130,13 +143,13 @@ class RowDraft {
     }
 
     /** Gives the row all of a record's fields from {@code first} on, and defaults for the rest. */
-    void fill(Slots record, int first) {
+    final void fill(Slots record, int first) {
         drop();
         startBlank(layout.tailBytes(record, first));
         layout.unpack(record, first, fields);
     }
 
-    void drop() {
+    final void drop() {
         dropCopy();
         mode = READING;
         deleted = true;
@@ -144,103 +157,103 @@ class RowDraft {
         fixedBytes = 0;
     }
 
-    void commit() {
-        undo.truncate(0);
-        if (copy != 0) table.publish(hash, head, copy, epoch, overwrites);
-        else if (deleted && head != 0 && !Version.isTombstone(Version.form(table.heap.address(head))))
-            table.publishTombstone(hash, head, epoch, epoch, overwrites);
+    public void commit() {
+        undo.forget();
+        saved = 0;
+        if (copy != 0 || deleted) publish();
+    }
+
+    /** A version that the epoch has taken over stays taken over, with the values that it had. */
+    public void rollBack() {
+        dropCopy();
+        // The stack may have overflowed half way through.
+        if (saved != 0) VersionedTable.takeOver(heap.address(head), log.reference(saved), epoch);
+        saved = 0;
+        undo.apply();
+    }
+
+    private void publish() {
+        if (head != 0) probesStand = false;
+        if (copy != 0) table.publish((int) keyHash, head, copy, epoch, overwrites);
+        else if (head != 0 && !Version.isTombstone(Version.form(heap.address(head))))
+            table.publishTombstone((int) keyHash, head, epoch, epoch, overwrites);
         copy = 0;
     }
 
-    void rollBack() {
-        dropCopy();
-        while (!undo.isEmpty()) {
-            long bytes = undo.removeLast();
-            Memory.putLong(undo.removeLast(), bytes);
-        }
+    private void lookUp(long probe) {
+        head = table.index.find((int) keyHash, key, keyLength);
+        ProbeBatch.found(probe, head, heap);
     }
 
     private void startWriting() {
         if (!exists) {
             startBlank(0);
             Memory.zero(fields, fixedBytes);
-        } else if (Version.form(row) != newForm() || (Version.epoch(row) != epoch && !overwrites)) {
+        } else if (Version.form(row) != (newForm | keyLength)) {
             startCopy(0);
         } else {
-            mode = IN_PLACE;
-            if (Version.epoch(row) == epoch) return;
-            log(row, Long.BYTES);
+            startInPlace();
+        }
+    }
+
+    private void startInPlace() {
+        int bytes = (int) (tail(fixedBytes) - row);
+        int next = WRITING;
+        if (!overwrites && Version.epoch(row) != epoch) {
+            saved = log.save(row, bytes);
+            undo.relyOn(row, saved, bytes);
+            VersionedTable.takeOver(row, log.reference(saved), epoch);
+        } else {
+            if (bytes <= MOST_BACKUP_BYTES) undo.backUp(row, bytes);
+            else next = WRITING_WITH_UNDO;
             Version.setEpoch(row, epoch);
-            if (deadline != Long.MAX_VALUE) log(fields - Long.BYTES, Long.BYTES);
+        }
+        if (deadline != Long.MAX_VALUE) {
+            if (next == WRITING_WITH_UNDO) undo.note(fields - Long.BYTES, Long.BYTES);
             setDeadline();
         }
+        mode = next;
     }
 
     /** Moves on to a copy of the visible version, in the newest layout, with room for at least that long a tail. */
     private void startCopy(int tailRoom) {
-        long oldRow = row;
         long oldFields = fields;
         int oldFixed = fixedBytes;
         int oldCopy = copy;
         int tailBytes = layout.tailBytesBefore(oldFields, oldFixed);
-        if (Version.form(oldRow) == newForm()) {
-            allocate(Math.max(tailBytes, tailRoom));
-            Memory.copy(oldRow, row, (int) (fields - row) + fixedBytes + tailBytes);
-            setDeadline();
-        } else {
-            startBlank(Math.max(tailBytes, tailRoom));
-            Memory.copy(oldFields, fields, oldFixed);
-            Memory.zero(fields + oldFixed, fixedBytes - oldFixed);
-            Memory.copy(oldFields + oldFixed, fields + fixedBytes, tailBytes);
-        }
-        if (oldCopy != 0) table.heap.free(oldCopy);
+        startBlank(Math.max(tailBytes, tailRoom));
+        Memory.copy(oldFields, fields, oldFixed);
+        Memory.zero(fields + oldFixed, fixedBytes - oldFixed);
+        Memory.copy(oldFields + oldFixed, fields + fixedBytes, tailBytes);
+        if (oldCopy != 0) heap.free(oldCopy);
     }
 
     private void startBlank(int tailRoom) {
-        allocate(tailRoom);
-        Version.setForm(row, newForm());
-        Memory.copy(key, row + Version.HEADER_BYTES, keyLength);
-        setDeadline();
-    }
-
-    private void allocate(int tailRoom) {
-        int form = newForm();
-        copy = table.heap.allocate(
+        int form = newForm | keyLength;
+        copy = heap.allocate(
                 Version.fieldsOffset(form) + layout.fixedBytes + Math.max(tailRoom, layout.leastTailBytes));
-        mode = ON_COPY;
-        show(copy, form);
+        mode = WRITING;
+        show(heap.address(copy), heap.capacity(copy), form);
+        Version.setForm(row, form);
+        Memory.copy(key, row + Version.HEADER_BYTES, keyLength);
+        if (deadline != Long.MAX_VALUE) setDeadline();
     }
 
-    private void show(int version, int form) {
-        row = table.heap.address(version);
-        limit = row + table.heap.capacity(version);
-        fields = row + Version.fieldsOffset(form);
+    private void show(long version, int capacity, int form) {
+        row = version;
+        limit = version + capacity;
+        fields = version + Version.fieldsOffset(form);
         fixedBytes = layout.offset(Version.fieldCount(form));
         exists = true;
     }
 
-    private int newForm() {
-        return layout.count << Version.FIELDS_SHIFT | (deadline == Long.MAX_VALUE ? 0 : Version.MARKED) | keyLength;
-    }
-
     private void setDeadline() {
-        if (deadline == Long.MAX_VALUE) return;
         Memory.putLong(fields - Long.BYTES, deadline);
         table.sweeper.noteDeadline(deadline);
     }
 
     private void dropCopy() {
-        if (copy != 0) table.heap.free(copy);
+        if (copy != 0) heap.free(copy);
         copy = 0;
-    }
-
-    private void log(long from, int length) {
-        if (length <= Long.BYTES && from + Long.BYTES <= limit) undo.addPair(from, Memory.getLong(from));
-        else logWords(from, length);
-    }
-
-    /** Whole aligned words never reach outside the slot. */
-    private void logWords(long from, int length) {
-        for (long at = from & -Long.BYTES; at < from + length; at += Long.BYTES) undo.addPair(at, Memory.getLong(at));
     }
 }

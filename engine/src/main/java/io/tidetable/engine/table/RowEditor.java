@@ -9,6 +9,7 @@ import io.tidetable.api.Field;
 import io.tidetable.api.FloatsField;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Row;
+import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Varints;
 import io.tidetable.engine.tuple.RawTuple;
@@ -32,6 +33,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     private final Shape shape;
     private final long expiryMillis;
     private final int[] offsetOfId;
+    private final int[] sizeOfId;
     private final Transfer transfer = new Transfer();
     private long digest;
     private long committedDigest;
@@ -41,6 +43,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         this.table = table;
         this.shape = shape;
         this.expiryMillis = expiryMillis;
+        sizeOfId = shape.sizeOfId();
         offsetOfId = shape.byId(store.layout(table)::offset);
     }
 
@@ -163,7 +166,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     @Override
     public void setByte(BytesField field, int index, byte value) {
         int offset = offset(field.id(), field);
-        shape.checkFits(field.id(), Objects.checkIndex(index, Integer.MAX_VALUE) + 1L);
+        Shape.checkFits(field, sizeOfId[field.id()], Objects.checkIndex(index, Integer.MAX_VALUE) + 1L);
         int had = intAt(offset);
         if (index >= had) Memory.zero(resize(offset, index + 1) + had, index + 1 - had);
         writable(offset, 0);
@@ -179,7 +182,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     @Override
     public void setBytes(BinaryField field, long address, int length) {
         int offset = offset(field.id(), field);
-        shape.checkFits(field.id(), length);
+        Shape.checkFits(field, sizeOfId[field.id()], length);
         putBytes(offset, address, length);
     }
 
@@ -243,7 +246,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
             note(length, Memory.getLong(bytes));
             note(offset, Memory.getLong(bytes + length - Long.BYTES));
         } else {
-            note(offset, Memory.hash(bytes, length));
+            note(offset, KeyHash.of(bytes, length));
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.TreeMap;
  */
 final class RowHeap {
     private static final int SLOT_BITS = 11;
+    static final int MOST_SLOTS = 1 << SLOT_BITS;
     private static final int DRAINING = Integer.MIN_VALUE;
     private static final int STACK_FRAMES = 256;
     private static final int FULL_PAGE_BYTES = 64 << 10;
@@ -61,6 +62,9 @@ final class RowHeap {
     private int nextNumber = 1;
     private int drainingPages;
 
+    /** Whether {@link #shrink} would change nothing, which spares most epochs its cache misses. */
+    private boolean settled;
+
     /** For each page: its address over 256 in the high 40 bits, and its slot size in the low 24. */
     private volatile long[] places = new long[4];
 
@@ -69,12 +73,24 @@ final class RowHeap {
     }
 
     long address(int reference) {
-        long place = places[reference >>> SLOT_BITS];
+        return address(place(reference), reference);
+    }
+
+    /** What {@link #address(long, int)} and {@link #capacityIn} need to know of the reference's page. */
+    long place(int reference) {
+        return places[reference >>> SLOT_BITS];
+    }
+
+    static int capacityIn(long place) {
+        return (int) place & 0xffffff;
+    }
+
+    static long address(long place, int reference) {
         return (place >>> 24 << 8) + (reference & (1 << SLOT_BITS) - 1) * (place & 0xffffff);
     }
 
     int capacity(int reference) {
-        return (int) places[reference >>> SLOT_BITS] & 0xffffff;
+        return capacityIn(place(reference));
     }
 
     int allocate(int bytes) {
@@ -85,6 +101,7 @@ final class RowHeap {
         if (size.free.isEmpty()) addPage(size);
         int reference = (int) size.free.removeLast();
         size.takenThisEpoch++;
+        settled = false;
         used[reference >>> SLOT_BITS]++;
         return reference;
     }
@@ -92,14 +109,23 @@ final class RowHeap {
     void free(int reference) {
         int page = reference >>> SLOT_BITS;
         int left = --used[page];
+        settled = false;
         if (left == DRAINING) release(pages[page]);
         else if (left >= 0) (capacity(reference) == recent.slotBytes ? recent : pages[page].size).free.add(reference);
     }
 
-    /** The slot that the n-th allocation from now will probably get, or 0. */
-    int upcoming(int n) {
-        Longs free = recent.free;
-        return n < free.size() ? (int) free.get(free.size() - 1 - n) : 0;
+    /** A page outside the size classes, for the {@link VersionLog}. Returns the reference to its first slot. */
+    int openPage(int bytes, int slotBytes) {
+        useStack();
+        return newPage(bytes, new SizeClass(slotBytes)).number << SLOT_BITS;
+    }
+
+    int pageBytes(int reference) {
+        return pages[reference >>> SLOT_BITS].bytes;
+    }
+
+    void closePage(int reference) {
+        remove(pages[reference >>> SLOT_BITS]);
     }
 
     boolean isDraining() {
@@ -112,11 +138,14 @@ final class RowHeap {
 
     /** Once an epoch: gives up free slots that recent epochs would not have needed. */
     void shrink() {
+        if (settled) return;
+        settled = true;
         for (SizeClass size : classes.values()) {
             size.demand = Math.max(size.takenThisEpoch, size.demand * 3 / 4);
             size.takenThisEpoch = 0;
             int surplus = size.free.size() - size.demand;
             boolean wasteful = surplus > size.slots / 6 && (surplus >= 16 || surplus == size.slots);
+            if (size.demand > 0) settled = false;
             if (wasteful) drain(size, surplus);
         }
     }
@@ -150,16 +179,25 @@ final class RowHeap {
         for (Page page : emptiestFirst) if (used[page.number] == DRAINING) release(page);
     }
 
-    /** A fold that recurses may overflow the stack in here. That must come before the shared pool is half changed. */
+    /** A fold that recurses may overflow the stack in here. That must come before any books are half changed. */
+    static void useStack() {
+        useStack(STACK_FRAMES);
+    }
+
     private static void useStack(int frames) {
         if (frames > 0) useStack(frames - 1);
     }
 
     private void addPage(SizeClass size) {
-        useStack(STACK_FRAMES);
+        useStack();
         int least = Math.max(BlockPool.LEAST_BYTES, Integer.highestOneBit(size.slotBytes) * 8);
         long wanted = Long.highestOneBit((long) size.slots * size.slotBytes / 8);
-        int bytes = Math.clamp(wanted, least, Math.max(least, FULL_PAGE_BYTES));
+        Page page = newPage(Math.clamp(wanted, least, Math.max(least, FULL_PAGE_BYTES)), size);
+        size.slots += page.slots();
+        for (int slot = page.slots() - 1; slot >= 0; slot--) size.free.add(page.number << SLOT_BITS | slot);
+    }
+
+    private Page newPage(int bytes, SizeClass size) {
         long address = pool.allocate(bytes);
         int number = spareNumbers.isEmpty() ? nextNumber++ : (int) spareNumbers.removeLast();
         if (number == 1 << (Integer.SIZE - SLOT_BITS)) throw new OutOfMemoryError("a table has outgrown its partition");
@@ -171,16 +209,19 @@ final class RowHeap {
         Page page = new Page(number, bytes, size);
         pages[number] = page;
         places[number] = address >>> 8 << 24 | size.slotBytes;
-        size.slots += page.slots();
-        for (int slot = page.slots() - 1; slot >= 0; slot--) size.free.add(number << SLOT_BITS | slot);
+        return page;
     }
 
     private void release(Page page) {
-        useStack(STACK_FRAMES);
+        useStack();
+        remove(page);
+        drainingPages--;
+    }
+
+    private void remove(Page page) {
         pool.free(address(page.number << SLOT_BITS), page.bytes);
         pages[page.number] = null;
         used[page.number] = 0;
         spareNumbers.add(page.number);
-        drainingPages--;
     }
 }

@@ -66,6 +66,13 @@ final class RowLayout {
         return bytes;
     }
 
+    /** The bytes of a slot that a live version needs. */
+    int versionBytes(long row) {
+        int form = Version.form(row);
+        int fixed = offsets[Version.fieldCount(form)];
+        return Version.fieldsOffset(form) + fixed + tailBytesBefore(row + Version.fieldsOffset(form), fixed);
+    }
+
     /** Fills a buffer with the row's {@link Packed} form. Defaults at the end are left out, so it does not show the layout. */
     Buffer pack(long row, Buffer out) {
         int form = Version.form(row);

@@ -33,7 +33,7 @@ final class ScanCursor implements Rows.Cursor {
         Buffer out = scratch.out;
         return Objects.requireNonNull(partition.readAt(epoch, () -> {
             if (!done())
-                walk.step(partition.existing(table), out, bytes, row -> {
+                walk.step(partition.existing(table), scratch, bytes, row -> {
                     if (Version.isLive(row, Version.form(row), timeMillis))
                         addRow(row, partition.store.layout(table), scratch);
                 });

@@ -1,12 +1,17 @@
 package io.tidetable.engine.table;
 
 import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Warmer;
 
 /** The off-heap buffers of a thread that reads or restores rows. Nothing in them outlives the call that filled them. */
 final class Scratch {
     private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
 
     final Buffer out = new Buffer();
+    final Buffer row = new Buffer();
+    final Warmer warmer = new Warmer(ProbeBatch.SIZE);
+    final ProbeBatch probes = new ProbeBatch();
+    final RowDraft draft = new RowDraft();
     final Buffer packed = new Buffer();
 
     private Scratch() {}

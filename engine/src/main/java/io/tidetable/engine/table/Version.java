@@ -8,18 +8,20 @@ import io.tidetable.engine.memory.Memory;
  * <pre>
  *  0  epoch that wrote it
  *  8  reference to the version before, or 0
- * 12  form: | fields: 16 | unused: 3 | tombstone: 1 | marked: 1 | key length: 11 |
+ * 12  form: | fields: 16 | unused: 2 | saved: 1 | tombstone: 1 | marked: 1 | key length: 11 |
  * 16  key
  *     mark, if marked: when the row expires; for a tombstone, the last epoch that changed the row
  *     fields, as {@link RowLayout} places them
  * </pre>
  *
- * A version changes only during its own epoch, when readers pass it by. They then read just its first 16 bytes and key.
+ * A version changes only while it bears the running epoch, when readers pass it by. They then read just its first 16
+ * bytes and key. A saved one lies in the {@link VersionLog}, and only its reference ever changes.
  */
 final class Version {
     static final int HEADER_BYTES = 16;
     static final int MARKED = 1 << 11;
     static final int TOMBSTONE = 1 << 12;
+    static final int SAVED = 1 << 13;
     static final int FIELDS_SHIFT = 16;
 
     private static final int PREVIOUS = 8;
@@ -61,6 +63,14 @@ final class Version {
 
     static boolean isTombstone(int form) {
         return (form & TOMBSTONE) != 0;
+    }
+
+    static boolean isSaved(long row) {
+        return (form(row) & SAVED) != 0;
+    }
+
+    static boolean hasKey(long row, long key, int length) {
+        return keyLength(form(row)) == length && Memory.equal(row + HEADER_BYTES, key, length);
     }
 
     static int markOffset(int form) {

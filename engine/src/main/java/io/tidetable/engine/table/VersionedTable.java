@@ -1,55 +1,102 @@
 package io.tidetable.engine.table;
 
 import io.tidetable.engine.memory.BlockPool;
+import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One table in one partition: each key has a chain of versions, newest first.
+ * One table in one partition: each key has a chain of versions, newest first. An epoch changes the newest in place,
+ * having saved a copy in the {@link VersionLog}, or else puts another before it.
  *
  * <p>Each epoch notes the versions that it replaced, so they are freed later without being touched, or put back if it
  * aborts. A chain may therefore end in a dangling reference, which only a read below the retained epochs would follow.
- * What is unlinked waits in limbo until the partition's {@link Gate} says that no reader can hold it.
+ * What is unlinked waits in {@link Limbo} until the partition's {@link Gate} says that no reader can hold it.
  */
 final class VersionedTable {
-    /** The index entries that an epoch overwrote; one with no reference stands for a key that it added. */
-    private record Replaced(long epoch, Longs entries) {}
+    /** The versions that an epoch replaced. */
+    private static final class Replaced {
+        /** Index entries for those in slots of the heap. One with no reference stands for a key that the epoch added. */
+        final Longs inSlots = new Longs();
+
+        /** The pages that hold the others. */
+        final Longs logPages = new Longs();
+
+        long epoch = -1;
+    }
+
+    private static final int MOST_SPARE_ENTRIES = 4096;
 
     final RowHeap heap;
     final KeyIndex index;
     final Sweeper sweeper = new Sweeper(this);
+    final Limbo limbo = new Limbo();
+    final VersionLog log;
 
-    private final ArrayDeque<Replaced> recent = new ArrayDeque<>();
+    private final Supplier<RowLayout> layout;
+    private final ArrayDeque<Replaced> recent = new ArrayDeque<>(4);
     private final List<Replaced> pinned = new ArrayList<>();
-    private long[] pinsSeen = {};
-    private Replaced current = new Replaced(-1, new Longs());
-    private Longs spare = new Longs();
-
-    private final Longs limbo = new Longs();
-    private final ArrayDeque<KeyIndex.Segment> segmentsInLimbo = new ArrayDeque<>();
-    private int sealedVersions;
-    private int sealedSegments;
+    private Replaced current = new Replaced();
+    private @Nullable Replaced spare;
+    private long[] pinsSeen = Retention.NO_PINS;
     private long rows;
 
-    VersionedTable(BlockPool pool) {
+    VersionedTable(BlockPool pool, Supplier<RowLayout> layout) {
+        this.layout = layout;
         heap = new RowHeap(pool);
-        index = new KeyIndex(pool, heap, segmentsInLimbo::add);
+        log = new VersionLog(heap);
+        index = new KeyIndex(pool, heap, limbo::addSegment);
     }
 
     long rows() {
         return rows;
     }
 
-    /** The version that was current at that epoch, or 0. */
+    /** The version that was current at that epoch, or 0. A later epoch may take it over at any moment. */
     int asOf(int head, long epoch) {
         int version = head;
-        while (version != 0 && Version.epoch(heap.address(version)) > epoch)
+        while (version != 0 && Version.epoch(heap.address(version)) > epoch) {
+            VarHandle.acquireFence();
             version = Version.previous(heap.address(version));
+        }
         return version;
+    }
+
+    /**
+     * The address of that version where it cannot change, or 0. One that is still open to the writer is copied, and the
+     * copy only counts if the writer had not stamped it by the end.
+     */
+    long steadyAsOf(int head, long epoch, Buffer scratch) {
+        for (int version = asOf(head, epoch); version != 0; version = asOf(version, epoch)) {
+            long row = heap.address(version);
+            if (Version.isSaved(row)) return row;
+            scratch.truncate(0);
+            scratch.add(row, heap.capacity(version));
+            VarHandle.acquireFence();
+            if (Version.epoch(row) <= epoch) return scratch.start();
+        }
+        return 0;
+    }
+
+    /** Readies the log for an epoch's copies. */
+    void startEpoch(long epoch) {
+        replacedBy(epoch);
+    }
+
+    /** Hands a key's newest version to an epoch that will change it, and sends readers on to the saved copy. */
+    static void takeOver(long row, int saved, long epoch) {
+        VarHandle.storeStoreFence();
+        Version.setPrevious(row, saved);
+        VarHandle.storeStoreFence();
+        Version.setEpoch(row, epoch);
+        VarHandle.storeStoreFence();
     }
 
     /**
@@ -74,9 +121,9 @@ final class VersionedTable {
                 keepsHead = false;
             }
             index.replace(hash, head, version);
-            if (!keepsHead) limbo.add(head);
+            if (!keepsHead) limbo.addVersion(head);
         }
-        if (keepsHead) replacedBy(epoch).add(KeyIndex.entry(hash, head));
+        if (keepsHead) replacedBy(epoch).inSlots.add(KeyIndex.entry(hash, head));
     }
 
     /** @param changed the last epoch that changed the row, which a checkpoint must cover before the tombstone may go */
@@ -95,26 +142,14 @@ final class VersionedTable {
     /** Swaps a key's newest version for a copy of it, or for nothing, unknown to any epoch. */
     void swap(int hash, int head, int copy) {
         index.replace(hash, head, copy);
-        limbo.add(head);
+        limbo.addVersion(head);
     }
 
     /** Drops the versions of an epoch, if it was the last to write. */
     void abort(long epoch) {
         if (current.epoch != epoch) return;
-        Longs heads = new Longs();
-        for (int i = 0; i < current.entries.size(); i++) {
-            int hash = KeyIndex.hash(current.entries.get(i));
-            index.entriesOf(hash, heads);
-            while (!heads.isEmpty()) {
-                int head = (int) heads.removeLast();
-                long row = heap.address(head);
-                if (Version.epoch(row) != epoch) continue;
-                int previous = Version.previous(row);
-                rows += (previous == 0 ? 0 : weight(heap.address(previous))) - weight(row);
-                swap(hash, head, previous);
-            }
-        }
-        current.entries.truncate(0);
+        putBack(current.inSlots, epoch);
+        putBack(takeSaved(current), epoch);
         sweeper.lookAgain();
     }
 
@@ -126,69 +161,116 @@ final class VersionedTable {
         }
         while (!recent.isEmpty() && recent.getFirst().epoch <= retention.oldest()) {
             Replaced replaced = recent.removeFirst();
-            if (retire(replaced, retention))
-                spare = replaced.entries.array().length > 4096 ? new Longs() : replaced.entries;
-            else pinned.add(replaced);
+            if (!retire(replaced, retention)) pinned.add(replaced);
+            else if (replaced.inSlots.capacity() <= MOST_SPARE_ENTRIES) spare = replaced;
         }
-        sealedVersions = limbo.size();
-        sealedSegments = segmentsInLimbo.size();
+        limbo.seal();
     }
 
     void freeSealed() {
-        for (; sealedSegments > 0; sealedSegments--) index.free(segmentsInLimbo.removeFirst());
-        for (int i = 0; i < sealedVersions; i++) heap.free((int) limbo.get(i));
-        int left = limbo.size() - sealedVersions;
-        System.arraycopy(limbo.array(), sealedVersions, limbo.array(), 0, left);
-        limbo.truncate(left);
-        if (sealedVersions < limbo.array().length / 8) limbo.trim();
-        sealedVersions = 0;
+        limbo.freeSealed(this);
     }
 
     void close() {
-        segmentsInLimbo.forEach(index::free);
+        limbo.seal();
+        limbo.freeSealed(this);
         index.close();
         heap.close();
     }
 
-    private Longs replacedBy(long epoch) {
-        if (current.epoch != epoch) {
-            current = new Replaced(epoch, spare);
-            spare = new Longs();
-            recent.add(current);
-        }
-        return current.entries;
+    private Replaced replacedBy(long epoch) {
+        if (current.epoch != epoch) open(epoch);
+        return current;
     }
 
-    /** Returns whether none of the versions is still pinned. */
-    private boolean retire(Replaced replaced, Retention retention) {
-        Longs entries = replaced.entries;
-        boolean pinsBelow = retention.floor() < replaced.epoch;
-        int kept = 0;
-        for (int i = 0; i < entries.size(); i++) {
-            long entry = entries.get(i);
-            int version = (int) entry;
-            if (version == 0) continue;
-            if (pinsBelow) {
-                long born = Version.epoch(heap.address(version));
-                if (retention.pinsAny(born, replaced.epoch)) {
-                    entries.set(kept++, entry);
-                    continue;
-                }
-                if (retention.floor() < born) unlink(KeyIndex.hash(entry), version);
+    private void open(long epoch) {
+        Replaced next = spare == null ? new Replaced() : spare;
+        spare = null;
+        log.startEpoch(next.logPages);
+        recent.add(next);
+        next.epoch = epoch;
+        current = next;
+    }
+
+    /** A changed version is never changed back: a reader that was copying it meanwhile could not tell. */
+    private void putBack(Longs entries, long epoch) {
+        Longs heads = new Longs();
+        while (!entries.isEmpty()) {
+            int hash = KeyIndex.hash(entries.removeLast());
+            index.entriesOf(hash, heads);
+            while (!heads.isEmpty()) {
+                int head = (int) heads.removeLast();
+                long row = heap.address(head);
+                if (Version.epoch(row) != epoch) continue;
+                int previous = Version.previous(row);
+                if (previous != 0 && Version.isSaved(heap.address(previous))) previous = intoSlot(previous);
+                rows += (previous == 0 ? 0 : weight(heap.address(previous))) - weight(row);
+                swap(hash, head, previous);
             }
-            limbo.add(version);
         }
-        entries.truncate(kept);
-        if (kept > 0) entries.trim();
-        return kept == 0;
     }
 
-    /** Takes a version out of the middle of its chain, which pinned readers follow further. */
-    private void unlink(int hash, int version) {
-        long row = heap.address(version);
-        long newer = heap.address(index.find(hash, row + Version.HEADER_BYTES, Version.keyLength(Version.form(row))));
-        while (Version.previous(newer) != version) newer = heap.address(Version.previous(newer));
-        Version.setPrevious(newer, Version.previous(row));
+    /** Returns whether none of the versions is still pinned. Those that are must outlive the log's pages, and so move. */
+    private boolean retire(Replaced replaced, Retention retention) {
+        boolean pinsBelow = retention.floor() < replaced.epoch;
+        Longs slots = replaced.inSlots;
+        int kept = 0;
+        for (int i = 0; i < slots.size(); i++) {
+            long entry = slots.get(i);
+            if ((int) entry == 0) continue;
+            if (pinsBelow && stays(entry, replaced.epoch, retention)) slots.set(kept++, entry);
+            else limbo.addVersion((int) entry);
+        }
+        slots.truncate(kept);
+        if (pinsBelow) moveOutPinned(replaced, retention);
+        while (!replaced.logPages.isEmpty()) limbo.addPage((int) replaced.logPages.removeLast());
+        if (slots.isEmpty()) return true;
+        slots.trim();
+        return false;
+    }
+
+    private void moveOutPinned(Replaced replaced, Retention retention) {
+        for (Longs saved = takeSaved(replaced); !saved.isEmpty(); ) {
+            long entry = saved.removeLast();
+            if (!stays(entry, replaced.epoch, retention)) continue;
+            int moved = intoSlot((int) entry);
+            relink(entry, moved);
+            replaced.inSlots.add(KeyIndex.entry(KeyIndex.hash(entry), moved));
+        }
+    }
+
+    private Longs takeSaved(Replaced replaced) {
+        Longs entries = new Longs();
+        log.takeEntries(replaced.logPages, layout.get(), entries);
+        return entries;
+    }
+
+    /** Whether a pin shows the version. If not, it is taken out of the middle of its chain, which pinned readers follow further. */
+    private boolean stays(long entry, long replacedAt, Retention retention) {
+        long row = heap.address((int) entry);
+        long born = Version.epoch(row);
+        if (retention.pinsAny(born, replacedAt)) return true;
+        if (retention.floor() < born) relink(entry, Version.previous(row));
+        return false;
+    }
+
+    /** Has the version before which an entry's lies lead to another. */
+    private void relink(long entry, int other) {
+        long row = heap.address((int) entry);
+        int keyLength = Version.keyLength(Version.form(row));
+        long newer = heap.address(index.find(KeyIndex.hash(entry), row + Version.HEADER_BYTES, keyLength));
+        while (Version.previous(newer) != (int) entry) newer = heap.address(Version.previous(newer));
+        VarHandle.releaseFence();
+        Version.setPrevious(newer, other);
+    }
+
+    private int intoSlot(int saved) {
+        long row = heap.address(saved);
+        int bytes = layout.get().versionBytes(row);
+        int version = heap.allocate(bytes);
+        Memory.copy(row, heap.address(version), bytes);
+        Version.setForm(heap.address(version), Version.form(row) & ~Version.SAVED);
+        return version;
     }
 
     private static int weight(long row) {

@@ -7,6 +7,7 @@ import io.tidetable.api.DoubleField;
 import io.tidetable.api.MutableTuple;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Tuple;
+import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
@@ -55,7 +56,7 @@ public interface RawTuple extends MutableTuple {
     @Override
     default long hash(BinaryField field) {
         // Remixed, since the keys of one partition share their hash's high bits, which would ruin a sketch.
-        return Long.rotateLeft(Memory.hash(address(field), length(field)), 32) * 0x9e3779b97f4a7c15L;
+        return Long.rotateLeft(KeyHash.of(address(field), length(field)), 32) * 0x9e3779b97f4a7c15L;
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.tidetable.engine.tuple;
 
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.memory.Buffer;
-import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Space;
 
@@ -21,7 +20,7 @@ public final class RecordStore {
     private static final int STAGE_BITS = 24;
 
     private final Space space = new Space();
-    private final Longs entries = new Longs();
+    private final Buffer entries = new Buffer();
     private final Buffer backup = new Buffer();
 
     public static long hash(long entry) {
@@ -40,8 +39,13 @@ public final class RecordStore {
         return entry + SLOTS;
     }
 
+    /** The size of an entry with a short key and no other run. */
+    public static int leastBytes(Shape shape) {
+        return SLOTS + shape.slotBytes() + Memory.TWO_WORDS;
+    }
+
     public int size() {
-        return entries.size();
+        return entries.size() / Long.BYTES;
     }
 
     public long bytes() {
@@ -49,16 +53,15 @@ public final class RecordStore {
     }
 
     public long entry(int index) {
-        return entries.get(index);
+        return Memory.getLong(entries.start() + (long) index * Long.BYTES);
     }
 
     public long add(int stage, Slots record, long hash, long weight) {
-        Shape shape = record.shape;
-        long entry = space.reserve(SLOTS + shape.slotBytes() + shape.mostPackedBytes());
+        long entry = space.reserve(SLOTS + record.slotBytes + record.mostPackedBytes);
         Memory.putLong(entry, hash);
         Memory.putLong(entry + TAG, weight << STAGE_BITS | stage);
         space.endAt(record.copyTo(entry + SLOTS) + Long.BYTES - 1 & -Long.BYTES);
-        entries.add(entry);
+        entries.addLong(entry);
         return entry;
     }
 
@@ -69,12 +72,12 @@ public final class RecordStore {
      * @param key the slot of the key
      */
     public void merge(long entry, Slots into, Slots from, long weight, KeyedFlow.Merge merge, int key) {
-        int bytes = into.shape.slotBytes();
+        int bytes = into.slotBytes;
         long before = backup.reserve(bytes);
         Memory.spill(slots(entry), before, bytes);
         try {
             merge.merge(into.point(slots(entry)), from);
-            if (into.isOwned(key) && !sameKey(into, from, key))
+            if (into.ownsRuns() && !from.hasRun(key, slots(entry)))
                 throw new IllegalStateException("a merge must not change the key");
         } catch (Throwable e) {
             Memory.copy(before, slots(entry), bytes);
@@ -85,13 +88,9 @@ public final class RecordStore {
         if (into.ownsRuns()) keepRuns(into, before);
     }
 
-    public static boolean sameKey(Slots a, Slots b, int key) {
-        return a.length(key) == b.length(key) && Memory.equal(a.address(key), b.address(key), b.length(key));
-    }
-
     /** Drops the latest entries. Their room is not used again until {@link #clear}. */
-    public void truncate(int size) {
-        entries.truncate(size);
+    public void dropLast(int count) {
+        entries.truncate(entries.size() - count * Long.BYTES);
     }
 
     public void clear() {

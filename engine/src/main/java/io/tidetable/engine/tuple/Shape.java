@@ -84,12 +84,15 @@ public final class Shape {
         return new IllegalArgumentException("field '" + field.name() + "' was not declared by '" + name + "'");
     }
 
-    /** @throws IllegalArgumentException if one of this shape's fields cannot hold that many bytes */
-    public void checkFits(int id, long length) {
-        Catalog.Field field = fields[positionOfId[id]];
-        if (length > field.size())
+    public int[] sizeOfId() {
+        return byId(position -> fields[position].size());
+    }
+
+    /** @throws IllegalArgumentException if the value is longer than the field's size */
+    public static void checkFits(Field field, int size, long length) {
+        if (length > size)
             throw new IllegalArgumentException(
-                    "field '" + field.name() + "' holds at most " + field.size() + " bytes, not " + length);
+                    "field '" + field.name() + "' holds at most " + size + " bytes, not " + length);
     }
 
     /** Whether values of this type are runs of bytes in a record. */

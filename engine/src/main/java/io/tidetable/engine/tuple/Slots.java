@@ -9,6 +9,7 @@ import io.tidetable.api.Field;
 import io.tidetable.api.FloatsField;
 import io.tidetable.api.IntegerField;
 import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Space;
 import java.lang.foreign.MemorySegment;
@@ -27,8 +28,11 @@ public final class Slots implements RawTuple {
     private static final long OWNED = 1L << 32;
 
     final Shape shape;
+    final int slotBytes;
+    final int mostPackedBytes;
 
     private final int[] slotOfId;
+    private final int[] sizeOfId;
     private final Space own = new Space();
     private final Transfer transfer = new Transfer();
     private final MemorySegment home;
@@ -43,6 +47,9 @@ public final class Slots implements RawTuple {
     public Slots(Shape shape) {
         this.shape = shape;
         slotOfId = shape.byId(shape::slot);
+        sizeOfId = shape.sizeOfId();
+        slotBytes = shape.slotBytes();
+        mostPackedBytes = shape.mostPackedBytes();
         home = Memory.allocate(shape.slotBytes());
         at = home.address();
     }
@@ -79,16 +86,16 @@ public final class Slots implements RawTuple {
 
     public void encode(Buffer out) {
         if (packedLength > 0) out.add(packedAt, packedLength);
-        else out.endAt(shape.packing().run(out.reserve(shape.mostPackedBytes()), at, 0));
+        else out.endAt(shape.packing().run(out.reserve(mostPackedBytes), at, 0));
     }
 
     /** Copies the slots, and the runs to just behind them, and returns where those end. */
     long copyTo(long slots) {
-        return shape.copying().run(slots + shape.slotBytes(), at, slots);
+        return shape.copying().run(slots + slotBytes, at, slots);
     }
 
     public Slots clear() {
-        for (long word = at, end = at + shape.slotBytes(); word < end; word += Memory.TWO_WORDS) {
+        for (long word = at, end = at + slotBytes; word < end; word += Memory.TWO_WORDS) {
             Memory.putLong(word, 0);
             Memory.putLong(word + Long.BYTES, 0);
         }
@@ -123,11 +130,18 @@ public final class Slots implements RawTuple {
     }
 
     public long hash(int slot) {
-        return Memory.hash(address(slot), length(slot));
+        return KeyHash.of(address(slot), length(slot));
     }
 
     public void setRun(int slot, byte[] bytes, int from, int length) {
         setOwned(slot, own.keep(bytes, from, length), length);
+    }
+
+    /** Whether other slots of this shape have the same run there, which is not empty. */
+    public boolean hasRun(int slot, long other) {
+        int length = length(slot);
+        return length == Memory.getInt(other + slot)
+                && Memory.equal(address(slot), Memory.getLong(other + slot + ADDRESS), length);
     }
 
     boolean isOwned(int slot) {
@@ -207,7 +221,7 @@ public final class Slots implements RawTuple {
     @Override
     public void setByte(BytesField field, int index, byte value) {
         int slot = slot(field.id(), field);
-        shape.checkFits(field.id(), Objects.checkIndex(index, Integer.MAX_VALUE) + 1L);
+        Shape.checkFits(field, sizeOfId[field.id()], Objects.checkIndex(index, Integer.MAX_VALUE) + 1L);
         Memory.putByte(writable(slot, Math.max(index + 1, length(slot))) + index, value);
     }
 
@@ -215,7 +229,7 @@ public final class Slots implements RawTuple {
     public void setBytes(BinaryField field, long address, int length) {
         int id = field.id();
         int slot = slot(id, field);
-        shape.checkFits(id, length);
+        Shape.checkFits(field, sizeOfId[id], length);
         setOwned(slot, own.keep(address, length), length);
     }
 
