@@ -22,7 +22,9 @@ final class JsonLinesReader {
         void add(byte[] text, int from, int to, EventBatch batch);
     }
 
-    private record Packed(List<EventBatch> batches, List<RefusedException> badLines) {}
+    private record BadLine(int line, RefusedException cause) {}
+
+    private record Packed(int lines, List<EventBatch> batches, List<BadLine> badLines) {}
 
     private static final int CHUNK_BYTES = 1 << 20;
     /** Room for the largest event, with every character escaped. */
@@ -33,6 +35,7 @@ final class JsonLinesReader {
     private final LineFormat format;
     private final Spool spool;
     private final Remarks remarks;
+    private long nextLine = 1;
 
     JsonLinesReader(LineFormat format, Spool spool, Remarks remarks) {
         this.format = format;
@@ -44,38 +47,40 @@ final class JsonLinesReader {
         ArrayDeque<CompletableFuture<Packed>> underWay = new ArrayDeque<>();
         try (ExecutorService pool = Executors.newFixedThreadPool(THREADS)) {
             byte[] rest = new byte[0];
-            long line = 1;
+
             for (boolean more = true; more; ) {
                 byte[] chunk = Arrays.copyOf(rest, rest.length + CHUNK_BYTES);
                 int filled = rest.length + in.readNBytes(chunk, rest.length, CHUNK_BYTES);
                 more = filled == chunk.length;
                 int end = more ? afterLastLine(chunk) : filled;
-                long firstLine = line;
-                underWay.add(CompletableFuture.supplyAsync(() -> pack(chunk, end, firstLine), pool));
-                line += Lines.count(chunk, end);
+
+                underWay.add(CompletableFuture.supplyAsync(() -> pack(chunk, end), pool));
+
                 rest = Arrays.copyOfRange(chunk, end, filled);
                 boolean tooLong = rest.length > LINE_BYTES;
                 while (underWay.size() > (more && !tooLong ? 2 * THREADS : 0))
                     store(Futures.await(underWay.removeFirst()));
                 if (tooLong)
-                    throw Lines.atLine(line, RefusedException.invalid("it is longer than " + LINE_BYTES + " bytes"));
+                    throw Lines.atLine(
+                            nextLine, RefusedException.invalid("it is longer than " + LINE_BYTES + " bytes"));
             }
         }
     }
 
-    private Packed pack(byte[] chunk, int end, long firstLine) {
-        Packed packed = new Packed(new ArrayList<>(List.of(new EventBatch(spool.source()))), new ArrayList<>());
+    private Packed pack(byte[] chunk, int end) {
+        List<EventBatch> batches = new ArrayList<>(List.of(new EventBatch(spool.source())));
+        List<BadLine> badLines = new ArrayList<>();
         Lines.Visitor add = (from, to) -> {
-            if (packed.batches.getLast().sizeBytes() >= Spool.BATCH_BYTES)
-                packed.batches.add(new EventBatch(spool.source()));
-            format.add(chunk, from, to, packed.batches.getLast());
+            if (batches.getLast().sizeBytes() >= Spool.BATCH_BYTES) batches.add(new EventBatch(spool.source()));
+            format.add(chunk, from, to, batches.getLast());
         };
-        Lines.forEach(chunk, 0, end, firstLine, add, packed.badLines::add);
-        return packed;
+        int lines = Lines.forEach(chunk, 0, end, add, (line, cause) -> badLines.add(new BadLine(line, cause)));
+        return new Packed(lines, batches, badLines);
     }
 
     private void store(Packed packed) throws IOException {
-        packed.badLines.forEach(remarks::badLine);
+        for (BadLine bad : packed.badLines) remarks.badLine(Lines.atLine(nextLine + bad.line, bad.cause));
+        nextLine += packed.lines;
         for (EventBatch batch : packed.batches) spool.add(batch);
     }
 

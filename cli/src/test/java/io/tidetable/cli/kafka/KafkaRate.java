@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -25,17 +24,59 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The benchmark of docs/kafka.md. It runs only when named, against a fresh cluster that has the Tidewater job. */
+/** The benchmark of docs/kafka.md. It runs only when named, as {@code bench/data-rates kafka} does. */
 class KafkaRate {
     private static final int PARTITIONS = 20;
     private static final int WRITERS = 4;
-    private static final int VIEWERS = 1_000_000;
+
     private static final int VIDEOS = 100_000;
     private static final int WARM_UP_SECONDS = 40;
     private static final String TOPIC = "events";
+    private static final int BEACON_MILLIS = 10;
+
+    /**
+     * @param countsBeacons whether beacons, which are in no catalog, are part of the table's sum
+     */
+    private record Shape(
+            String source,
+            String keyPrefix,
+            String firstTable,
+            String sumTable,
+            String sumField,
+            boolean countsBeacons,
+            Event event) {}
+
+    private interface Event {
+        String json(String key, SplittableRandom random, long millis);
+    }
+
+    private static final Map<String, Shape> SHAPES = Map.of(
+            "tidewater",
+            new Shape(
+                    "events",
+                    "viewer-",
+                    "viewers",
+                    "videos",
+                    "watches",
+                    true,
+                    (key, random, millis) -> "{\"viewer\":\"" + key + "\",\"video\":\"video-" + random.nextInt(VIDEOS)
+                            + "\",\"type\":\"watch\",\"watch_ms\":" + random.nextInt(60_000) + ",\"ts\":" + millis
+                            + "}"),
+            "trending",
+            new Shape(
+                    "plays",
+                    "video-",
+                    "trends",
+                    "creators",
+                    "plays",
+                    false,
+                    (key, random, _) ->
+                            "{\"video\":\"" + key + "\",\"viewer\":\"viewer-" + random.nextInt(10_000_000) + "\"}"));
 
     private final long rate = Long.getLong("rate", 1_000_000);
     private final int seconds = Integer.getInteger("seconds", 30);
+    private final Shape shape = SHAPES.get(System.getProperty("job", "tidewater"));
+    private final int keys = Integer.getInteger("keys", 1_000_000);
     private final LongAdder sent = new LongAdder();
 
     @Test
@@ -48,14 +89,15 @@ class KafkaRate {
             var job = new JobSpec(
                     client.admin().job().job().jar(),
                     List.of(
-                            new JobSpec.Parameter("kafka.events.topic", TOPIC),
-                            new JobSpec.Parameter("kafka.events.bootstrap.servers", broker.address())));
+                            new JobSpec.Parameter("kafka." + shape.source + ".topic", TOPIC),
+                            new JobSpec.Parameter("kafka." + shape.source + ".bootstrap.servers", broker.address())));
             boolean backlog = Boolean.getBoolean("backlog");
             if (!backlog) client.admin().deploy(job);
+            long start = System.currentTimeMillis();
             List<Future<?>> writers = IntStream.range(0, WRITERS)
-                    .<Future<?>>mapToObj(i -> threads.submit(() -> write(broker, i, backlog)))
+                    .<Future<?>>mapToObj(i -> threads.submit(() -> write(broker, i, start, backlog)))
                     .toList();
-            if (!backlog) watch(client.session(), cluster);
+            if (!backlog) watch(client.session(), cluster, start);
             for (Future<?> writer : writers) writer.get();
             if (backlog) drain(client, job, cluster);
             await().atMost(Duration.ofMinutes(1))
@@ -63,51 +105,57 @@ class KafkaRate {
         }
     }
 
-    /** The first writer adds a beacon each 10 ms, stamped with when it was due. The rate climbs through the warm-up. */
-    private void write(Broker broker, int writer, boolean backlog) {
+    /** The first writer adds beacons, each under a key of its own. The rate climbs through the warm-up. */
+    private void write(Broker broker, int writer, long start, boolean backlog) {
         var random = new SplittableRandom(writer);
-        long start = System.currentTimeMillis();
         try (var producer = broker.producer(Map.of("compression.type", "lz4", "batch.size", 256 << 10))) {
-            for (int millis = 0; millis < (backlog ? seconds : WARM_UP_SECONDS + seconds) * 1000; millis += 10) {
+            for (int millis = 0;
+                    millis < (backlog ? seconds : WARM_UP_SECONDS + seconds) * 1000;
+                    millis += BEACON_MILLIS) {
                 if (!backlog) LockSupport.parkUntil(start + millis);
                 double share = backlog ? 1 : Math.min(1, millis / (WARM_UP_SECONDS * 800.0));
-                long count = (long) (rate * share / 100 / WRITERS);
+                long count = (long) (rate * share * BEACON_MILLIS / 1000 / WRITERS);
                 for (long i = 0; i < count; i++) {
-                    int viewer = random.nextInt(VIEWERS);
-                    int partition = viewer % (PARTITIONS / WRITERS) * WRITERS + writer;
-                    String json = "{\"viewer\":\"" + (writer == 0 && i == 0 ? "beacon" : "viewer-" + viewer)
-                            + "\",\"video\":\"video-" + random.nextInt(VIDEOS) + "\",\"type\":\"watch\",\"watch_ms\":"
-                            + random.nextInt(60_000) + ",\"ts\":" + (start + millis) + "}";
-                    var _ = producer.send(new ProducerRecord<>(TOPIC, i == 0 ? writer : partition, null, json));
+                    int key = random.nextInt(keys);
+                    boolean beacon = writer == 0 && i == 0 && !backlog;
+                    String json = shape.event.json(
+                            beacon ? "beacon-" + millis : shape.keyPrefix + key, random, start + millis);
+                    int partition = key % (PARTITIONS / WRITERS) * WRITERS + writer;
+                    var _ = producer.send(new ProducerRecord<>(TOPIC, partition, null, json));
+                    if (!beacon || shape.countsBeacons) sent.increment();
                 }
-                sent.add(count);
             }
         }
     }
 
-    private void watch(Session session, LocalCluster cluster) throws InterruptedException {
+    /** Times each beacon from when it was due until a read first finds it. */
+    private void watch(Session session, LocalCluster cluster, long start) throws InterruptedException {
         Thread.sleep(Duration.ofSeconds(WARM_UP_SECONDS));
         var ages = new Histogram(3);
+        int reads = 0;
         int stale = 0;
         Duration before = processorTime(cluster);
-        for (long end = System.currentTimeMillis() + (seconds - 1) * 1000L;
-                System.currentTimeMillis() < end;
-                Thread.sleep(10)) {
-            long asked = System.currentTimeMillis();
-            ReadResult read = session.get("viewers", "beacon");
-            ages.recordValue(
-                    Math.max(0, asked - Objects.requireNonNull(read.row()).getLong("last_ts")));
+        for (int millis = WARM_UP_SECONDS * 1000; millis < (WARM_UP_SECONDS + seconds) * 1000; reads++) {
+            ReadResult read = session.get(shape.firstTable, "beacon-" + millis);
+            long age = System.currentTimeMillis() - start - millis;
+            assertThat(age).as("the age of a beacon that has not arrived").isLessThan(60_000);
             if (read.stale()) stale++;
+            if (read.row() == null) Thread.sleep(BEACON_MILLIS);
+            else {
+                ages.recordValue(age);
+                millis += BEACON_MILLIS;
+            }
         }
         System.out.printf(
-                "%,d events/s on %.1f cores; due to readable: p50 %d, p99 %d, most %d ms; %d of %d reads stale%n",
+                "%,d events/s on %.1f cores; due to readable: p50 %d, p99 %d, p99.9 %d, most %d ms; %d of %d reads stale%n",
                 rate,
-                processorTime(cluster).minus(before).toMillis() / 1e3 / (seconds - 1),
+                processorTime(cluster).minus(before).toMillis() / 1e3 / seconds,
                 ages.getValueAtPercentile(50),
                 ages.getValueAtPercentile(99),
+                ages.getValueAtPercentile(99.9),
                 ages.getMaxValue(),
                 stale,
-                ages.getTotalCount());
+                reads);
     }
 
     /** The first half includes the compiler's warm-up. */
@@ -137,11 +185,11 @@ class KafkaRate {
                 .reduce(Duration.ZERO, Duration::plus);
     }
 
-    private static long countEvents(Tidetable client) {
-        var watches = new LongAdder();
+    private long countEvents(Tidetable client) {
+        var sum = new LongAdder();
         try (Snapshot snapshot = client.snapshot()) {
-            snapshot.scan("videos", 4, page -> page.forEach((_, row) -> watches.add(row.getLong("watches"))));
+            snapshot.scan(shape.sumTable, 4, page -> page.forEach((_, row) -> sum.add(row.getLong(shape.sumField))));
         }
-        return watches.sum();
+        return sum.sum();
     }
 }

@@ -8,12 +8,15 @@ import io.tidetable.wire.FieldType;
 import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /** Packs JSON objects into an {@link EventBatch}. A null counts as a field left out. Safe to share between threads. */
 public final class EventJson {
+    private static final Pattern WHOLE = Pattern.compile("-?[0-9]{1,15}\\.0");
+
     private final @Nullable Consumer<String> ignored;
 
     private EventJson(@Nullable Consumer<String> ignored) {
@@ -37,8 +40,8 @@ public final class EventJson {
      * @throws RefusedException naming the line and the cause; the batch then holds the events before it
      */
     public void addLines(byte[] text, int from, int to, long firstLine, EventBatch batch) {
-        Lines.forEach(text, from, to, firstLine, (start, end) -> add(text, start, end, batch), refusal -> {
-            throw refusal;
+        Lines.forEach(text, from, to, (start, end) -> add(text, start, end, batch), (line, cause) -> {
+            throw Lines.atLine(firstLine + line, cause);
         });
     }
 
@@ -78,12 +81,21 @@ public final class EventJson {
                     throw Values.wrongType(field, in.getString());
                 else batch.setLong(number, in.getLongValue());
             }
-            case VALUE_NUMBER_FLOAT -> batch.setDouble(number, Json.finiteDouble(in));
+            case VALUE_NUMBER_FLOAT -> {
+                if (field.type() == FieldType.INTEGER) batch.setLong(number, whole(in.getString(), field));
+                else batch.setDouble(number, Json.finiteDouble(in));
+            }
             case VALUE_TRUE, VALUE_FALSE -> batch.setBoolean(number, in.getBooleanValue());
             case START_ARRAY -> batch.setFloats(number, floats(in, field));
             case VALUE_NULL -> {}
             default -> throw Values.wrongType(field, "an object");
         }
+    }
+
+    /** Data frames write 1500.0 once a column has a gap. With an exponent, or past what a double holds, digits may be lost. */
+    private static long whole(String number, Catalog.Field field) {
+        if (!WHOLE.matcher(number).matches()) throw Values.wrongType(field, number);
+        return Long.parseLong(number, 0, number.length() - ".0".length(), 10);
     }
 
     private static float[] floats(JsonParser in, Catalog.Field field) {

@@ -3,7 +3,6 @@ package io.tidetable.client.json;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidetable.client.RefusedException;
-import java.util.function.Consumer;
 
 /** Splits JSON Lines. */
 public final class Lines {
@@ -16,11 +15,15 @@ public final class Lines {
 
     private Lines() {}
 
-    /** Visits each line that is not blank, and hands each refusal on with the line's number in its message. */
-    public static void forEach(
-            byte[] text, int from, int to, long firstLine, Visitor visitor, Consumer<RefusedException> onRefusal) {
+    /** Takes the refusal of a line, which is counted from 0. */
+    public interface Refusals {
+        void refused(int line, RefusedException cause);
+    }
+
+    /** Visits each line that is not blank, and returns the number of lines. */
+    public static int forEach(byte[] text, int from, int to, Visitor visitor, Refusals refusals) {
         ByteBuf bytes = Unpooled.wrappedBuffer(text);
-        long line = firstLine;
+        int line = 0;
         for (int start = from; start < to; line++) {
             int feed = bytes.indexOf(start, to, LINE_FEED);
             int end = feed < 0 ? to : feed;
@@ -28,18 +31,11 @@ public final class Lines {
             try {
                 if (start < end) visitor.line(start, end);
             } catch (RefusedException e) {
-                onRefusal.accept(atLine(line, e));
+                refusals.refused(line, e);
             }
             start = end + 1;
         }
-    }
-
-    /** The number of line feeds before that position. */
-    public static int count(byte[] text, int to) {
-        ByteBuf bytes = Unpooled.wrappedBuffer(text);
-        int lines = 0;
-        for (int at = 0; at < to && (at = bytes.indexOf(at, to, LINE_FEED)) >= 0; at++) lines++;
-        return lines;
+        return line;
     }
 
     public static RefusedException atLine(long line, RefusedException cause) {

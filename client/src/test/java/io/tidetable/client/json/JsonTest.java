@@ -2,6 +2,8 @@ package io.tidetable.client.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.*;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.FakeCluster;
@@ -33,11 +35,21 @@ class JsonTest {
         assertThat(batch.toBytes()).containsExactly(5, 2, 0xC3, 0xA9, 1, 6, 4, 1, 'b', 0, 0);
     }
 
+    @Test
+    void aWholeNumberMayHaveThePointThatDataFramesGiveIt() {
+        EventBatch batch = new EventBatch(EVENTS);
+        byte[] text = GOOD.replace("3", "3.0").getBytes(UTF_8);
+        EventJson.strict().add(text, 0, text.length, batch);
+        assertThat(batch.toBytes()).containsExactly(5, 2, 0xC3, 0xA9, 1, 6);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {"viewer":"a","colour":1}               | unknown field 'colour'
             {"viewer":1}                            | 'viewer' takes a string
             {"viewer":"a","ms":1.5}                 | 'ms' takes a 64-bit integer
+            {"viewer":"a","ms":1.5E3}               | integer, not 1.5E3
+            {"viewer":"a","ms":9007199254740993.0}  | 'ms' takes a 64-bit integer
             {"viewer":"a","ms":"1"}                 | 'ms' takes a 64-bit integer
             {"viewer":"a","ms":9223372036854775808} | 'ms' takes a 64-bit integer
             {"viewer":"a","ms":-1}                  | 'ms' is 0 or more
