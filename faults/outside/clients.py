@@ -82,6 +82,7 @@ class Tracker(Client):
 
 class Updater(Client):
     """Sends each update through its home node first, and retries through any."""
+    timeouts = TIMEOUTS
 
     def __init__(self, run, name, home):
         super().__init__(run, name, home)
@@ -130,10 +131,19 @@ class Updater(Client):
         return edits
 
     def _try(self, update, node, drop_reply=False):
-        call = self.http.call(node, row_path(update["key"]), json.dumps(update["edits"]), self.random.choice(TIMEOUTS),
+        call = self.http.call(node, row_path(update["key"]), json.dumps(update["edits"]), self.random.choice(self.timeouts),
                               {"Idempotency-Key": update["id"]}, drop_reply)
         self.run.record.add("update", **update, **call)
         return call["status"]
+
+
+class Knocker(Updater):
+    """Never waits long, so that a node is asked for new updates all the while that it is cut off (P7)."""
+    timeouts = (0.4,)
+
+    def step(self):
+        super().step()
+        time.sleep(0.3)
 
 
 class Producer(Client):

@@ -44,10 +44,12 @@ class Operator(Client):
                 self.run.upset = False
 
     def deploy(self):
-        """Deploys the other jar. Before that, one whose vector has another length must be refused."""
-        other, = set(EDITIONS) - {self.probe.edition}
+        """Changes jars three times. Before that, a jar whose vector has another length must be refused."""
+        present, other = sorted(EDITIONS, key=lambda edition: edition != self.probe.edition)
         clash = self.probe.commands.run(*self.probe.deploy_words(other, N=self.run.model_size + 1))
-        self.probe.deploy(other)
+        for edition in (other, present, other):
+            self.probe.deploy(edition)
+            time.sleep(self.random.uniform(0, 2))
         return {"clash_accepted": clash["ok"]}
 
     def backup(self):

@@ -4,7 +4,7 @@ import threading
 import time
 import traceback
 
-from .clients import Client, Producer, Reader, Tracker, Updater, Watcher
+from .clients import Client, Knocker, Producer, Reader, Tracker, Updater, Watcher
 from .connections import Http
 from .record import FORMAT, OK
 from .redis_clients import RedisReader, RedisUpdater
@@ -57,7 +57,7 @@ class Recorder:
         clients += [Reader(self, f"reader{n}") for n in range(3)]
         clients += [RedisReader(self, f"redis{n}") for n in range(2)] + [Watcher(self, "watcher", has_session=False)]
         for n, node in enumerate(self.access.nodes):
-            clients += [Updater(self, f"updater{n}a", node), RedisUpdater(self, f"updater{n}b", node)]
+            clients += [Updater(self, f"updater{n}a", node), RedisUpdater(self, f"updater{n}b", node), Knocker(self, f"knocker{n}", node)]
             clients += [Reader(self, f"stranger{n}", node, has_session=False)]
         self.spawn(*clients)
 
