@@ -9,12 +9,14 @@ import io.tidetable.core.Tuning;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.time.Dice;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Setup;
 import io.tidetable.simulator.world.Watcher;
 import io.tidetable.simulator.world.World;
 import io.tidetable.storage.Sizes;
+import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
@@ -23,19 +25,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
-/** Five nodes with fixed limits, and the steps that scripted tests share. */
+/** A cluster with fixed limits, and the steps that scripted tests share. */
 abstract class Script {
+    static final Ledger.Key ACCOUNT = new Ledger.Key(Ledger.ACCOUNTS, "a");
+
     final Trial trial;
     final World world;
     final ClusterState state;
 
     Script() {
-        this(setup(5, false));
+        this(Mode.FAULTS, setup(5, 5, 2, false));
     }
 
-    Script(Setup setup) {
-        trial = new Trial(Mode.FAULTS, new Dice(1), setup, null);
+    Script(Mode mode, Setup setup) {
+        trial = new Trial(mode, new Dice(1), setup, null);
         world = trial.world;
         state = trial.epochs.state();
     }
@@ -74,14 +79,43 @@ abstract class Script {
         return replies.getFirst();
     }
 
+    Server owner(int partition) {
+        return world.serverAt(state.placement(partition).assigned().owner().address());
+    }
+
+    long owned(Server server) {
+        return IntStream.range(0, state.partitions())
+                .filter(p -> owner(p).equals(server))
+                .count();
+    }
+
+    int partition(Ledger.Key key) {
+        return Partitioning.of(key.table(), key.bytes(), state.partitions());
+    }
+
+    /** Asks the key's owner for exactly that epoch. */
+    Reply read(Ledger.Key key, long epoch) {
+        return answer(owner(partition(key)), new Request.Read(0, 0, key.table(), key.bytes(), epoch, true, 1000));
+    }
+
+    /** One event from account "a" to target "t". */
+    Request.Produce move(long offset) {
+        byte[] event = Ledger.event("e" + offset, ACCOUNT, new Ledger.Key(Ledger.TARGETS, "t"), 2);
+        return new Request.Produce(0, 0, state.job().catalog().sourceIndex("moves"), "s", offset, offset + 1, 1, event);
+    }
+
+    void serve() {
+        start();
+        within(10, () -> world.servers.stream().allMatch(Server::ready));
+    }
+
     Status status() {
         return ((Reply.StatusReport) answer(leader(), new Request.GetStatus(0))).status();
     }
 
     void restartAll() {
         world.servers.forEach(Server::cutPower);
-        start();
-        within(10, () -> world.servers.stream().allMatch(Server::ready));
+        serve();
     }
 
     void work() {
@@ -124,7 +158,7 @@ abstract class Script {
                 .isTrue();
     }
 
-    static Setup setup(int partitions, boolean balance) {
+    static Setup setup(int nodes, int partitions, int readableEpochs, boolean balance) {
         Tuning tuning = new Tuning(
                 Duration.ofMillis(1500),
                 Duration.ofSeconds(2),
@@ -133,7 +167,7 @@ abstract class Script {
                 1 << 20,
                 1 << 20,
                 1 << 20,
-                2,
+                readableEpochs,
                 Duration.ofSeconds(4),
                 Duration.ofSeconds(3),
                 1 << 20,
@@ -142,6 +176,6 @@ abstract class Script {
                 4,
                 balance);
         var delays = new Setup.Delays(200 * MICRO, 500 * MICRO, 500 * MICRO, 20 * MILLI);
-        return new Setup(5, 5, partitions, 500, tuning, new Sizes(1 << 12, 1 << 14, 1 << 10), 64, delays, true);
+        return new Setup(nodes, nodes, partitions, 500, tuning, new Sizes(1 << 12, 1 << 14, 1 << 10), 64, delays, true);
     }
 }

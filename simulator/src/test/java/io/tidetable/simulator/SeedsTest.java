@@ -22,16 +22,6 @@ class SeedsTest {
         assertThat(text).contains("disks harmed", "runs that lost data and said so", "writes to a minority");
     }
 
-    /** A row expires in an epoch that leaves its partition alone, is checkpointed, and is then read at the epoch before. */
-    @Test
-    void aRebuiltPartitionAnswersForNoEpochBeforeItsCheckpointWasRead() throws InterruptedException {
-        var report = new ByteArrayOutputStream();
-
-        boolean passed = new Sweep(new PrintStream(report, true, StandardCharsets.UTF_8)).run(85_959, 1, 1, 1);
-
-        assertThat(passed).as(report.toString(StandardCharsets.UTF_8)).isTrue();
-    }
-
     @Test
     void aSeedRepeatsExactlyWithOrWithoutItsTrace() {
         Set<Long> hashes = new HashSet<>();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.state.StreamId;
 import io.tidetable.simulator.job.Ledger;
-import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.ByteArrayOutputStream;
@@ -16,9 +15,8 @@ import org.junit.jupiter.api.Test;
 /** What a producer is told about offsets that are taken. Each letter of a batch is one event. */
 class StreamsTest extends Script {
     @BeforeEach
-    void serve() {
-        start();
-        within(5, () -> world.servers.stream().allMatch(Server::ready));
+    void begin() {
+        serve();
     }
 
     @AfterEach

@@ -24,7 +24,7 @@ class UnfitNodesTest extends Script {
     private Server node;
 
     UnfitNodesTest() {
-        super(setup(10, true));
+        super(Mode.FAULTS, setup(5, 10, 2, true));
     }
 
     @BeforeEach

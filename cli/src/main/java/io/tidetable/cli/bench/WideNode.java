@@ -53,10 +53,9 @@ final class WideNode {
     private static void arrange(ScratchCluster scratch, Bench bench) throws IOException, InterruptedException {
         LocalCluster cluster = scratch.cluster();
         LocalNode heavy = cluster.nodes().getLast();
-        Settings weight = Settings.NONE.with("weight", (cluster.nodes().size() - 1.0) * HELD / (PARTITIONS - HELD));
-        heavy.configure(weight);
-        heavy.kill();
-        scratch.launch(heavy.id());
+        // A node whose share is under one partition owns none, so two of the others get a whole share.
+        for (LocalNode light : cluster.nodes().subList(0, PARTITIONS - HELD)) reweigh(scratch, light, 4.5);
+        reweigh(scratch, heavy, 4 * HELD);
         awaitHolding(cluster, heavy, _ -> true);
         bench.preload();
         long loaded = System.nanoTime();
@@ -67,6 +66,13 @@ final class WideNode {
                 .with("replay-debt", "1h")
                 .with("lineage-size", "16GiB"));
         awaitHolding(cluster, heavy, _ -> true);
+    }
+
+    private static void reweigh(ScratchCluster scratch, LocalNode node, double weight)
+            throws IOException, InterruptedException {
+        node.configure(Settings.NONE.with("weight", weight));
+        node.kill();
+        scratch.launch(node.id());
     }
 
     private static void awaitHolding(LocalCluster cluster, LocalNode heavy, Predicate<Status.NodeLoad> load)

@@ -126,9 +126,10 @@ final class Admissions {
             Member member = state.member(node);
             if (member != null && mayExpel(member.peer())) leaving.add(member.peer());
         }
+        String why = leaving.isEmpty() ? "its links or disk have stalled" : "it is gone, silent or retired";
         if (leaving.isEmpty()) culprit().filter(this::setAside).ifPresent(leaving::add);
         for (Peer peer : leaving) {
-            LOG.warn("expelling {}", peer);
+            LOG.warn("expelling {}: {}", peer, why);
             decisions.add(new Decision.Expel(peer));
         }
     }

@@ -16,7 +16,8 @@ final class Stragglers {
     private static final int WINDOW = 0b11111;
 
     private static final int STRIKES = 3;
-    private static final double SMOOTHING = 0.05;
+    /** Heat that moves on within seconds is gone before a partition could follow it, so only lasting heat counts. */
+    private static final double SMOOTHING = 0.01;
 
     private final Office office;
     private final Map<Peer, Long> firstRoundNanos = new LinkedHashMap<>();

@@ -6,6 +6,7 @@ import io.tidetable.simulator.world.Incarnation;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.World;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -32,6 +33,7 @@ final class MachineFaults {
                 new Fault("power cut of two", (victim, _) -> stop(withOthers(victim, 1), Server::cutPower)),
                 new Fault("power cut of all", (_, _) -> stop(world.servers, Server::cutPower)),
                 new Fault("pause", (victim, _) -> Fault.toggle(victim::setPaused)),
+                new Fault("pause of two", (victim, _) -> each(withOthers(victim, 1), Server::setPaused)),
                 new Fault("protocol thread held up", MachineFaults::holdUp),
                 new Fault("slow workers", (victim, _) -> slow(by -> victim.handicaps.workSlowdown = by)),
                 new Fault("slow disk", (victim, _) -> slow(by -> victim.handicaps.diskSlowdown = by)),
@@ -39,8 +41,13 @@ final class MachineFaults {
                         "failed sync",
                         (victim, _) -> Fault.toggle(on -> victim.drive().failSyncs(on ? 1 : 0))),
                 new Fault("full disk", (victim, _) -> Fault.toggle(victim.drive()::setFull)),
+                new Fault(
+                        "all disks full",
+                        (_, _) -> each(
+                                world.servers, (server, on) -> server.drive().setFull(on))),
                 new Fault("full memory", (victim, _) -> Fault.toggle(on -> victim.handicaps.memoryFull = on)),
-                new Fault("clock step", (victim, _) -> stepClock(victim)),
+                new Fault("clock step", (victim, _) -> stepClocks(List.of(victim))),
+                new Fault("clock step of all", (_, _) -> stepClocks(world.servers)),
                 new Fault("new leader", (_, _) -> once(world.control::depose)),
                 new Fault("proposals in doubt", (_, _) -> once(world.control::confuse)),
                 new Fault("control log stalled", (_, nanos) -> once(() -> world.control.stall(nanos))));
@@ -75,9 +82,13 @@ final class MachineFaults {
         return () -> slowdown.accept(1);
     }
 
-    private Runnable stepClock(Server victim) {
+    private static Runnable each(List<Server> victims, BiConsumer<Server, Boolean> state) {
+        return Fault.toggle(on -> victims.forEach(victim -> state.accept(victim, on)));
+    }
+
+    private Runnable stepClocks(List<Server> victims) {
         long step = world.dice.chance(0.5) ? HOUR_MILLIS : -HOUR_MILLIS;
-        return Fault.toggle(on -> victim.handicaps.wallStepMillis += on ? step : -step);
+        return each(victims, (victim, on) -> victim.handicaps.wallStepMillis += on ? step : -step);
     }
 
     private static Runnable once(Runnable action) {

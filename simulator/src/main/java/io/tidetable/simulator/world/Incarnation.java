@@ -96,7 +96,7 @@ public final class Incarnation {
                         .limit(setup.seeds())
                         .map(server -> server.name)
                         .toList(),
-                1,
+                world.servers.get(index).weight,
                 "rack" + index % Math.max(3, setup.nodes() - setup.partitions() % 4),
                 MEMORY_LIMIT_BYTES,
                 new NodeConfig.Founding(setup.partitions(), setup.intervalMillis(), world.software.founding()),

@@ -20,6 +20,9 @@ public final class Server {
     public final String name;
 
     public final Handicaps handicaps = new Handicaps();
+    /** Counts from its next incarnation. */
+    public double weight = 1;
+
     final World world;
     final long clockOffsetNanos;
     private final List<Runnable> sleepers = new ArrayList<>();

@@ -1,0 +1,83 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Request;
+import java.io.ByteArrayOutputStream;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Where the balancer leaves 100 partitions of five nodes, and whether it then leaves them alone. */
+class BalancingTest extends Script {
+    private static final int EVENTS = 1000;
+
+    private long offset;
+
+    BalancingTest() {
+        super(Mode.FAULTS, setup(5, 100, 2, true));
+    }
+
+    @AfterEach
+    void end() {
+        trial.close();
+    }
+
+    @Test
+    void aNodeThatReturnsWithMoreWeightGetsItsShareAndNoMore() {
+        serve();
+        Server heavy = follower();
+        heavy.kill();
+        heavy.weight = 6;
+        heavy.start();
+        world.timeline.runFor(150 * SECOND);
+
+        assertThat(owned(heavy)).isBetween(56L, 62L);
+        assertStill(20);
+    }
+
+    @Test
+    void aLastingHotKeyHasOtherPartitionsMovedAwayOnce() {
+        serve();
+        load(() -> ACCOUNT.name());
+        world.timeline.runFor(120 * SECOND);
+
+        assertThat(owned(owner(partition(ACCOUNT)))).isLessThan(15);
+        assertStill(20);
+    }
+
+    @Test
+    void aHotKeyThatChangesEveryFewSecondsMovesNothing() {
+        serve();
+        load(() -> "hot" + world.now() / (3 * SECOND));
+
+        assertStill(180);
+    }
+
+    private void assertStill(int seconds) {
+        long generation = state.generation();
+        world.timeline.runFor(seconds * SECOND);
+        assertThat(state.generation()).isEqualTo(generation);
+    }
+
+    /** Each event makes two records, of which three in ten are for the hot account. */
+    private void load(Supplier<String> hot) {
+        world.timeline.every(500 * MILLI, () -> {
+            var events = new ByteArrayOutputStream();
+            for (int i = 0; i < EVENTS; i++) {
+                String account = i % 10 < 6 ? hot.get() : "a" + i;
+                events.writeBytes(Ledger.event(
+                        "e" + i, new Ledger.Key(Ledger.ACCOUNTS, account), new Ledger.Key(Ledger.TARGETS, "t"), 2));
+            }
+            ask(
+                    leader(),
+                    new Request.Produce(
+                            0, 0, move(0).source(), "s", offset, offset + EVENTS, EVENTS, events.toByteArray()));
+            offset += EVENTS;
+        });
+    }
+}

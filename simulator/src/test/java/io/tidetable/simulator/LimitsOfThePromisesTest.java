@@ -1,0 +1,146 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/** Where the cluster must refuse, and what it must go on doing meanwhile. Seeds only check that nothing wrong is answered. */
+class LimitsOfThePromisesTest {
+    abstract static class Case extends Script {
+        Case(Mode mode, int nodes) {
+            super(mode, setup(nodes, 16, 16, false));
+            serve();
+        }
+
+        @AfterEach
+        void end() {
+            trial.close();
+        }
+
+        long commitMove(long offset) {
+            return ((Reply.Committed) answer(leader(), move(offset))).epoch();
+        }
+
+        void awaitProblem(String pattern) {
+            trial.await(() -> trial.problems().stream().anyMatch(problem -> problem.matches(pattern))
+                    ? ""
+                    : "status does not say " + pattern);
+        }
+
+        static void assertRefused(Reply reply, Refusal reason) {
+            assertThat(reply)
+                    .isInstanceOfSatisfying(
+                            Reply.Refused.class,
+                            refused -> assertThat(refused.reason()).isEqualTo(reason));
+        }
+    }
+
+    @Nested
+    class WithASoundJob extends Case {
+        WithASoundJob() {
+            super(Mode.FAULTS, 8);
+        }
+
+        /** The row expires in an epoch that leaves its partition alone, so the checkpoint is named after one that had it. */
+        @Test
+        void aRebuiltPartitionAnswersForNoEpochBeforeItsCheckpointWasRead() {
+            answer(leader(), new Request.Deploy(0, LedgerJob.version(2)));
+            var lately = new Ledger.Key(Ledger.LATELY, "t");
+            int partition = partition(lately);
+            long written = commitMove(0);
+            assertThat(((Reply.Row) read(lately, written)).found()).isTrue();
+
+            within(5, () -> state.checkpoints(partition).newest() == written);
+            assertThat(((Reply.Row) read(lately, state.committed())).found()).isFalse();
+            long term = state.placement(partition).active().term();
+            owner(partition).kill();
+            within(3, () -> state.placement(partition).active().term() > term);
+
+            assertThat(state.recentlyCommitted(written)).isTrue();
+            assertRefused(read(lately, written), Refusal.EPOCH_GONE);
+        }
+
+        @Test
+        void atTheMemoryLimitInputWaitsWhileReadsAndDeletesGoOn() {
+            commitMove(0);
+            Server owner = owner(partition(ACCOUNT));
+            owner.handicaps.memoryFull = true;
+            List<Reply> held = ask(leader(), move(1));
+            awaitProblem(".*memory is at its limit on \\[" + owner.name + "]");
+
+            assertThat(((Reply.Row) read(ACCOUNT, state.committed())).found()).isTrue();
+            var add = new RowUpdate.Edit(Ledger.CHAIN, true, Ledger.varint(2));
+            assertRefused(answer(owner, update(1, false, List.of(add))), Refusal.BUSY);
+            var deleted = (Reply.Saved) answer(owner, update(2, true, List.of()));
+            assertThat(((Reply.Row) read(ACCOUNT, deleted.stamp())).found()).isFalse();
+            assertThat(held).isEmpty();
+
+            owner.handicaps.memoryFull = false;
+            within(2, () -> !held.isEmpty());
+            assertThat(held.getFirst()).isInstanceOf(Reply.Committed.class);
+        }
+
+        @Test
+        void aTrioThatIsLostForGoodIsNamedAndItsRowsAreRefused() {
+            long written = commitMove(0);
+            int partition = partition(ACCOUNT);
+            List<Server> trio = state.placement(partition).assigned().names().stream()
+                    .map(world::serverAt)
+                    .toList();
+            trio.forEach(Server::cutPower);
+            world.timeline.runFor(10 * SECOND);
+            Server survivor =
+                    world.servers.stream().filter(Server::running).findFirst().orElseThrow();
+            var waiting = ((Reply.StatusReport) answer(survivor, new Request.GetStatus(0))).status();
+            for (Server lost : trio) {
+                assertThat(waiting.problems())
+                        .anyMatch(problem -> problem.contains("wait") && problem.contains(lost.name));
+                assertThat(answer(survivor, new Request.Retire(0, lost.name))).isInstanceOf(Reply.Done.class);
+            }
+
+            awaitProblem(".*partition " + partition + " cannot be .*");
+            assertRefused(read(ACCOUNT, written), Refusal.UNAVAILABLE);
+            assertThat(state.committed()).isEqualTo(written);
+        }
+
+        private Request.Update update(long id, boolean delete, List<RowUpdate.Edit> edits) {
+            byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), delete, edits));
+            return new Request.Update(0, 0, id, 0, state.committed(), body);
+        }
+    }
+
+    @Nested
+    class WithAJobThatIsNotDeterministic extends Case {
+        WithAJobThatIsNotDeterministic() {
+            super(Mode.NOT_DETERMINISTIC, 6);
+        }
+
+        @Test
+        void epochsHaltAtADifferingReplayUntilItIsAcceptedUnderANewEpoch() {
+            long written = commitMove(0);
+            int partition = partition(ACCOUNT);
+            owner(partition).kill();
+            awaitProblem(".*table 'accounts', partition " + partition + ", epoch " + written + " .*");
+            List<Reply> held = ask(leader(), move(1));
+            world.timeline.runFor(10 * SECOND);
+            assertThat(state.committed()).isEqualTo(written);
+            assertRefused(read(ACCOUNT, written), Refusal.UNAVAILABLE);
+
+            answer(leader(), new Request.AcceptReplay(0));
+            within(5, () -> !held.isEmpty());
+            assertRefused(read(ACCOUNT, written), Refusal.EPOCH_GONE);
+            assertThat(((Reply.Row) read(ACCOUNT, state.committed())).found()).isTrue();
+        }
+    }
+}
