@@ -3,7 +3,7 @@
 ## Method
 
 The checker in `faults/` was written from the documents alone, by a model that wrote none of the product and did not read its source.
-[guarantees.md](../docs/guarantees.md#checking-from-outside) describes the load and the checks.
+[outside-check.md](../docs/outside-check.md) describes the load and the checks.
 
 It ran on one shared machine through `faults/run`, and on seven two-core virtual machines with TLS and an eighth for the clients.
 The load is light: about 700 events, 120 updates and 150 reads a second on 206 rows. Checkpoints came every 1 to 20 s, so

@@ -20,7 +20,7 @@ def is_at_memory_limit(problems):
 
 
 def names_a_loss(problems):
-    return any(re.search(r"\blost\b|missing|no copy|waiting for", problem) for problem in problems)
+    return any(re.search(r"records may be lost|partition \d+ cannot be|waiting for", problem) for problem in problems)
 
 
 def drills(history):
