@@ -121,6 +121,22 @@ class DeadLetterTest {
     }
 
     @Test
+    void aNewLetterTakesTheKeyOfNoneFromAnotherCluster() {
+        try (Rig rig = new Rig(counting(false), 1, 1)) {
+            // Each is the first letter of partition 0 in its own cluster's epoch 2: by the first release, and by this.
+            List<String> foreign = List.of("0-2-0", "0-2-0-77");
+            for (String key : foreign) rig.send("import:dead_letters", Packing.pack(key, "restored"));
+            rig.commit();
+            rig.send("events", event("a", Where.FILTER, 1), event("a", Where.FIRST_FOLD, 1))
+                    .commit();
+            rig.recoverAll();
+            assertThat(rig.scan("dead_letters", rig.committed))
+                    .containsOnlyKeys("0-2-0", "0-2-0-77", "0-2-0-2000", "0-2-1-2000");
+            for (String key : foreign) assertThat(rig.read("dead_letters", key)).startsWith("restored");
+        }
+    }
+
+    @Test
     void anEventThatBreaksItsSchemaIsNamedWithItsOffset() {
         try (Rig rig = new Rig(counting(false), 4, 2)) {
             rig.send(

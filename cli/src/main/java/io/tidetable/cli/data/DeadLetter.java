@@ -18,7 +18,7 @@ import tools.jackson.databind.util.RawValue;
 /**
  * A row of the dead-letter table.
  *
- * @param key its partition, its epoch and a count, joined by dashes
+ * @param key its partition, its epoch, a count and, unless the first release made it, its time, joined by dashes
  * @param source the source that takes the record again, at the stage where it failed
  */
 record DeadLetter(String key, long timeMillis, String stage, String source, String cause, byte[] record) {

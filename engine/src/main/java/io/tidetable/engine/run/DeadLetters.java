@@ -15,6 +15,12 @@ final class DeadLetters {
     private static final int MOST_CAUSE_CHARS = Catalogs.CAUSE_BYTES / 3;
     private static final Pattern ENGINE_CLASS = Pattern.compile("io\\.tidetable\\.engine\\.[a-z]");
 
+    /**
+     * Until a letter is kept, and so in lineage, its time field holds the version of its key. A key of version 0 lacks
+     * the batch time, and so may be that of a letter from another cluster, whose epochs had the same numbers.
+     */
+    private static final int KEY_VERSION = 1;
+
     private final Slots letter;
     private final Buffer packed = new Buffer();
 
@@ -45,6 +51,15 @@ final class DeadLetters {
         }
     }
 
+    /** Gives a letter its time, and returns its key. */
+    static byte[] stamp(Slots letter, TaskState task) {
+        int time = letter.shape().slot(Catalogs.TIME);
+        String key = task.partition.partition() + "-" + task.epoch + "-" + task.deadLetters++;
+        if (letter.number(time) == KEY_VERSION) key += "-" + task.timeMillis;
+        letter.setNumber(time, task.timeMillis);
+        return key.getBytes(StandardCharsets.UTF_8);
+    }
+
     Slots of(Plan.Stage stage, Slots record, Throwable cause) {
         packed.truncate(0);
         record.encode(packed);
@@ -56,6 +71,7 @@ final class DeadLetters {
         setText(Catalogs.CAUSE, cause.substring(0, Math.min(cause.length(), MOST_CAUSE_CHARS)));
         setText(Catalogs.STAGE, stage);
         setText(Catalogs.SOURCE, source);
+        letter.setNumber(letter.shape().slot(Catalogs.TIME), KEY_VERSION);
         letter.setRun(letter.shape().slot(Catalogs.RECORD), record, at, Math.min(length, Limits.EVENT_BYTES));
         return letter;
     }

@@ -1,6 +1,5 @@
 package io.tidetable.engine.run;
 
-import io.tidetable.engine.job.Catalogs;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.table.ProbeBatch;
@@ -8,7 +7,6 @@ import io.tidetable.engine.table.RowEditor;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
-import java.nio.charset.StandardCharsets;
 
 /**
  * Runs a partition's updates and input against its rows, on one thread. Epochs and replays both come through here.
@@ -153,9 +151,7 @@ final class Folder {
     }
 
     private void keep(TaskState task, Slots letter) {
-        byte[] name = (task.partition.partition() + "-" + task.epoch + "-" + task.deadLetters++)
-                .getBytes(StandardCharsets.UTF_8);
-        letter.setNumber(letter.shape().slot(Catalogs.TIME), task.timeMillis);
+        byte[] name = DeadLetters.stamp(letter, task);
         RowEditor row = open(task, probes.set(ProbeBatch.SIZE, 0, Partitioning.hash(name, 0, name.length)), name);
         row.replace(letter, 0);
         row.commit();
