@@ -47,7 +47,7 @@ final class Balancer {
         this.roster = roster;
         this.stragglers = stragglers;
         this.planned = planned;
-        rescue = new Rescue(state, office.tuning().heirSpread());
+        rescue = new Rescue(office);
         lookedNanos = office.now();
         rescuedNanos = lookedNanos;
     }
@@ -58,29 +58,26 @@ final class Balancer {
         boolean routine = betweenEpochs && now - lookedNanos >= 2 * state.intervalNanos() * 9 / 10;
         if (!state.layout().settled() || (!routine && now - rescuedNanos < state.intervalNanos() / 4)) return List.of();
         if (routine) lookedNanos = now;
-        if (routine || !state.sidelined().isEmpty()) rescuedNanos = now;
-        if (!routine && !rescue.needed()) return List.of();
+        rescuedNanos = now;
+        boolean rescuing = rescue.needed();
+        if (!routine && !rescuing) return List.of();
         Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
         if (heartbeats.size() < state.members().size()) return List.of();
         List<Member> fit = state.fitMembers();
         Map<Integer, Decision> moves = new TreeMap<>();
         // A warm-up holds back checkpoints, so it is ended even where no new move is possible.
         promote(heartbeats, fit, moves);
-        if (!routine) keepOnlyAWholeRescue(moves);
+        boolean partial = rescuing && !rescue.completedBy(moves);
+        boolean waiting = partial && !rescue.overdue();
+        // An epoch is as late with one partition on a slow owner as with all, so it is not aborted for a part.
+        if (waiting || (partial && !routine)) moves.clear();
+        if (rescuing && !waiting) rescue.plan(moves);
         if (fit.size() >= Trio.SIZE) {
-            rescue.plan(moves);
-            if (routine) moveSeats(fit, moves);
+            if (routine && !waiting) moveSeats(fit, moves);
             groom(fit, routine && office.tuning().balance(), moves);
         }
         moves.values().forEach(this::note);
         return List.copyOf(moves.values());
-    }
-
-    /** An epoch is as late with one partition on a slow owner as with all, so it is not aborted for a part. */
-    private void keepOnlyAWholeRescue(Map<Integer, Decision> moves) {
-        moves.keySet().removeIf(partition -> !rescue.hasSidelinedOwner(partition));
-        if (IntStream.range(0, state.partitions()).anyMatch(p -> rescue.hasSidelinedOwner(p) && !moves.containsKey(p)))
-            moves.clear();
     }
 
     private void moveSeats(List<Member> fit, Map<Integer, Decision> moves) {

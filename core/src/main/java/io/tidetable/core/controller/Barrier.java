@@ -103,6 +103,7 @@ final class Barrier {
                 ? dueNanos + state.intervalNanos()
                 : now + state.intervalNanos();
         reports.clear();
+        stragglers.ticked();
         var message = new ToRunner.Tick(++tick, state.version());
         state.members().forEach(member -> office.send(member.peer(), message));
         closingNanos = now + 2 * state.intervalNanos();
@@ -112,6 +113,7 @@ final class Barrier {
     void reported(Peer from, ToController.Report report) {
         if (phase != Phase.GATHERING || report.tick() != tick) return;
         reports.put(from, report);
+        stragglers.reported(from, office.now() - tickNanos);
         if (reports.size() != state.members().size() / 2 + 1) return;
         closingNanos = office.now() + state.intervalNanos() / GRACE_DIVISOR;
         office.after(state.intervalNanos() / GRACE_DIVISOR, wake);
@@ -141,7 +143,7 @@ final class Barrier {
         phase = Phase.OPEN;
         openNanos = now;
         prepared.clear();
-        stragglers.opened();
+
         epoch = new CommittedEpoch(state.nextEpoch(), batchTimeMillis());
         var message = ToRunner.Opening.of(
                 new ToRunner.Open(state.version(), epoch, manifest.attempts()),
@@ -185,7 +187,7 @@ final class Barrier {
     void decided(Proposal proposal) {
         if (proposal.decisions().stream().noneMatch(Decision.Commit.class::isInstance)) return;
         finish();
-        stragglers.committed(prepared);
+        stragglers.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
         Tally tally = office.tally();
         tally.discardedAttempts += manifest.discarded();
         tally.deadLetters += prepared.values().stream()

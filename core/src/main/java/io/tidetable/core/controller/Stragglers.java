@@ -20,6 +20,7 @@ final class Stragglers {
     private static final double SMOOTHING = 0.01;
 
     private final Office office;
+    private final Map<Peer, Long> reportNanos = new HashMap<>();
     private final Map<Peer, Long> firstRoundNanos = new LinkedHashMap<>();
     private final Map<Peer, Integer> lateness = new HashMap<>();
     private final Sidelines sidelines;
@@ -30,15 +31,24 @@ final class Stragglers {
         this.office = office;
     }
 
-    void opened() {
+    void ticked() {
+        reportNanos.clear();
         firstRoundNanos.clear();
+    }
+
+    void reported(Peer member, long nanos) {
+        reportNanos.put(member, nanos);
     }
 
     void ran(Peer owner, long nanos) {
         firstRoundNanos.put(owner, nanos);
     }
 
-    void committed(Map<Peer, ToController.Prepared> prepared) {
+    /**
+     * @param gatherNanos for how long reports were awaited
+     * @param epochNanos from the tick until all had prepared
+     */
+    void committed(Map<Peer, ToController.Prepared> prepared, long gatherNanos, long epochNanos) {
         ClusterState state = office.state();
         if (records.length == 0) records = new double[state.partitions()];
         for (int partition = 0; partition < records.length; partition++) records[partition] *= 1 - SMOOTHING;
@@ -52,12 +62,18 @@ final class Stragglers {
                             .sum());
         });
         lateness.keySet().retainAll(firstRoundNanos.keySet());
-        long usualNanos = median(firstRoundNanos.values());
+        // These two steps wait for no other owner, so their times show who is slow.
+        Map<Peer, Long> ownNanos = new LinkedHashMap<>();
+        firstRoundNanos.forEach(
+                (owner, nanos) -> ownNanos.put(owner, nanos + reportNanos.getOrDefault(owner, gatherNanos)));
+
+        long usualNanos = median(ownNanos.values());
+        boolean lateEpoch = epochNanos > state.intervalNanos() * 7 / 10;
         double usualRecords = Math.max(1, median(recordsOf.values()));
-        firstRoundNanos.forEach((owner, nanos) -> {
+        ownNanos.forEach((owner, nanos) -> {
             // A copy of a hot task is as slow as the original, so more records excuse more time.
             double excuse = Math.max(1, recordsOf.getOrDefault(owner, 0L) / usualRecords);
-            boolean late = nanos > state.intervalNanos() / 2 && nanos > 3 * excuse * usualNanos;
+            boolean late = lateEpoch && nanos > state.intervalNanos() / 3 && nanos > 3 * excuse * usualNanos;
             int history = (lateness.getOrDefault(owner, 0) << 1 | (late ? 1 : 0)) & WINDOW;
             lateness.put(owner, history);
             if (Integer.bitCount(history) >= STRIKES) sidelines.late(owner.name());
