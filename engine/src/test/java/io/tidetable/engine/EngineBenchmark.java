@@ -53,6 +53,7 @@ public final class EngineBenchmark {
     private final Catalog catalog;
     private final Program program;
     private long epoch;
+    private long slowestNanos;
 
     private EngineBenchmark(String load) {
         this.load = load;
@@ -81,6 +82,7 @@ public final class EngineBenchmark {
         System.out.printf("memory after the preload: %d MB%n", engine.memoryBytes() >> 20);
         runEvents(EPOCHS / 2);
         nanos.clear();
+        slowestNanos = 0;
         measure();
         report(load + ", ns an event", (long) events * (EPOCHS - EPOCHS / 2));
         long lineageBytes = lineage.stream()
@@ -90,6 +92,8 @@ public final class EngineBenchmark {
         System.out.printf(
                 "memory: %d MB; lineage: %.1f bytes an event%n",
                 engine.memoryBytes() >> 20, (double) lineageBytes / events);
+        System.out.printf("slowest partition, ms an epoch: %.1f%n", slowestNanos / 1e6 / (EPOCHS - EPOCHS / 2));
+        read();
         recover();
         engine.close();
     }
@@ -100,6 +104,24 @@ public final class EngineBenchmark {
 
     private void runEvents(int epochs) {
         for (int i = 0; i < epochs; i++) runEpoch("events", events, _ -> event(), events / 40);
+    }
+
+    private void read() {
+        // Only the last pass counts: the first ones warm up the compiler.
+        for (int pass = 0; pass < 4; pass++) {
+            nanos.clear();
+            List<byte[]> keys = IntStream.range(0, events)
+                    .mapToObj(i -> Packing.utf8(i % 2 == 0 ? viewer() : video()))
+                    .toList();
+            time("read", () -> {
+                long bytes = 0;
+                for (int i = 0; i < events; i++)
+                    bytes += rows[Partitioning.of(1, keys.get(i), PARTITIONS)].read(1 + i % 2, keys.get(i), epoch, 0)
+                            .length;
+                return bytes;
+            });
+        }
+        report("ns a point read", events);
     }
 
     /** Rebuilds one node's partitions in a fresh engine. */
@@ -195,6 +217,10 @@ public final class EngineBenchmark {
                     time("begin and result", run::result).outcomes())
                 lineage.add(new Rig.Lineage(
                         program, epoch, tasks.get(outcome.partition()).updates(), outcome));
+        slowestNanos += lineage.stream()
+                .mapToLong(entry -> entry.outcome().busyNanos())
+                .max()
+                .orElse(0);
         for (Rows partition : rows) partition.retain(epoch - 1, new long[0], 0);
     }
 

@@ -1,5 +1,7 @@
 package io.tidetable.engine.memory;
 
+import static io.tidetable.engine.memory.Libc.HUGE_PAGE_BYTES;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -14,8 +16,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class BlockPool {
     public static final int LEAST_BYTES = 256;
 
+    private static final int LEAST_POPULATED_BYTES = 16 << 10;
     private static final int SLAB_BYTES = 64 << 20;
-    private static final int HUGE_PAGE_BYTES = 2 << 20;
 
     /** Free blocks by the logarithm of their size. The lowest address goes first, which lets high ones merge. */
     private final List<NavigableSet<Long>> freeBlocks = new ArrayList<>();
@@ -39,7 +41,14 @@ public final class BlockPool {
     }
 
     /** A block of any content, aligned to {@link #LEAST_BYTES}. */
-    public synchronized long allocate(int bytes) {
+    public long allocate(int bytes) {
+        long block = take(bytes);
+        // One call costs less than the page faults that it saves.
+        if (recovering && bytes >= LEAST_POPULATED_BYTES) Libc.advise(block, bytes, Libc.POPULATE);
+        return block;
+    }
+
+    private synchronized long take(int bytes) {
         int size = bytes;
         while (size <= SLAB_BYTES && freeOf(size).isEmpty()) size *= 2;
         long block = size > SLAB_BYTES ? newSlab() : freeOf(size).removeFirst();

@@ -9,8 +9,10 @@ import java.lang.invoke.MethodHandle;
 
 /** The C library's allocator. An arena would zero, and so fault in, all that it hands out. */
 final class Libc {
+    static final int HUGE_PAGE_BYTES = 2 << 20;
     static final int DISCARD = 4;
     static final int USE_HUGE_PAGES = 14;
+    static final int POPULATE = 23;
 
     private static final MethodHandle ALLOCATE =
             bind("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));

@@ -35,7 +35,12 @@ public final class Memory {
 
     /** Zeros, on cache lines of their own, which last as long as the segment is reachable. */
     public static MemorySegment allocate(long bytes) {
-        return Arena.ofAuto().allocate(bytes + SLACK, SLACK);
+        if (bytes < Libc.HUGE_PAGE_BYTES) return Arena.ofAuto().allocate(bytes + SLACK, SLACK);
+        MemorySegment large = Arena.ofAuto().allocate(bytes + SLACK, Libc.HUGE_PAGE_BYTES);
+        // The arena has zeroed it, and so put it on small pages.
+        Libc.advise(large.address(), bytes & -Libc.HUGE_PAGE_BYTES, Libc.USE_HUGE_PAGES);
+        Libc.advise(large.address(), bytes & -Libc.HUGE_PAGE_BYTES, Libc.DISCARD);
+        return large;
     }
 
     public static long getLong(long at) {
@@ -101,9 +106,7 @@ public final class Memory {
     }
 
     public static void zero(long at, int length) {
-        long end = at + length;
-        for (; at + Long.BYTES <= end; at += Long.BYTES) putLong(at, 0);
-        for (; at < end; at++) putByte(at, (byte) 0);
+        UNSAFE.setMemory(at, length, (byte) 0);
     }
 
     public static boolean isZero(long at, int length) {

@@ -10,22 +10,17 @@ public final class Varints {
 
     private Varints() {}
 
+    // The usual cases are in methods so short that the compiler inlines them, however rare they were while it watched.
+
     public static long get(long at) {
         long word = Memory.getLong(at);
-        long stops = ~word & ~DIGITS;
-        if (stops != 0) return Long.compress(word & (stops ^ (stops - 1)), DIGITS);
-        long ninth = Memory.getByte(at + Long.BYTES);
-        long tenth = ninth < 0 ? Memory.getByte(at + Long.BYTES + 1) : 0;
-        return Long.compress(word, DIGITS) | (ninth & 0x7f) << 56 | tenth << 63;
+        return stops(word) != 0 ? digits(word, stops(word)) : getLong(at);
     }
 
     /** @throws MalformedException if it has no end */
     public static long after(long at) {
-        long stops = ~Memory.getLong(at) & ~DIGITS;
-        if (stops != 0) return at + (Long.numberOfTrailingZeros(stops) >>> 3) + 1;
-        if (Memory.getByte(at + Long.BYTES) >= 0) return at + Long.BYTES + 1;
-        if (Memory.getByte(at + Long.BYTES + 1) >= 0) return at + MOST_BYTES;
-        throw new MalformedException("a number is cut short or too long");
+        long stops = stops(Memory.getLong(at));
+        return stops != 0 ? at + (Long.numberOfTrailingZeros(stops) >>> 3) + 1 : afterLong(at);
     }
 
     /** For one that nearly always takes one byte: the processor then guesses where the next value lies. */
@@ -53,6 +48,26 @@ public final class Varints {
         if (value >>> 7 != 0) return put(at, value);
         Memory.putByte(at, (byte) value);
         return at + 1;
+    }
+
+    private static long stops(long word) {
+        return ~word & ~DIGITS;
+    }
+
+    private static long digits(long word, long stops) {
+        return Long.compress(word & (stops ^ (stops - 1)), DIGITS);
+    }
+
+    private static long getLong(long at) {
+        long ninth = Memory.getByte(at + Long.BYTES);
+        long tenth = ninth < 0 ? Memory.getByte(at + Long.BYTES + 1) : 0;
+        return Long.compress(Memory.getLong(at), DIGITS) | (ninth & 0x7f) << 56 | tenth << 63;
+    }
+
+    private static long afterLong(long at) {
+        if (Memory.getByte(at + Long.BYTES) >= 0) return at + Long.BYTES + 1;
+        if (Memory.getByte(at + Long.BYTES + 1) >= 0) return at + MOST_BYTES;
+        throw new MalformedException("a number is cut short or too long");
     }
 
     /** The top eight bits: the highest of them both flags a tenth byte and is its value. */

@@ -28,27 +28,8 @@ public final class Warmer {
     public void load(int count, int bytes) {
         long end = first + (long) count * Long.BYTES;
         int last = Math.min(bytes, MOST_BYTES) - 1;
-        long sum = 0;
-        if (last <= LINE) {
-            for (long at = first; at != end; at += Long.BYTES) {
-                long address = Memory.getLong(at);
-                sum += Memory.getByte(address) + Memory.getByte(address + last);
-            }
-        } else {
-            long second = Math.min(last, 2 * LINE);
-            long third = Math.min(last, 3 * LINE);
-            long fourth = Math.min(last, 4 * LINE);
-            for (long at = first; at != end; at += Long.BYTES) {
-                long address = Memory.getLong(at);
-                sum += Memory.getByte(address)
-                        + Memory.getByte(address + LINE)
-                        + Memory.getByte(address + second)
-                        + Memory.getByte(address + third)
-                        + Memory.getByte(address + fourth)
-                        + Memory.getByte(address + last);
-            }
-        }
-        sink += sum;
+        // Two methods, so that the compiler does not neglect the loop that happened to be rare while it watched.
+        sink += last <= LINE ? loadEnds(end, last) : loadLines(end, last);
     }
 
     /** Loads each line of a range. */
@@ -56,5 +37,31 @@ public final class Warmer {
         long sum = 0;
         for (int at = from; at < end; at += LINE) sum += bytes[at];
         sink += sum;
+    }
+
+    private long loadEnds(long end, int last) {
+        long sum = 0;
+        for (long at = first; at != end; at += Long.BYTES) {
+            long address = Memory.getLong(at);
+            sum += Memory.getByte(address) + Memory.getByte(address + last);
+        }
+        return sum;
+    }
+
+    private long loadLines(long end, int last) {
+        long second = Math.min(last, 2 * LINE);
+        long third = Math.min(last, 3 * LINE);
+        long fourth = Math.min(last, 4 * LINE);
+        long sum = 0;
+        for (long at = first; at != end; at += Long.BYTES) {
+            long address = Memory.getLong(at);
+            sum += Memory.getByte(address)
+                    + Memory.getByte(address + LINE)
+                    + Memory.getByte(address + second)
+                    + Memory.getByte(address + third)
+                    + Memory.getByte(address + fourth)
+                    + Memory.getByte(address + last);
+        }
+        return sum;
     }
 }

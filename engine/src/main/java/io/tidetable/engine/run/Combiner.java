@@ -2,11 +2,12 @@ package io.tidetable.engine.run;
 
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.tuple.RecordStore;
 import io.tidetable.engine.tuple.Slots;
-import java.util.Arrays;
 
 /** Merges the records of a plan's combining stages by key, a batch at a time, so that its cache misses overlap. */
 final class Combiner {
@@ -32,11 +33,14 @@ final class Combiner {
     private final Warmer warmer = new Warmer(ProbeBatch.SIZE);
 
     /** Each slot holds 16 bits of a hash, and the address of an entry in {@link #merged}. */
-    private long[] index = new long[64];
+    private final Buffer index = new Buffer();
+
+    private int mask;
 
     Combiner(Plan plan, Activity activity, Rejects rejects) {
         this.activity = activity;
         this.rejects = rejects;
+        resetIndex(64);
         leastEntryBytes = plan.stages().stream()
                 .filter(stage -> stage.merge() != null)
                 .mapToInt(stage -> RecordStore.leastBytes(stage.input()))
@@ -65,8 +69,7 @@ final class Combiner {
     }
 
     void clear() {
-        if (index.length > 16 * merged.size() + 256) index = new long[index.length / 2];
-        else Arrays.fill(index, 0);
+        resetIndex(mask > 16 * merged.size() + 256 ? (mask + 1) / 2 : mask + 1);
         merged.clear();
     }
 
@@ -77,7 +80,7 @@ final class Combiner {
         Slots record = of.from.point(RecordStore.slots(entry));
         int key = of.key;
         int probe = (int) hash;
-        for (long found; (found = index[probe & index.length - 1]) != 0; probe++) {
+        for (long found; (found = Memory.getLong(slot(probe))) != 0; probe++) {
             long other = found & ADDRESS;
             if (found != (tag(hash) | other)
                     || RecordStore.stage(other) != stage
@@ -90,8 +93,8 @@ final class Combiner {
             }
             return;
         }
-        index[probe & index.length - 1] = tag(hash) | merged.add(stage, record, hash, RecordStore.weight(entry));
-        if (merged.size() > index.length / 3) grow();
+        Memory.putLong(slot(probe), tag(hash) | merged.add(stage, record, hash, RecordStore.weight(entry)));
+        if (merged.size() > mask / 3) grow();
     }
 
     /** Bits that neither a partition's number nor a slot's is likely to take. */
@@ -102,20 +105,29 @@ final class Combiner {
     private void warm(int from, int to) {
         long spare = merged.entry(0);
         for (int i = from; i < to; i++) {
-            long guess = index[(int) RecordStore.hash(staged.entry(i)) & index.length - 1] & ADDRESS;
+            long guess = Memory.getLong(slot((int) RecordStore.hash(staged.entry(i)))) & ADDRESS;
             // Without a branch, whose wrong guesses would keep the misses apart.
             warmer.set(i - from, guess | (spare & ((guess - 1) >> 63)));
         }
         warmer.load(to - from, leastEntryBytes);
     }
 
+    private long slot(int probe) {
+        return index.start() + (long) (probe & mask) * Long.BYTES;
+    }
+
+    private void resetIndex(int slots) {
+        mask = slots - 1;
+        Memory.zero(index.reserve(slots * Long.BYTES), slots * Long.BYTES);
+    }
+
     private void grow() {
-        index = new long[2 * index.length];
+        resetIndex(2 * (mask + 1));
         for (int i = 0; i < merged.size(); i++) {
             long hash = RecordStore.hash(merged.entry(i));
             int probe = (int) hash;
-            while (index[probe & index.length - 1] != 0) probe++;
-            index[probe & index.length - 1] = tag(hash) | merged.entry(i);
+            while (Memory.getLong(slot(probe)) != 0) probe++;
+            Memory.putLong(slot(probe), tag(hash) | merged.entry(i));
         }
     }
 }

@@ -12,6 +12,7 @@ import io.tidetable.wire.PackedReader;
 final class ChunkLoader {
     private final Partition partition;
     private final long epoch;
+    private final Scratch scratch = Scratch.emptied();
     private long copy;
 
     ChunkLoader(Partition partition, long epoch) {
@@ -27,7 +28,7 @@ final class ChunkLoader {
         if (format != CheckpointCursor.FORMAT)
             throw new MalformedException(
                     "a checkpoint has format " + format + ", but this version reads " + CheckpointCursor.FORMAT);
-        copy = Scratch.emptied().out.fill(chunk, 0, chunk.length);
+        copy = scratch.out.fill(chunk, 0, chunk.length);
         while (in.hasMore()) in = loadTable(chunk, in.position());
     }
 
@@ -35,9 +36,10 @@ final class ChunkLoader {
     private PackedReader loadTable(byte[] chunk, int from) {
         int table = (int) (new PackedReader(chunk, from, chunk.length).varint() / CheckpointCursor.KINDS);
         Shape shape = partition.store.layout(table).shape;
-        Slots fields = new Slots(shape).point(Scratch.emptied().packed.reserve(shape.slotBytes()));
-        RowDraft row = Scratch.emptied().draft;
+        Slots fields = new Slots(shape).point(scratch.packed.reserve(shape.slotBytes()));
+        RowDraft row = scratch.draft;
         row.bind(partition, table, epoch, Long.MIN_VALUE, true);
+        RowFilling filling = new RowFilling(row.layout, shape, 0);
         PackedReader in = new PackedReader(chunk, from, chunk.length);
         for (; in.hasMore(); from = in.position()) {
             long head = in.varint();
@@ -52,9 +54,9 @@ final class ChunkLoader {
             if (fields.decodeChecked(copy + in.skip(length), copy + in.position()) < copy + in.position())
                 throw new MalformedException(
                         "a checkpoint has fields of '" + shape.name() + "' that the catalog lacks");
-            row.open(Scratch.emptied().probes.set(0, table, KeyHash.of(key, keyLength)), key, keyLength);
+            row.open(scratch.probes.set(0, table, KeyHash.of(key, keyLength)), key, keyLength);
             if (kind == CheckpointCursor.DELETED) row.drop();
-            else row.fill(fields, 0);
+            else row.fill(fields, filling);
             row.commit();
         }
         return new PackedReader(chunk, from, chunk.length);

@@ -5,9 +5,7 @@ import java.util.ArrayDeque;
 
 /** A table's memory that is unlinked, but that readers may still hold. What is sealed is freed once they have left. */
 final class Limbo {
-    private static final long PAGE = 1L << 32;
-
-    /** References to versions, and with {@link #PAGE} to pages of the log. */
+    /** References to versions, and the log's entries for pages, which are longer than 32 bits. */
     private final Longs references = new Longs();
 
     private final ArrayDeque<KeyIndex.Segment> segments = new ArrayDeque<>(1);
@@ -18,8 +16,8 @@ final class Limbo {
         references.add(Integer.toUnsignedLong(reference));
     }
 
-    void addPage(int reference) {
-        references.add(PAGE | Integer.toUnsignedLong(reference));
+    void addPage(long entry) {
+        references.add(entry);
     }
 
     void addSegment(KeyIndex.Segment segment) {
@@ -36,8 +34,8 @@ final class Limbo {
         if (sealedReferences == 0) return;
         for (int i = 0; i < sealedReferences; i++) {
             long reference = references.get(i);
-            if (reference < PAGE) table.heap.free((int) reference);
-            else table.log.recycle((int) reference);
+            if (reference >>> 32 == 0) table.heap.free((int) reference);
+            else table.log.recycle(reference);
         }
         references.removeFirst(sealedReferences);
         if (sealedReferences < references.capacity() / 8) references.trim();

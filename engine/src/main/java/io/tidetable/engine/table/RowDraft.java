@@ -142,11 +142,11 @@ public class RowDraft {
         return at;
     }
 
-    /** Gives the row all of a record's fields from {@code first} on, and defaults for the rest. */
-    final void fill(Slots record, int first) {
+    /** Gives the row a record's fields, and defaults for the rest. */
+    final void fill(Slots record, RowFilling filling) {
         drop();
-        startBlank(layout.tailBytes(record, first));
-        layout.unpack(record, first, fields);
+        startBlank(filling.tailBytes(record));
+        filling.fill(record, fields);
     }
 
     final void drop() {

@@ -19,6 +19,7 @@ import io.tidetable.engine.tuple.Transfer;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.RowUpdate;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row that user code, updates and imports see, moved from key to key in one table.
@@ -35,6 +36,8 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     private final int[] offsetOfId;
     private final int[] sizeOfId;
     private final Transfer transfer = new Transfer();
+    private @Nullable RowFilling filling;
+    private @Nullable Shape filled;
     private long digest;
     private long committedDigest;
 
@@ -71,12 +74,17 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     }
 
     /** Gives the row a record's fields, from {@code first} on. */
+    @SuppressWarnings("ReferenceEquality") // Each is made once for a catalog.
     public void replace(Slots record, int first) {
-        fill(record, first);
+        if (filling == null || filling.layout != layout || filled != record.shape()) {
+            filling = new RowFilling(layout, record.shape(), first);
+            filled = record.shape();
+        }
+        fill(record, filling);
         note(DELETION, 0);
         for (int i = first; i < record.shape().width(); i++) {
             int slot = record.shape().slot(i);
-            note(i, Shape.isRun(record.shape().type(i)) ? record.hash(slot) : record.number(slot));
+            note(i, record.shape().isRun(i) ? record.hash(slot) : record.number(slot));
         }
     }
 

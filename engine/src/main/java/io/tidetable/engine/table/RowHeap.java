@@ -120,10 +120,6 @@ final class RowHeap {
         return newPage(bytes, new SizeClass(slotBytes)).number << SLOT_BITS;
     }
 
-    int pageBytes(int reference) {
-        return pages[reference >>> SLOT_BITS].bytes;
-    }
-
     void closePage(int reference) {
         remove(pages[reference >>> SLOT_BITS]);
     }

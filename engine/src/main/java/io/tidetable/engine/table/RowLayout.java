@@ -5,7 +5,6 @@ import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Varints;
 import io.tidetable.engine.tuple.FieldLoop;
 import io.tidetable.engine.tuple.Shape;
-import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Packed;
@@ -88,40 +87,6 @@ final class RowLayout {
             end -= shape.type(i) == FieldType.DOUBLE ? Double.BYTES : 1;
         out.endAt(end);
         return out;
-    }
-
-    /** The tail bytes that a record's fields, from the given one on, take as a row. */
-    int tailBytes(Slots record, int first) {
-        int bytes = 0;
-        for (int i = first; i < record.shape().width(); i++)
-            if (isInTail(i - first)) bytes += record.length(record.shape().slot(i));
-        return bytes;
-    }
-
-    /** Fills in all of a row's fields from a record's, which may be fewer. */
-    void unpack(Slots record, int first, long fields) {
-        int given = record.shape().width() - first;
-        long tail = fields + fixedBytes;
-        for (int i = 0; i < given; i++) {
-            long at = fields + offsets[i];
-            int from = record.shape().slot(first + i);
-            long value = record.number(from);
-            switch (shape.type(i)) {
-                case INTEGER, DOUBLE -> Memory.putLong(at, value);
-                case BOOLEAN -> Memory.putByte(at, (byte) value);
-                case CHOICE -> Memory.putInt(at, (int) value);
-                case STRING, BYTES -> {
-                    Memory.putInt(at, record.length(from));
-                    Memory.copy(record.address(from), tail, record.length(from));
-                    tail += record.length(from);
-                }
-                case FLOATS -> {
-                    if (record.length(from) == 0) Memory.zero(at, offsets[i + 1] - offsets[i]);
-                    else Memory.copy(record.address(from), at, offsets[i + 1] - offsets[i]);
-                }
-            }
-        }
-        Memory.zero(fields + offsets[given], fixedBytes - offsets[given]);
     }
 
     /** Made on first use. A race only makes one twice. */

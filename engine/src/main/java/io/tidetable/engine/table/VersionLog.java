@@ -8,16 +8,19 @@ import io.tidetable.engine.memory.Memory;
 /**
  * The copies that one table's rows leave behind when an epoch changes them in place. They lie one after another on pages
  * of that epoch's own, so writing them takes no cache miss that the processor cannot foresee, and they are freed by the
- * page. An epoch's list has, for each page, the bytes in use and the reference to its start.
+ * page. An epoch's list has, for each page, | bytes in use: 24 | logarithm of its size: 8 | reference to its start: 32 |.
  */
 final class VersionLog {
     private static final int LEAST_UNIT_BYTES = 16;
+    private static final int USED_SHIFT = 40;
+    private static final long PAGE = (1L << USED_SHIFT) - 1;
+    private static final int KEPT_PAGES = 1;
     private static final int FULL_PAGE_BYTES = 16 << 10;
 
     private final RowHeap heap;
     private final Longs sparePages = new Longs();
     private Longs pages = new Longs();
-    private int page;
+    private long page;
     private int unitShift;
     private long start;
     private long end;
@@ -49,7 +52,7 @@ final class VersionLog {
 
     /** The reference to the last copy. */
     int reference(long copy) {
-        return page + (int) ((copy - start) >>> unitShift);
+        return (int) page + (int) ((copy - start) >>> unitShift);
     }
 
     /** Adds an index entry for each copy on an epoch's pages, which count as empty from then on. */
@@ -58,27 +61,27 @@ final class VersionLog {
         for (int i = 0; i < epochPages.size(); i++) {
             int first = (int) epochPages.get(i);
             int shift = Integer.numberOfTrailingZeros(heap.capacity(first));
-            long used = epochPages.get(i) >>> 32 >>> shift;
+            long used = epochPages.get(i) >>> USED_SHIFT >>> shift;
             for (int unit = 0; unit < used; ) {
                 long row = heap.address(first + unit);
                 long hash = KeyHash.of(row + Version.HEADER_BYTES, Version.keyLength(Version.form(row)));
                 entries.add(KeyIndex.entry((int) hash, first + unit));
                 unit += (int) units(layout.versionBytes(row), shift);
             }
-            epochPages.set(i, Integer.toUnsignedLong(first));
+            epochPages.set(i, epochPages.get(i) & PAGE);
         }
     }
 
     /** Takes back a page that no reader can reach. */
-    void recycle(int reference) {
-        sparePages.add(reference);
+    void recycle(long entry) {
+        sparePages.add(entry & PAGE);
     }
 
-    /** Once an epoch, before pages are taken back: gives up half of those that the last one did not need. */
+    /** Once an epoch, before pages are taken back: gives up some of those that the last one did not need. */
     void shrink() {
+        int kept = limit == 0 ? 0 : KEPT_PAGES + sparePages.size() / 2;
         leavePage();
-        for (int kept = sparePages.size() / 2; sparePages.size() > kept; )
-            heap.closePage((int) sparePages.removeLast());
+        while (sparePages.size() > kept) heap.closePage((int) sparePages.removeLast());
     }
 
     private static long units(int bytes, int shift) {
@@ -86,7 +89,7 @@ final class VersionLog {
     }
 
     private void leavePage() {
-        if (limit != 0) pages.set(pages.size() - 1, (end - start) << 32 | Integer.toUnsignedLong(page));
+        if (limit != 0) pages.set(pages.size() - 1, (end - start) << USED_SHIFT | page);
         start = end = limit = 0;
     }
 
@@ -95,17 +98,23 @@ final class VersionLog {
         leavePage();
         int least = Math.max(BlockPool.LEAST_BYTES, Integer.highestOneBit(bytes) * (bytes < FULL_PAGE_BYTES ? 8 : 2));
         long wanted = Long.highestOneBit(Math.max(epochBytes, lastEpochBytes) / 2);
-        int pageBytes = Math.clamp(wanted, least, Math.max(least, FULL_PAGE_BYTES));
-        if (!sparePages.isEmpty() && heap.pageBytes((int) sparePages.get(sparePages.size() - 1)) >= least) {
-            page = (int) sparePages.removeLast();
-            pageBytes = heap.pageBytes(page);
-        } else {
-            page = heap.openPage(pageBytes, Math.max(LEAST_UNIT_BYTES, pageBytes / RowHeap.MOST_SLOTS));
-        }
-        pages.add(Integer.toUnsignedLong(page));
-        unitShift = Integer.numberOfTrailingZeros(heap.capacity(page));
-        start = end = heap.address(page);
-        limit = start + pageBytes;
-        epochBytes += pageBytes;
+        if (!sparePages.isEmpty() && bytes(sparePages.get(sparePages.size() - 1)) >= least)
+            page = sparePages.removeLast();
+        else page = openPage(Math.clamp(wanted, least, Math.max(least, FULL_PAGE_BYTES)));
+        pages.add(page);
+        unitShift = Integer.numberOfTrailingZeros(heap.capacity((int) page));
+        int size = bytes(page);
+        start = end = heap.address((int) page);
+        limit = start + size;
+        epochBytes += size;
+    }
+
+    private long openPage(int bytes) {
+        int reference = heap.openPage(bytes, Math.max(LEAST_UNIT_BYTES, bytes / RowHeap.MOST_SLOTS));
+        return (long) Integer.numberOfTrailingZeros(bytes) << 32 | Integer.toUnsignedLong(reference);
+    }
+
+    private static int bytes(long page) {
+        return 1 << (page >>> 32);
     }
 }

@@ -223,7 +223,7 @@ final class VersionedTable {
         }
         slots.truncate(kept);
         if (pinsBelow) moveOutPinned(replaced, retention);
-        while (!replaced.logPages.isEmpty()) limbo.addPage((int) replaced.logPages.removeLast());
+        while (!replaced.logPages.isEmpty()) limbo.addPage(replaced.logPages.removeLast());
         if (slots.isEmpty()) return true;
         slots.trim();
         return false;

@@ -103,7 +103,7 @@ public final class RecordStore {
         Shape shape = record.shape;
         for (int position = 0; position < shape.width(); position++) {
             int slot = shape.slot(position);
-            if (!Shape.isRun(shape.type(position)) || !record.isOwned(slot)) continue;
+            if (!shape.isRun(position) || !record.isOwned(slot)) continue;
             int length = record.length(slot);
             long address = Memory.getLong(before + slot + Slots.ADDRESS);
             if (length > Memory.getInt(before + slot)) address = space.keep(record.address(slot), length);

@@ -96,8 +96,12 @@ public final class Shape {
     }
 
     /** Whether values of this type are runs of bytes in a record. */
-    public static boolean isRun(FieldType type) {
+    static boolean isRun(FieldType type) {
         return type == FieldType.STRING || type == FieldType.BYTES || type == FieldType.FLOATS;
+    }
+
+    public boolean isRun(int position) {
+        return slots[position + 1] - slots[position] > Long.BYTES;
     }
 
     static int unitBytes(Catalog.Field run) {

@@ -24,7 +24,7 @@ import java.util.Objects;
  * A run lies where the record was decoded from or, once the field is written, in space that this flyweight owns.
  */
 public final class Slots implements RawTuple {
-    static final int ADDRESS = Long.BYTES;
+    public static final int ADDRESS = Long.BYTES;
     private static final long OWNED = 1L << 32;
 
     final Shape shape;
@@ -56,6 +56,10 @@ public final class Slots implements RawTuple {
 
     public Shape shape() {
         return shape;
+    }
+
+    public long slots() {
+        return at;
     }
 
     /** Views slots that lie elsewhere. */
