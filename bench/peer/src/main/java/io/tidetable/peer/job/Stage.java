@@ -15,7 +15,7 @@ import org.apache.flink.streaming.api.watermark.Watermark;
 /** What both stages do: keep a row for each key in Flink's state, and have the changed ones written to Valkey. */
 @SuppressWarnings("NullAway.Init") // Flink ships an operator to its task, and then calls open.
 abstract class Stage extends AbstractStreamOperator<byte[]> implements OneInputStreamOperator<byte[], byte[]> {
-    private static final int TICK_MILLIS = Integer.getInteger("peer.tick", 5);
+    private static final int TICK_MILLIS = 5;
 
     private final Shards shards;
     private final Side side;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteBehind implements AutoCloseable {
     private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     /** One MSET is one fsync, but reads wait for all of it. */
-    private static final int ROWS_PER_WRITE = Integer.getInteger("peer.rows", 2000);
+    private static final int ROWS_PER_WRITE = 2000;
 
     private static final int WRITES_IN_FLIGHT = 2;
     /** Past this many, the task waits for Valkey, which pushes back on the producers. */

@@ -33,7 +33,9 @@ final class DurableWriter {
     private static final BitFieldArgs.BitFieldType LONG = BitFieldArgs.signed(Long.SIZE);
     private static final int OUTBOX_ENTRIES = 1_000_000;
     private static final int REPLICAS = 2;
-    private static final int WAIT_MILLIS = Integer.getInteger("peer.wait", 0);
+    /** A replica that is asked before its fsync reports that unasked only once a second, so the wait asks again. */
+    private static final int WAIT_MILLIS = 2;
+
     private static final ProtocolKeyword WAITAOF = () -> Input.bytes("WAITAOF");
 
     /** @param saved takes whether the update is on three disks */
