@@ -71,11 +71,30 @@ final class Feed implements AutoCloseable {
     long backlogNanos() {
         long now = System.nanoTime();
         Map<TopicPartition, Progress> known = partitions;
-        if (known == null) return now - createdNanos + task.patienceNanos();
+        if (known == null) return unknownAgeNanos(now);
         return known.values().stream()
                 .mapToLong(progress -> progress.backlogNanos(now))
                 .max()
                 .orElse(0);
+    }
+
+    /** Adds what is uncommitted to the list, and returns the age of the oldest record that may not have been read. */
+    synchronized long lag(List<Sources.Sent> sent) {
+        long now = System.nanoTime();
+        if (topic == null || partitions == null) return unknownAgeNanos(now);
+        long unsentNanos = 0;
+        for (Map.Entry<TopicPartition, Progress> own : partitions.entrySet()) {
+            List<Sources.Step> steps = new ArrayList<>();
+            unsentNanos = Math.max(unsentNanos, own.getValue().lag(now, steps));
+            if (!steps.isEmpty())
+                sent.add(new Sources.Sent(
+                        settings.sourceNumber(), topic.stream(own.getKey().partition()), steps));
+        }
+        return unsentNanos;
+    }
+
+    private long unknownAgeNanos(long now) {
+        return now - createdNanos + task.patienceNanos();
     }
 
     long lagOffsets() {
@@ -139,8 +158,10 @@ final class Feed implements AutoCloseable {
             for (TopicPartition partition : now.share(task.nodes(), task.self())) {
                 own.put(partition, new Progress(System.nanoTime(), task.patienceNanos()));
             }
-            partitions = own;
-            topic = now;
+            synchronized (this) {
+                partitions = own;
+                topic = now;
+            }
         }
         Map<TopicPartition, Progress> own = partitions;
         if (share != null || own == null) return;

@@ -30,6 +30,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
     private final MeterRegistry meters;
     private final Map<String, Feed> feeds = new ConcurrentHashMap<>();
     private final Set<String> metered = new HashSet<>();
+    private volatile boolean fetches;
     private boolean closed;
 
     /** Starts no thread and opens no connection until a plan names a topic. */
@@ -54,8 +55,10 @@ public final class KafkaSources implements Sources, AutoCloseable {
         if (closed) return;
         long patienceNanos = TimeUnit.MILLISECONDS.toNanos((long) FRESH_INTERVALS * plan.intervalMillis());
         Map<String, Feed.Task> tasks = new HashMap<>();
+        List<SourceSettings> sources = SourceSettings.parseAll(plan.parameters(), plan.catalog());
+        fetches = !sources.isEmpty();
         if (plan.nodes().contains(self)) {
-            for (SourceSettings settings : SourceSettings.parseAll(plan.parameters(), plan.catalog())) {
+            for (SourceSettings settings : sources) {
                 tasks.put(
                         settings.source().name(),
                         new Feed.Task(settings, plan.nodes(), self, patienceNanos, positions));
@@ -95,8 +98,11 @@ public final class KafkaSources implements Sources, AutoCloseable {
     }
 
     @Override
-    public long backlogNanos() {
-        return feeds.values().stream().mapToLong(Feed::backlogNanos).max().orElse(0);
+    public Lag lag() {
+        List<Sent> sent = new ArrayList<>();
+        long unsentNanos = 0;
+        for (Feed feed : feeds.values()) unsentNanos = Math.max(unsentNanos, feed.lag(sent));
+        return new Lag(fetches, unsentNanos, sent);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package io.tidetable.kafka;
 
+import io.tidetable.core.port.Sources;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,11 +17,17 @@ final class Progress {
     /** With more than this waiting, the horizon only moves in coarser steps. */
     private static final int MAX_SAMPLES = 4096;
 
+    /** Batches handed over this lately are one step. Each step before that spans twice the time of the next. */
+    private static final long LAST_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+
     private record Sample(long offset, long nanos) {}
+
+    /** @param horizonNanos the horizon without this batch and those after it */
+    private record Batch(long to, long handedNanos, long horizonNanos) {}
 
     private final long patienceNanos;
     private final Deque<Sample> ends = new ArrayDeque<>();
-    private final Deque<Sample> uncommitted = new ArrayDeque<>();
+    private final Deque<Batch> uncommitted = new ArrayDeque<>();
     private long horizonNanos;
     private long answeredNanos;
     private long end;
@@ -44,9 +52,8 @@ final class Progress {
 
     /** Reading starts, or starts again, from the stream's committed offset. */
     synchronized void onRewound(long offset) {
-        if (!uncommitted.isEmpty() && uncommitted.getLast().offset() > offset) {
-            horizonNanos = Math.min(horizonNanos, uncommitted.getFirst().nanos());
-        }
+        onCommitted(offset);
+        horizonNanos = committedHorizonNanos();
         uncommitted.clear();
         handed = offset;
         committed = offset;
@@ -55,13 +62,13 @@ final class Progress {
 
     synchronized void onHanded(long offset, long now) {
         handed = offset;
-        uncommitted.add(new Sample(offset, now));
+        uncommitted.add(new Batch(offset, now, horizonNanos));
         advance();
     }
 
     synchronized void onCommitted(long offset) {
         committed = Math.max(committed, offset);
-        while (!uncommitted.isEmpty() && uncommitted.getFirst().offset() <= offset) uncommitted.remove();
+        while (!uncommitted.isEmpty() && uncommitted.getFirst().to() <= offset) uncommitted.remove();
     }
 
     /** The consumer has handed over all that it knows of. */
@@ -69,11 +76,26 @@ final class Progress {
         if (now - answeredNanos < SILENCE_NANOS && ends.isEmpty()) horizonNanos = now;
     }
 
-    /** What was handed over is the cluster's to account for, unless it has been too long in committing. */
+    /** For operators: the age of the oldest record that may not have been read, or of one that is late in committing. */
     synchronized long backlogNanos(long now) {
-        long waitedNanos =
-                uncommitted.isEmpty() ? 0 : now - uncommitted.getFirst().nanos();
-        return Math.max(now - horizonNanos, waitedNanos > patienceNanos ? waitedNanos : 0);
+        boolean late = !uncommitted.isEmpty() && now - uncommitted.getFirst().handedNanos() > patienceNanos;
+        return now - (late ? committedHorizonNanos() : horizonNanos);
+    }
+
+    /** Adds what is uncommitted to the steps, and returns the age of the oldest record that may not have been read. */
+    synchronized long lag(long now, List<Sources.Step> steps) {
+        int lastSpan = -1;
+        for (Batch batch : uncommitted) {
+            int span = Long.numberOfLeadingZeros(Math.max(0, now - batch.handedNanos()) / LAST_STEP_NANOS);
+            long ageNanos = span == lastSpan ? steps.removeLast().ageNanos() : now - batch.horizonNanos();
+            steps.add(new Sources.Step(batch.to(), ageNanos));
+            lastSpan = span;
+        }
+        return now - horizonNanos;
+    }
+
+    private long committedHorizonNanos() {
+        return uncommitted.isEmpty() ? horizonNanos : uncommitted.getFirst().horizonNanos();
     }
 
     /** Offsets that Kafka holds and the cluster has not committed. */

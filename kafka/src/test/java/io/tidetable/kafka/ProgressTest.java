@@ -2,6 +2,9 @@ package io.tidetable.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.port.Sources;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -47,8 +50,32 @@ class ProgressTest {
     }
 
     @Test
-    void whatIsHandedOverCountsOnlyOnceItIsLateOrTakenBack() {
+    void aBacklogKeepsItsAgeUntilItIsCommitted() {
         progress.onRewound(0);
+        progress.onEnd(0, 0);
+        progress.onEnd(10, millis(3000));
+        progress.onHanded(10, millis(3000));
+        for (int batch = 1; batch <= 100; batch++) {
+            progress.onHanded(10 + batch, millis(3000 + 4 * batch));
+            progress.onCaughtUp(millis(3000 + 4 * batch));
+        }
+        List<Sources.Step> steps = new ArrayList<>();
+        assertThat(progress.lag(millis(3400), steps)).isZero();
+        assertThat(steps)
+                .hasSize(6)
+                .startsWith(new Sources.Step(46, millis(3400)))
+                .endsWith(new Sources.Step(110, millis(16)));
+
+        progress.onCommitted(109);
+        steps.clear();
+        progress.lag(millis(3400), steps);
+        assertThat(steps).containsExactly(new Sources.Step(110, millis(4)));
+    }
+
+    @Test
+    void whatIsHandedOverIsABacklogOnlyOnceItIsLateOrTakenBack() {
+        progress.onRewound(0);
+        progress.onEnd(0, 0);
         progress.onHanded(10, 0);
         progress.onEnd(10, millis(600));
         assertThat(progress.backlogNanos(millis(600))).isZero();

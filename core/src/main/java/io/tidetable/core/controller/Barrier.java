@@ -225,7 +225,7 @@ final class Barrier {
         phase = Phase.WAITING;
         Map<Peer, Long> covered = new HashMap<>();
         manifest.leftBehindNanos().forEach((peer, age) -> covered.put(peer, tickNanos - age));
-        reports.forEach((peer, report) -> roster.fetched(peer, tickNanos - report.unfetchedNanos()));
+        reports.forEach((peer, report) -> roster.fetched(peer, report, tickNanos));
         roster.covered(covered);
     }
 

@@ -4,8 +4,10 @@ import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.Sources;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
+import io.tidetable.core.state.StreamId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,8 +30,11 @@ final class Roster {
         /** All input that reached it before this is committed. */
         long coveredNanos;
 
-        /** All that its sources held before this has reached the cluster. */
+        /** All that its share of the sources held before this is committed. */
         long fetchedNanos;
+
+        /** The deal that gave it that share. */
+        long deal = ToController.Outside.NO_DEAL;
     }
 
     private final Office office;
@@ -123,9 +128,28 @@ final class Roster {
         return heartbeatsSince(Long.MIN_VALUE);
     }
 
-    void fetched(Peer member, long upToNanos) {
+    /** Call once the epoch of that tick has committed, or was not needed. */
+    void fetched(Peer member, ToController.Report report, long tickNanos) {
         Contact contact = contacts.get(member);
-        if (contact != null) contact.fetchedNanos = upToNanos;
+        if (contact == null) return;
+        Sources.Lag lag = report.outside().lag();
+        long ageNanos = Math.max(report.queuedNanos(), lag.unsentNanos());
+        for (Sources.Sent sent : lag.sent()) {
+            long next = state.stream(new StreamId(sent.source(), sent.stream())).next();
+            for (Sources.Step step : sent.steps())
+                if (step.offset() > next) ageNanos = Math.max(ageNanos, step.ageNanos());
+        }
+        contact.fetchedNanos = tickNanos - ageNanos;
+        contact.deal = report.outside().deal();
+    }
+
+    /** Shares of different deals, or those that are left when a member has gone, leave some of the input out. */
+    private boolean sharesAddUp() {
+        return allOfDeal(ToController.Outside.NO_DEAL) || allOfDeal(state.deal());
+    }
+
+    private boolean allOfDeal(long deal) {
+        return contacts.values().stream().allMatch(contact -> contact.deal == deal);
     }
 
     /** R11: the committed epoch holds each of these members' input up to that moment. The horizon is the earliest of all. */
@@ -141,7 +165,7 @@ final class Roster {
         long fetched = contacts.values().stream()
                 .mapToLong(contact -> contact.fetchedNanos)
                 .reduce(horizonNanos, Math::min);
-        freshNanos = Math.max(freshNanos, fetched);
+        if (sharesAddUp()) freshNanos = Math.max(freshNanos, fetched);
         horizonEpoch = state.committed();
         long majority = majorityHeardNanos();
         contacts.forEach((peer, contact) -> grant(peer, contact, majority));

@@ -233,7 +233,8 @@ public final class Intake {
                 answered.tick(),
                 ranges,
                 now - oldest,
-                Math.max(context.ports().sources().backlogNanos(), queuedNanos),
+                queuedNanos,
+                SourcePlanner.outside(context),
                 hasUpdates.getAsBoolean(),
                 context.memoryFull(),
                 context.host().wallMillis()));

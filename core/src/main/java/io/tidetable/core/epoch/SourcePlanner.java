@@ -1,6 +1,7 @@
 package io.tidetable.core.epoch;
 
 import io.tidetable.core.member.Context;
+import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Sources;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
@@ -27,14 +28,14 @@ public final class SourcePlanner implements Sources.Positions {
         sidelined = List.copyOf(state.sidelined());
         jobVersion = state.job().number();
         members = List.copyOf(state.members());
-        List<String> nodes = members.stream()
-                .filter(member -> !member.draining() && !state.spares(member.name()))
-                .map(Member::name)
-                .sorted()
-                .toList();
-        var plan =
-                new Sources.Plan(state.job().spec().parameters(), state.job().catalog(), nodes, state.intervalMillis());
+        var plan = new Sources.Plan(
+                state.job().spec().parameters(), state.job().catalog(), state.fetchers(), state.intervalMillis());
         context.ports().sources().follow(plan, this);
+    }
+
+    static ToController.Outside outside(Context context) {
+        Sources.Lag lag = context.ports().sources().lag();
+        return lag.fetches() ? new ToController.Outside(context.state().deal(), lag) : ToController.Outside.NONE;
     }
 
     @Override

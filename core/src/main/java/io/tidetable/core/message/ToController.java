@@ -1,6 +1,7 @@
 package io.tidetable.core.message;
 
 import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.Sources;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Span;
@@ -48,12 +49,21 @@ public sealed interface ToController extends Message {
      */
     record Disk(boolean full, long bestSyncNanos, long worstSyncNanos) {}
 
+    /** @param deal tells apart the ways in which outside input has been dealt out to the nodes */
+    record Outside(long deal, Sources.Lag lag) {
+        /** The deal of a job that has no such input. */
+        public static final long NO_DEAL = 0;
+
+        public static final Outside NONE = new Outside(NO_DEAL, Sources.Lag.NONE);
+    }
+
     /**
      * The answer to a tick.
      *
      * @param ranges input whose blocks are on their way to the owners
      * @param backlogNanos the age of the oldest input that is in no range; 0 if there is none
-     * @param unfetchedNanos the age of the oldest input that may still wait outside, in Kafka
+     * @param queuedNanos the age of the oldest input that a producer has been made to hold back
+     * @param outside what may still wait outside, in Kafka
      * @param hasUpdates whether logged updates wait for an epoch
      * @param full whether its memory is at the limit
      * @param wallMillis its calendar clock
@@ -62,7 +72,8 @@ public sealed interface ToController extends Message {
             long tick,
             List<Range> ranges,
             long backlogNanos,
-            long unfetchedNanos,
+            long queuedNanos,
+            Outside outside,
             boolean hasUpdates,
             boolean full,
             long wallMillis)

@@ -10,17 +10,4 @@ public record Ports(
         PieceStore pieces,
         ClusterMark mark,
         Engine engine,
-        Sources sources) {
-    /** For a node that fetches no input itself. */
-    public Ports(
-            Host host,
-            Workers workers,
-            Links links,
-            ControlLog controlLog,
-            Journal journal,
-            PieceStore pieces,
-            ClusterMark mark,
-            Engine engine) {
-        this(host, workers, links, controlLog, journal, pieces, mark, engine, Sources.NONE);
-    }
-}
+        Sources sources) {}

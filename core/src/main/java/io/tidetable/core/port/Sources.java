@@ -12,6 +12,22 @@ public interface Sources {
     /** @param nodes the ids of those that share the work, sorted */
     record Plan(List<JobSpec.Parameter> parameters, Catalog catalog, List<String> nodes, int intervalMillis) {}
 
+    /**
+     * R11: what an epoch may lack of this node's share. Input that is on its way to the cluster can be much older than its
+     * arrival will say, so it counts here until its stream has been committed past it.
+     *
+     * @param fetches whether the job has such input at all, be this node's share empty or not
+     * @param unsentNanos the age of the oldest input that may not have been sent
+     */
+    record Lag(boolean fetches, long unsentNanos, List<Sent> sent) {
+        public static final Lag NONE = new Lag(false, 0, List.of());
+    }
+
+    record Sent(int source, String stream, List<Step> steps) {}
+
+    /** While the stream stands before that offset, input of that age may be lacking. */
+    record Step(long offset, long ageNanos) {}
+
     /** Committed offsets as this node knows them, without the wait for a tick that makes a client's answer exact. */
     interface Positions {
         /** Any thread. */
@@ -28,9 +44,8 @@ public interface Sources {
     /** Called after each change of the job or the members. */
     default void follow(Plan plan, Positions positions) {}
 
-    /** R11: all input of this node's share that is older than this has reached the cluster. */
-    default long backlogNanos() {
-        return 0;
+    default Lag lag() {
+        return Lag.NONE;
     }
 
     default List<String> problems() {

@@ -2,6 +2,8 @@ package io.tidetable.core.state;
 
 import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.Peer;
+import io.tidetable.wire.Partitioning;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -318,6 +320,21 @@ public final class ClusterState implements ControlLog.Machine {
     /** Whether the node is sidelined, and enough others are fit to do without it. */
     public boolean spares(String node) {
         return sidelined.contains(node) && fitMembers().size() >= Trio.SIZE;
+    }
+
+    /** The nodes that share the fetching of outside input, sorted. */
+    public List<String> fetchers() {
+        return members().stream()
+                .filter(member -> !member.draining() && !spares(member.name()))
+                .map(Member::name)
+                .sorted()
+                .toList();
+    }
+
+    /** A digest of all that decides each node's share of outside input. Never 0. */
+    public long deal() {
+        byte[] terms = (job().number() + " " + fetchers()).getBytes(StandardCharsets.UTF_8);
+        return Partitioning.hash(terms, 0, terms.length) | 1;
     }
 
     /** Whether a node of that name has ever been a member. */

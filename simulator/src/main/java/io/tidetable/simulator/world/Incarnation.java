@@ -49,7 +49,8 @@ public final class Incarnation {
                         storage.journal(),
                         storage.pieces(),
                         storage.mark(),
-                        engine));
+                        engine,
+                        server.sources));
         protocol.execute(node::start);
     }
 

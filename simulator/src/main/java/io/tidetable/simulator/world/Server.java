@@ -3,6 +3,7 @@ package io.tidetable.simulator.world;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
 import io.tidetable.core.port.Lane;
+import io.tidetable.core.port.Sources;
 import io.tidetable.simulator.disk.Drive;
 import io.tidetable.simulator.disk.Mount;
 import java.util.ArrayList;
@@ -22,6 +23,8 @@ public final class Server {
     public final Handicaps handicaps = new Handicaps();
     /** Counts from its next incarnation. */
     public double weight = 1;
+    /** Counts from its next incarnation. */
+    public Sources sources = Sources.NONE;
 
     final World world;
     final long clockOffsetNanos;
