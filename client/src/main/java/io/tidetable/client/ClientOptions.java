@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeout the deadline of each call, retries included
  * @param gather how long asynchronous calls that overlap within a session may be held, so that they share packets
  * @param network null for a thread of the client's own
+ * @param home null unless the client runs inside a node
  */
 public record ClientOptions(
         List<String> addresses,
@@ -25,7 +26,8 @@ public record ClientOptions(
         @Nullable SslContext tls,
         Duration timeout,
         Duration gather,
-        @Nullable Network network) {
+        @Nullable Network network,
+        @Nullable HomeNode home) {
 
     /** Event loops that clients share. Each client lives on one of them, and never shuts them down. */
     public record Network(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {}
@@ -36,7 +38,8 @@ public record ClientOptions(
     }
 
     public static ClientOptions of(List<String> addresses) {
-        return new ClientOptions(addresses, Credentials.NONE, null, Duration.ofSeconds(10), Duration.ofMillis(5), null);
+        return new ClientOptions(
+                addresses, Credentials.NONE, null, Duration.ofSeconds(10), Duration.ofMillis(5), null, null);
     }
 
     public ClientOptions withCredentials(String account, String secret) {
@@ -44,7 +47,7 @@ public record ClientOptions(
     }
 
     public ClientOptions withCredentials(Credentials account) {
-        return new ClientOptions(addresses, account, tls, timeout, gather, network);
+        return new ClientOptions(addresses, account, tls, timeout, gather, network, home);
     }
 
     /** Uses TLS, and trusts only nodes whose certificate names their address and is signed by this PEM authority. */
@@ -59,15 +62,19 @@ public record ClientOptions(
     }
 
     public ClientOptions withTls(SslContext context) {
-        return new ClientOptions(addresses, credentials, context, timeout, gather, network);
+        return new ClientOptions(addresses, credentials, context, timeout, gather, network, home);
     }
 
     public ClientOptions withTimeout(Duration limit) {
-        return new ClientOptions(addresses, credentials, tls, limit, gather, network);
+        return new ClientOptions(addresses, credentials, tls, limit, gather, network, home);
     }
 
     public ClientOptions withGather(Duration window) {
-        return new ClientOptions(addresses, credentials, tls, timeout, window, network);
+        return new ClientOptions(addresses, credentials, tls, timeout, window, network, home);
+    }
+
+    public ClientOptions withHome(HomeNode node) {
+        return new ClientOptions(addresses, credentials, tls, timeout, gather, network, node);
     }
 
     /** Shares NIO event loops, or a single one. */
@@ -76,6 +83,6 @@ public record ClientOptions(
     }
 
     public ClientOptions withEventLoops(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {
-        return new ClientOptions(addresses, credentials, tls, timeout, gather, new Network(loops, channelType));
+        return new ClientOptions(addresses, credentials, tls, timeout, gather, new Network(loops, channelType), home);
     }
 }

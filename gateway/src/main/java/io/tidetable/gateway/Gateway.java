@@ -19,25 +19,34 @@ import java.util.concurrent.TimeUnit;
 
 /** A node's HTTP and Redis ports. It starts before the cluster serves, and outlives the node's incarnations. */
 public final class Gateway implements AutoCloseable {
-    /** A quarter of the cores, so that a flood of requests leaves the rest to the epochs. */
-    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
 
     private final EventLoopGroup loops;
     private final Budgets budgets = new Budgets();
-    private final HeavyWork work = new HeavyWork(THREADS, budgets.largeReplies());
+    private final HeavyWork work;
     private final Clients clients;
     private final InetSocketAddress httpAddress;
     private final InetSocketAddress respAddress;
 
     private Gateway(GatewayConfig config) throws IOException {
+        work = new HeavyWork(config.threads(), budgets.largeReplies());
         loops = new MultiThreadIoEventLoopGroup(
-                THREADS, new DefaultThreadFactory("gateway"), config.sockets().io());
-        ClientOptions plain = ClientOptions.of(List.of(config.nodeAddress())).withGather(Duration.ZERO);
+                config.threads(),
+                new DefaultThreadFactory("gateway"),
+                config.sockets().io());
+        // Its threads gather requests themselves, across accounts and sessions.
+        ClientOptions plain = ClientOptions.of(List.of(config.node().address()))
+                .withHome(config.node())
+                .withGather(Duration.ZERO);
         clients =
                 new Clients(config.tls().map(tls -> plain.withTls(tls.client())).orElse(plain), config.sockets());
         Listener listener = new Listener(
-                loops, config.sockets(), config.tls().map(GatewayConfig.Tls::server), budgets, config.registry());
-        NodeView node = new NodeView(config.nodeAddress(), config.ready(), config.registry());
+                loops,
+                config.round(),
+                config.sockets(),
+                config.tls().map(GatewayConfig.Tls::server),
+                budgets,
+                config.registry());
+        NodeView node = new NodeView(config.node().address(), config.ready(), config.registry());
         try {
             httpAddress = listener.listen(config.http(), new HttpProtocol(config.accounts(), clients, work, node));
             respAddress = listener.listen(config.resp(), new RespProtocol(config.accounts(), clients, work));

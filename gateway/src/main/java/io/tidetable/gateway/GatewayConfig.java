@@ -2,28 +2,33 @@ package io.tidetable.gateway;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
+import io.tidetable.client.HomeNode;
 import io.tidetable.gateway.access.Accounts;
 import io.tidetable.gateway.serve.Sockets;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
  * @param http where HTTP listens; port 0 picks a free one
  * @param resp where the Redis protocol listens
- * @param nodeAddress {@code host:port} of this node's own client port, from which the gateway learns the cluster
+ * @param node this node, from which the gateway learns the cluster
  * @param ready whether this node serves; called on network threads, so it must not block
  * @param registry the node's meters, to which the gateway adds its own and the cluster's; served at /metrics
+ * @param round how long a busy thread gathers requests; zero for not at all
  */
 public record GatewayConfig(
         InetSocketAddress http,
         InetSocketAddress resp,
-        String nodeAddress,
+        HomeNode node,
         BooleanSupplier ready,
         PrometheusMeterRegistry registry,
         Optional<Tls> tls,
         Accounts accounts,
-        Sockets sockets) {
+        Sockets sockets,
+        int threads,
+        Duration round) {
 
     /**
      * @param server for the gateway's two ports; it should not demand client certificates

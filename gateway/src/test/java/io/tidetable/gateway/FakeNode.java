@@ -1,5 +1,6 @@
 package io.tidetable.gateway;
 
+import io.tidetable.client.HomeNode;
 import io.tidetable.client.RowKey;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
@@ -65,6 +66,9 @@ public final class FakeNode implements AutoCloseable {
     /** Answers in place of the node where it gives a reply. It may block, which delays only that request. */
     public volatile Function<Request, Reply> interceptor = _ -> null;
 
+    /** Answers reads without the socket where it gives a row. */
+    public volatile HomeNode.Reads atHome = _ -> null;
+
     public FakeNode() throws IOException {
         var _ = threads.submit(() -> {
             while (true) {
@@ -76,6 +80,10 @@ public final class FakeNode implements AutoCloseable {
 
     public String address() {
         return "127.0.0.1:" + server.getLocalPort();
+    }
+
+    public HomeNode home() {
+        return new HomeNode(address(), read -> atHome.answer(read));
     }
 
     public List<Received> received() {

@@ -14,6 +14,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -47,7 +48,16 @@ public final class TestGateway implements AutoCloseable {
     public TestGateway(Accounts accounts) throws IOException {
         InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         gateway = Gateway.start(new GatewayConfig(
-                any, any, node.address(), () -> ready, registry, Optional.empty(), accounts, Sockets.NIO));
+                any,
+                any,
+                node.home(),
+                () -> ready,
+                registry,
+                Optional.empty(),
+                accounts,
+                Sockets.NIO,
+                2,
+                Duration.ofMillis(3)));
     }
 
     public int httpPort() {

@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -40,12 +41,14 @@ class TlsTest {
                 Gateway gateway = Gateway.start(new GatewayConfig(
                         any,
                         any,
-                        node.address(),
+                        node.home(),
                         () -> true,
                         registry,
                         Optional.of(tls),
                         Accounts.openOnLoopback(),
-                        Sockets.NIO))) {
+                        Sockets.NIO,
+                        2,
+                        Duration.ofMillis(3)))) {
             assertThat(talk(caller, gateway.respAddress(), "PING\r\nQUIT\r\n")).isEqualTo("+PONG\r\n+OK\r\n");
             assertThat(talk(caller, gateway.httpAddress(), "GET /readyz HTTP/1.0\r\n\r\n"))
                     .startsWith("HTTP/1.1 200");

@@ -25,7 +25,7 @@ final class Reader implements Runnable {
     private static final Duration RETRY_MISSING = Duration.ofSeconds(5);
 
     /** The wait after catching up, so that fetches and batches are not made for a handful of records each. */
-    private static final Duration LINGER = Duration.ofMillis(10);
+    private static final Duration LINGER = Duration.ofMillis(20);
 
     private final SourceSettings settings;
     private final Map<TopicPartition, PartitionStream> streams = new LinkedHashMap<>();

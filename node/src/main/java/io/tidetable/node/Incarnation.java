@@ -1,6 +1,7 @@
 package io.tidetable.node;
 
 import io.micrometer.core.instrument.Timer;
+import io.tidetable.client.HomeNode;
 import io.tidetable.core.Node;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.ControlLog;
@@ -15,10 +16,13 @@ import io.tidetable.node.link.TcpLinks;
 import io.tidetable.node.threads.ProtocolThread;
 import io.tidetable.node.threads.WorkerPool;
 import io.tidetable.storage.Storage;
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +43,24 @@ final class Incarnation implements AutoCloseable {
     private final TcpLinks links;
     private final ClientPort clients;
     private final CompletableFuture<Node> node = new CompletableFuture<>();
+
+    /** Taken for good on closing, so that no thread outside is still reading when the rows are freed. */
+    private final StampedLock rowsInUse = new StampedLock();
+
+    /** Keeps a row that is given before the call returns. A later answer goes unheard. */
+    private static final class AtOnce implements Caller {
+        volatile Reply.@Nullable Row row;
+
+        @Override
+        public void reply(Reply reply) {
+            if (reply instanceof Reply.Row found) row = found;
+        }
+
+        @Override
+        public String account() {
+            return "";
+        }
+    }
 
     private Incarnation(Surroundings around, ProtocolThread host, Storage storage) {
         ServerConfig config = around.config;
@@ -111,11 +133,25 @@ final class Incarnation implements AutoCloseable {
         }
     }
 
+    /** As {@link HomeNode.Reads}, on any thread. */
+    Reply.@Nullable Row readAtOnce(Request.Read read) {
+        long stamp = rowsInUse.tryReadLock();
+        if (stamp == 0) return null;
+        try {
+            AtOnce caller = new AtOnce();
+            if (node.isDone()) handle(read, caller);
+            return caller.row;
+        } finally {
+            rowsInUse.unlockRead(stamp);
+        }
+    }
+
     @Override
     public void close() throws IOException {
         host.restart("closed");
         CompletableFuture<Void> idle = workers.stop();
         clients.close();
+        var _ = rowsInUse.writeLock();
         links.close();
         host.close();
         // Rows cannot be freed under a worker that still writes to them.

@@ -2,6 +2,7 @@ package io.tidetable.node;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tidetable.client.HomeNode;
 import io.tidetable.control.ControlConfig;
 import io.tidetable.control.RatisControlLog;
 import io.tidetable.core.Node;
@@ -67,8 +68,8 @@ public final class Server {
                         config.threads().network());
                 RatisControlLog controlLog = RatisControlLog.start(controlConfig(), Node::newMachine);
                 Gateway gateway = Gateway.start(gatewayConfig(policy));
-                KafkaSources kafka =
-                        new KafkaSources(config.id(), own.clientOptions(config.advertised(), tls), registry)) {
+                KafkaSources kafka = new KafkaSources(
+                        config.id(), own.clientOptions(config.advertised(), tls).withHome(home()), registry)) {
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
             var around = new Incarnation.Surroundings(config, trust, policy, controlLog, kafka);
             supervisor = Optional.of(new Supervisor(around, doorway, stopped, registry));
@@ -87,6 +88,12 @@ public final class Server {
 
     private Optional<Incarnation> current() {
         return supervisor.flatMap(Supervisor::current);
+    }
+
+    private HomeNode home() {
+        return new HomeNode(
+                config.advertised().toString(),
+                read -> current().map(running -> running.readAtOnce(read)).orElse(null));
     }
 
     private FileChannel lockFolder() throws IOException {
@@ -116,11 +123,13 @@ public final class Server {
         return new GatewayConfig(
                 config.bound(self.http()),
                 config.bound(self.resp()),
-                self.toString(),
+                home(),
                 () -> current().filter(Incarnation::ready).isPresent(),
                 registry,
                 policy.tls().map(tls -> new GatewayConfig.Tls(tls.server(), tls.client())),
                 policy.accounts(),
-                Transport.SOCKETS);
+                Transport.SOCKETS,
+                config.threads().network(),
+                config.threads().gatewayRound());
     }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -30,8 +31,8 @@ public record ServerConfig(
         ClientLimits clients,
         Protocol protocol) {
 
-    /** @param network the threads that serve clients, and as many again for bulk traffic between nodes */
-    public record Threads(int workers, WorkerPriority workerPriority, int network) {}
+    /** @param network the threads that serve clients, and as many again for the gateway and for bulk traffic between nodes */
+    public record Threads(int workers, WorkerPriority workerPriority, int network, Duration gatewayRound) {}
 
     /** What {@link NodeConfig} needs, apart from the incarnation. */
     public record Protocol(

@@ -54,6 +54,13 @@ public final class SharedSettings {
     Optional<Integer> networkThreads = Optional.empty();
 
     @Option(
+            names = "--gateway-round",
+            paramLabel = "TIME",
+            converter = Units.TimeOrZero.class,
+            description = "How long a busy HTTP or Redis thread gathers requests; 0s for never. Default: 3ms.")
+    Duration gatewayRound = Duration.ofMillis(3);
+
+    @Option(
             names = "--max-connections",
             paramLabel = "N",
             converter = Units.Count.class,
@@ -98,7 +105,8 @@ public final class SharedSettings {
         return new ServerConfig.Threads(
                 workers.orElse(Math.min(CORES, Math.ceilDiv(2 * CORES, sharing))),
                 workerPriority,
-                networkThreads.orElse(Math.ceilDiv(CORES, 4 * sharing)));
+                networkThreads.orElse(Math.ceilDiv(CORES, 4 * sharing)),
+                gatewayRound);
     }
 
     ClientLimits clientLimits() {

@@ -63,6 +63,12 @@ abstract class Call<T> implements Exchange {
         return null;
     }
 
+    /** The answer, if that node is in this process and has it at once. */
+    @Nullable
+    Reply askHome(String node) {
+        return null;
+    }
+
     /** Runs before the result is published. */
     void onEnd() {}
 
@@ -180,7 +186,9 @@ abstract class Call<T> implements Exchange {
         if (node == null) retryWithFreshMap();
         else {
             address = node;
-            dispatcher.send(node, lane(), this, now);
+            Reply atHome = askHome(node);
+            if (atHome != null) onReply(atHome);
+            else dispatcher.send(node, lane(), this, now);
         }
     }
 

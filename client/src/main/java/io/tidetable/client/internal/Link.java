@@ -12,7 +12,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.collection.LongObjectHashMap;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Credentials;
 import io.tidetable.wire.Limits;
@@ -21,7 +20,9 @@ import io.tidetable.wire.Request;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,9 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private final ClientOptions options;
     private final EventLoop loop;
     private final Packets packets;
-    private final LongObjectHashMap<Pending> pending = new LongObjectHashMap<>();
+    /** Not an open-addressed map, in which consecutive ids form one run that each removal walks. */
+    private final Map<Long, Pending> pending = new HashMap<>();
+
     private final List<Pending> unwritten = new ArrayList<>();
     private @Nullable Channel channel;
     private @Nullable ByteBuf out;

@@ -1,6 +1,7 @@
 package io.tidetable.client.internal;
 
 import io.tidetable.client.ConflictException;
+import io.tidetable.client.HomeNode;
 import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
@@ -33,7 +34,7 @@ final class Pipeline {
     private final Hedge hedge;
     private final ArrayDeque<Slot> sent = new ArrayDeque<>();
     private final ArrayDeque<Slot> unsent = new ArrayDeque<>();
-    private int turn = NEXT_TURN.getAndIncrement();
+    private int turn;
     private @Nullable String node;
     private long sentBytes;
     private long windowBytes;
@@ -53,6 +54,10 @@ final class Pipeline {
         this.options = options;
         marks = new MarkReporter(options.firstOffset(), options.onCommit());
         hedge = new Hedge(dispatcher);
+        HomeNode home = dispatcher.options().home();
+        turn = home == null
+                ? NEXT_TURN.getAndIncrement()
+                : dispatcher.view().members().indexOf(home.address());
         windowBytes = options.pendingBytes();
         committedOffset = options.firstOffset();
     }

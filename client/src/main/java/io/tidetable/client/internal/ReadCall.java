@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import io.tidetable.client.HomeNode;
 import io.tidetable.client.ReadResult;
 import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
@@ -8,6 +9,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one row at an epoch or later, or at exactly that epoch. */
 class ReadCall extends RowCall<ReadResult> {
@@ -42,7 +44,15 @@ class ReadCall extends RowCall<ReadResult> {
     }
 
     @Override
-    public final Request request(long id) {
+    final @Nullable Reply askHome(String node) {
+        HomeNode home = dispatcher.options().home();
+        return home == null || expectsWait || !home.address().equals(node)
+                ? null
+                : home.reads().answer(request(0));
+    }
+
+    @Override
+    public final Request.Read request(long id) {
         long cluster = dispatcher.view().topology().cluster();
         return new Request.Read(
                 id, cluster, table, row.key(), epoch, exact, (int) TimeUnit.NANOSECONDS.toMillis(waitNanos));

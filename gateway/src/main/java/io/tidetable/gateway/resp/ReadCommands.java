@@ -94,8 +94,11 @@ record ReadCommands(Connection connection, HeavyWork work) {
     private Plan freshRead(List<RowKey> keys, Format format) {
         return read(keys, (client, read, out) -> {
             if (read.stale())
-                throw Failure.Kind.STALE.because("epoch " + read.epoch()
-                        + " may be more than two intervals old; try again, or use TT.GET, which marks stale reads");
+                throw Failure.Kind.STALE
+                        .because(
+                                "epoch " + read.epoch()
+                                        + " may be more than two intervals old; try again, or use TT.GET, which marks stale reads")
+                        .wrapped();
             format.write(client, read, out);
         });
     }

@@ -7,11 +7,14 @@ import io.tidetable.gateway.serve.Failure;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import tools.jackson.core.io.NumberOutput;
 
 /** Builds one reply, in RESP2 or RESP3. */
 final class RespWriter implements Answer {
     private static final int LINE_CHARACTERS = 4000;
+
+    private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
 
     private final boolean resp3;
     private byte[] bytes = new byte[32];
@@ -36,7 +39,7 @@ final class RespWriter implements Answer {
     /** Errors repeat users' text, which must not end the line and pose as a further reply. */
     RespWriter error(String prefix, String message) {
         String clipped = message.length() > LINE_CHARACTERS ? message.substring(0, LINE_CHARACTERS) + "..." : message;
-        return line('-', prefix + " " + clipped.replaceAll("\\p{Cc}", " "));
+        return line('-', prefix + " " + CONTROL.matcher(clipped).replaceAll(" "));
     }
 
     RespWriter integer(long value) {

@@ -6,6 +6,7 @@ import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Refusal;
 import java.util.Locale;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,6 +76,16 @@ public final class Failure extends RuntimeException {
             default -> {
                 LOG.error("a request failed unexpectedly", cause);
                 yield new Failure(operation.writes() ? Kind.UNKNOWN : Kind.INTERNAL, "see this node's log", cause);
+            }
+        };
+    }
+
+    /** Throw this inside a future's stage, which would otherwise wrap the failure and pay for a stack trace. */
+    public CompletionException wrapped() {
+        return new CompletionException(message(), this) {
+            @Override
+            public synchronized Throwable fillInStackTrace() {
+                return this;
             }
         };
     }

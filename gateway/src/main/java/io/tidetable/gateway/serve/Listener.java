@@ -11,12 +11,17 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Opens the gateway's ports, which share its threads and its budgets. */
 public final class Listener {
@@ -24,15 +29,23 @@ public final class Listener {
     private static final int ANSWERS_PER_FLUSH = 256;
 
     private final EventLoopGroup loops;
+    private final Duration round;
     private final Sockets sockets;
     private final Optional<SslContext> tls;
     private final MeterRegistry registry;
     private final Budgets budgets;
+    private final Map<EventLoop, Rounds> rounds = new ConcurrentHashMap<>();
 
     public Listener(
-            EventLoopGroup loops, Sockets sockets, Optional<SslContext> tls, Budgets budgets, MeterRegistry registry) {
+            EventLoopGroup loops,
+            Duration round,
+            Sockets sockets,
+            Optional<SslContext> tls,
+            Budgets budgets,
+            MeterRegistry registry) {
         this.budgets = budgets;
         this.loops = loops;
+        this.round = round;
         this.sockets = sockets;
         this.tls = tls;
         this.registry = registry;
@@ -82,7 +95,13 @@ public final class Listener {
         handlers.addLast(
                 new FlushConsolidationHandler(ANSWERS_PER_FLUSH, true), new UnreadReplies(budgets.unread()), intake);
         protocol.handlers(channel, budgets.uploads()).forEach(handlers::addLast);
-        handlers.addLast(new Pipeline(intake, budgets, meters));
+        Rounds turns = rounds.computeIfAbsent(channel.eventLoop(), this::newRounds);
+        handlers.addLast(new Pipeline(intake, turns, budgets, meters));
+    }
+
+    private Rounds newRounds(EventLoop loop) {
+        Pacing pacing = new Pacing(System.nanoTime());
+        return new Rounds((SingleThreadEventLoop) loop, round, now -> round.isPositive() && pacing.onRequest(now));
     }
 
     /** Under TLS there is no message, since a handshake is the cost that the limit is there to spare. */

@@ -22,6 +22,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Pipeline.class);
 
     private final Intake intake;
+    private final Turns turns;
     private final Budgets budgets;
     private final RequestMeters meters;
     private final ArrayDeque<Slot> waiting = new ArrayDeque<>();
@@ -55,7 +56,8 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         }
     }
 
-    Pipeline(Intake intake, Budgets budgets, RequestMeters meters) {
+    Pipeline(Intake intake, Turns turns, Budgets budgets, RequestMeters meters) {
+        this.turns = turns;
         this.intake = intake;
         this.budgets = budgets;
         this.meters = meters;
@@ -135,15 +137,18 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
             slot.answer = refuse(slot, Failure.Kind.BUSY.because("too many requests are in flight on this node"));
             return;
         }
-        var _ = start(slot.call).whenComplete((answer, error) -> {
-            budgets.inFlight().giveBack(weight);
-            Runnable finish = () -> {
-                slot.answer = error == null ? admit(slot, answer) : refuse(slot, error);
-                advance(context);
-            };
-            if (context.executor().inEventLoop()) finish.run();
-            else context.executor().execute(finish);
-        });
+        turns.start(
+                slot.call.operation(),
+                () -> start(slot.call).handle((answer, error) -> {
+                    budgets.inFlight().giveBack(weight);
+                    Runnable finish = () -> {
+                        slot.answer = error == null ? admit(slot, answer) : refuse(slot, error);
+                        advance(context);
+                    };
+                    if (context.executor().inEventLoop()) finish.run();
+                    else context.executor().execute(finish);
+                    return slot;
+                }));
     }
 
     private static CompletableFuture<Answer> start(Call call) {
@@ -190,7 +195,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
                         .addListener(_ -> budgets.largeReplies().giveBack(charged));
             wrote = true;
         }
-        if (wrote) context.flush();
+        if (wrote) turns.flush(context);
     }
 
     private void write(ChannelHandlerContext context, Slot slot) {

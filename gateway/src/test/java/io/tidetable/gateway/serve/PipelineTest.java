@@ -8,6 +8,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class PipelineTest {
@@ -16,7 +17,7 @@ class PipelineTest {
     private final Budgets budgets = new Budgets(new Budget(100), new Budget(0), new Budget(2L * LARGE), new Budget(0));
     private final Intake intake = new Intake();
     private final EmbeddedChannel channel = new EmbeddedChannel(
-            intake, new Pipeline(intake, budgets, new RequestMeters(new SimpleMeterRegistry(), "test")));
+            intake, new Pipeline(intake, new AtOnce(), budgets, new RequestMeters(new SimpleMeterRegistry(), "test")));
     private final List<String> written = new ArrayList<>();
     private int released;
 
@@ -44,6 +45,18 @@ class PipelineTest {
         assertThat(written).isEmpty();
         assertThat(released).isEqualTo(2);
         assertThat(List.of(budgets.largeReplies(), budgets.inFlight())).allMatch(budget -> budget.used() == 0);
+    }
+
+    private static final class AtOnce implements Turns {
+        @Override
+        public void start(Operation operation, Supplier<CompletableFuture<?>> call) {
+            var _ = call.get();
+        }
+
+        @Override
+        public void flush(ChannelHandlerContext connection) {
+            connection.flush();
+        }
     }
 
     private Answer answer(String name, int sizeBytes) {

@@ -1,0 +1,18 @@
+package io.tidetable.client;
+
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node in whose process a client runs. Producers send to it first, and reads of its rows need no socket.
+ *
+ * @param address as the cluster's map gives it
+ */
+public record HomeNode(String address, Reads reads) {
+    /** The node checks no rights here, so whoever uses the client must. */
+    public interface Reads {
+        /** Gives null unless it can answer at once. The client then asks in the usual way. */
+        Reply.@Nullable Row answer(Request.Read read);
+    }
+}

@@ -1,0 +1,56 @@
+package io.tidetable.gateway.serve;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides whether a gateway thread works in {@link Rounds}. They save most packets, but slow down callers that wait for
+ * each answer before they ask again. Only trying tells which kind there are: about once a second it works the other way
+ * for a moment, and it keeps to rounds only while they leave the rate of requests as it is.
+ */
+final class Pacing {
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final int WINDOWS_PER_TRIAL = 25;
+    /** Below this many requests a second, a round would gather too few to pay for its wait. */
+    private static final int LEAST_RATE = 4000;
+    /** The share of their rate that callers must keep under rounds. */
+    private static final double LEAST_SHARE = 0.8;
+    /** No one trial, which a pause may have spoilt, ends a long run of rounds. */
+    private static final double TRIAL_WEIGHT = 0.2;
+
+    private static final double MOST_SHARE = 1.2;
+
+    private long windowStartNanos;
+    private int requests;
+    private int windows;
+    private double usualRate;
+    private double share = LEAST_SHARE - 0.01;
+    private boolean chosen;
+    private boolean trying;
+
+    Pacing(long now) {
+        windowStartNanos = now;
+    }
+
+    /** Counts a request, and says whether it is to wait for a round. */
+    boolean onRequest(long now) {
+        if (now - windowStartNanos >= WINDOW_NANOS) {
+            endWindow(requests * 1e9 / (double) (now - windowStartNanos));
+            windowStartNanos = now;
+            requests = 0;
+        }
+        requests++;
+        return chosen != trying;
+    }
+
+    private void endWindow(double rate) {
+        if (trying) {
+            trying = false;
+            double kept = chosen ? usualRate / rate : rate / usualRate;
+            share += TRIAL_WEIGHT * (Math.min(kept, MOST_SHARE) - share);
+        } else {
+            usualRate += (rate - usualRate) / 4;
+            trying = usualRate >= LEAST_RATE && ++windows % WINDOWS_PER_TRIAL == 0;
+        }
+        chosen = usualRate >= LEAST_RATE && share >= LEAST_SHARE;
+    }
+}

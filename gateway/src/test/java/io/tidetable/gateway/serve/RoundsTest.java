@@ -1,0 +1,76 @@
+package io.tidetable.gateway.serve;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class RoundsTest {
+    private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, Sockets.NIO.io());
+    private final SingleThreadEventLoop loop = (SingleThreadEventLoop) loops.next();
+    private final BlockingQueue<String> seen = new LinkedBlockingQueue<>();
+    private boolean paced = true;
+    private final Rounds rounds = new Rounds(loop, Duration.ofMillis(3), _ -> paced);
+    private final ChannelHandlerContext connection = new EmbeddedChannel(
+                    new ChannelOutboundHandlerAdapter() {
+                        @Override
+                        public void flush(ChannelHandlerContext context) {
+                            seen.add("flush");
+                        }
+                    },
+                    new ChannelInboundHandlerAdapter())
+            .pipeline()
+            .lastContext();
+
+    @AfterEach
+    void stop() {
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    @Test
+    void aRoundsAnswersLeaveTogetherEvenIfOneReadIsNeverAnswered() throws InterruptedException {
+        loop.execute(() -> {
+            rounds.start(Operation.READ, CompletableFuture::new);
+            read("a");
+            read("b");
+            seen.add("arrived");
+        });
+        expect("arrived", "a", "b", "flush");
+    }
+
+    @Test
+    void aCallDoesNotOvertakeThoseHeldWhenThePacingEnds() throws InterruptedException {
+        loop.execute(() -> {
+            read("held");
+            paced = false;
+            read("later");
+        });
+        expect("held", "later", "flush");
+    }
+
+    private void read(String name) {
+        rounds.start(Operation.READ, () -> {
+            seen.add(name);
+            rounds.flush(connection);
+            return CompletableFuture.completedFuture(name);
+        });
+    }
+
+    private void expect(String... events) throws InterruptedException {
+        for (String event : events) assertThat(seen.take()).isEqualTo(event);
+    }
+}
