@@ -207,6 +207,17 @@ class ScenariosTest extends Script {
     }
 
     @Test
+    void afterARestartOfAllEveryNodeKeepsItsSeats() {
+        work();
+        List<List<String>> before = trios();
+        world.servers.forEach(Server::cutPower);
+        world.servers.forEach(server -> server.handicaps.firewalled = true);
+        start();
+
+        assertThat(trios()).isEqualTo(before);
+    }
+
+    @Test
     void aDiskThatIsSlowButNeverStuckIsSetAside() {
         work();
         Server slow = follower();
@@ -237,6 +248,12 @@ class ScenariosTest extends Script {
             trial.settle(Set.of());
             trial.judge();
         }
+    }
+
+    private List<List<String>> trios() {
+        return IntStream.range(0, state.partitions())
+                .mapToObj(p -> state.placement(p).assigned().names())
+                .toList();
     }
 
     private long batchTimeMillis() {

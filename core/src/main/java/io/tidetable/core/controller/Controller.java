@@ -208,7 +208,8 @@ final class Controller {
         List<Decision> decisions = new ArrayList<>(activations);
         activations.clear();
         decisions.addAll(admissions.changes());
-        if (decisions.isEmpty()) decisions.addAll(planner.repairs());
+        // After a restart of all, the first node found gone would lose its seats to others that are just as gone.
+        if (decisions.isEmpty() && roster.heardFromMost()) decisions.addAll(planner.repairs());
         if (decisions.isEmpty()) decisions.addAll(admin.next());
         return decisions;
     }

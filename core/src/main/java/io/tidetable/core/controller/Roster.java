@@ -47,6 +47,7 @@ final class Roster {
     private long horizonNanos;
     private long freshNanos;
     private long horizonEpoch;
+    private int heardFrom;
     private boolean first = true;
 
     Roster(Office office) {
@@ -74,6 +75,7 @@ final class Roster {
             changed = true;
         }
         first = false;
+        heardFrom = heartbeats().size();
         if (changed) office.ports().controlLog().candidates(List.copyOf(contacts.keySet()));
     }
 
@@ -87,6 +89,7 @@ final class Roster {
 
     void heard(Peer from, ToController.Heartbeat heartbeat) {
         Contact contact = Objects.requireNonNull(contacts.get(from));
+        if (contact.heartbeat == null) heardFrom++;
         contact.heartbeat = heartbeat;
         contact.heardNanos = office.now();
         contact.silentNanos = 0;
@@ -122,6 +125,10 @@ final class Roster {
             if (contact.heartbeat != null && contact.heardNanos >= nanos) latest.put(peer, contact.heartbeat);
         });
         return latest;
+    }
+
+    boolean heardFromMost() {
+        return heardFrom * 2 > contacts.size();
     }
 
     Map<Peer, ToController.Heartbeat> heartbeats() {

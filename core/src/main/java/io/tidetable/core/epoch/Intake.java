@@ -157,7 +157,7 @@ public final class Intake {
     }
 
     private void route(Backlog stream, boolean all) {
-        if (!state.layout().settled() || !programs.ready()) return;
+        if (!state.layout().routable() || !programs.ready()) return;
         for (Attempt attempt = stream.seal(all); attempt != null; attempt = stream.seal(all)) route(attempt);
     }
 

@@ -37,7 +37,7 @@ public final class Replicas {
     private final List<Rows> departed = new ArrayList<>();
     private List<Replica> serving = List.of();
     private int loads;
-    private boolean changePending;
+    private long changeDueNanos = Long.MAX_VALUE;
 
     /** @param changed asks for {@link #reconcile}, because a load has ended */
     public Replicas(Context context, Keeper keeper, Programs programs, Runnable changed) {
@@ -125,10 +125,11 @@ public final class Replicas {
     /** Many loads end at about the same time, and each pass over the partitions costs every node a decision. */
     private void release(Replica replica) {
         replica.loading = false;
-        if (changePending) return;
-        changePending = true;
-        context.host().after(TimeUnit.MILLISECONDS.toNanos(loads == 0 && waiting.isEmpty() ? 5 : 100), () -> {
-            changePending = false;
+        long wait = TimeUnit.MILLISECONDS.toNanos(loads == 0 && waiting.isEmpty() ? 5 : 100);
+        if (context.now() + wait >= changeDueNanos) return;
+        changeDueNanos = context.now() + wait;
+        context.host().after(wait, () -> {
+            changeDueNanos = Long.MAX_VALUE;
             changed.run();
         });
     }

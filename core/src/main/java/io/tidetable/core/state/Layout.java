@@ -12,8 +12,9 @@ import java.util.stream.IntStream;
  *
  * @param owners the incarnations that own partitions, in routing order
  * @param unsettled how many partitions lack an active segment on three members
+ * @param routable whether every partition has a member for its owner, so that input can be sent ahead of a recovery's end
  */
-public record Layout(List<Peer> owners, Routing routing, int unsettled) {
+public record Layout(List<Peer> owners, Routing routing, int unsettled, boolean routable) {
     static Layout of(ClusterState state) {
         Map<Peer, Integer> indexes = new LinkedHashMap<>();
         int[] nodeOfPartition = new int[state.partitions()];
@@ -24,7 +25,10 @@ public record Layout(List<Peer> owners, Routing routing, int unsettled) {
                     trio.term() == 0 ? -1 : indexes.computeIfAbsent(trio.owner(), _ -> indexes.size());
             if (!state.settled(partition)) unsettled++;
         }
-        return new Layout(List.copyOf(indexes.keySet()), new Routing(nodeOfPartition, indexes.size()), unsettled);
+        boolean routable = IntStream.of(nodeOfPartition).allMatch(node -> node >= 0)
+                && indexes.keySet().stream().allMatch(state::isMember);
+        return new Layout(
+                List.copyOf(indexes.keySet()), new Routing(nodeOfPartition, indexes.size()), unsettled, routable);
     }
 
     /** For each partition, its owner's index in that list, or -1. */

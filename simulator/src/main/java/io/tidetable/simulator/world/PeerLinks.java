@@ -68,6 +68,7 @@ final class PeerLinks implements Links {
         return (there == null || !there.peer.equals(peer) || target.handicaps.slandered)
                 && channels.containsKey(peer)
                 && target.powered()
+                && !target.handicaps.firewalled
                 && world.network.connected(server, target);
     }
 

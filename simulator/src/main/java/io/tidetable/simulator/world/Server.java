@@ -46,6 +46,9 @@ public final class Server {
         public final long[] laneDelayNanos = new long[Lane.values().length];
         /** Others are told that it is gone, though it is not. */
         public boolean slandered;
+
+        /** Nobody is told that an incarnation of it is gone, so only its silence shows that. */
+        public boolean firewalled;
     }
 
     Server(World world, int index) {
