@@ -2,7 +2,6 @@ package io.tidetable.client;
 
 import io.tidetable.client.internal.Client;
 import io.tidetable.wire.Reply;
-import io.tidetable.wire.Status;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -12,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>Futures complete on the client's network thread, so what is chained to them must not block. They fail with a
  * {@link TidetableException}, which the blocking calls throw.
  */
-public interface Tidetable extends AutoCloseable {
+public interface Tidetable extends Operator {
     /** Returns once one of these {@code host:port} addresses has given the cluster's map. */
     static Tidetable connect(String... addresses) {
         return connect(ClientOptions.of(List.of(addresses)));
@@ -78,12 +77,4 @@ public interface Tidetable extends AutoCloseable {
 
     /** Runs the reader on a snapshot, and again on a newer one whenever the loss of a node cuts it off, five times at most. */
     <T, E extends Exception> T withSnapshot(Snapshot.Reader<T, E> reader) throws E;
-
-    CompletableFuture<Status> status();
-
-    Admin admin();
-
-    /** Fails what is still under way, and closes the connections. */
-    @Override
-    void close();
 }

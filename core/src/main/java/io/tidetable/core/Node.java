@@ -107,10 +107,13 @@ public final class Node {
         Roles member = roles;
         if (request instanceof Request.ForController forwarded)
             context.host().execute(() -> forwarder.forward(forwarded, caller));
-        else if (member == null)
-            caller.reply(
-                    new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "this node has not joined the cluster yet"));
+        else if (member == null) caller.reply(new Reply.Refused(request.id(), Refusal.UNAVAILABLE, notJoined()));
         else member.frontDoor().handle(request, caller);
+    }
+
+    private String notJoined() {
+        String problem = context.ports().controlLog().problem();
+        return "this node has not joined the cluster yet" + (problem.isEmpty() ? "" : ": " + problem);
     }
 
     /** Whether this node is a member with a lease, and serves all that it owns. Any thread. */

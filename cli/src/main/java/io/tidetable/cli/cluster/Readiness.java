@@ -1,7 +1,7 @@
 package io.tidetable.cli.cluster;
 
 import io.tidetable.client.ClientOptions;
-import io.tidetable.client.Tidetable;
+import io.tidetable.client.Operator;
 import io.tidetable.client.TidetableException;
 import io.tidetable.wire.Status;
 import java.io.IOException;
@@ -76,7 +76,7 @@ final class Readiness {
 
     /** Empty if no node answers. */
     private Optional<Status> status() {
-        try (Tidetable cluster = Tidetable.connect(client)) {
+        try (Operator cluster = Operator.of(client)) {
             return Optional.of(cluster.status().join());
         } catch (TidetableException | CompletionException unreachable) {
             return Optional.empty();

@@ -1,7 +1,7 @@
 package io.tidetable.cli.data;
 
 import io.tidetable.client.Futures;
-import io.tidetable.client.Tidetable;
+import io.tidetable.client.Operator;
 import io.tidetable.wire.Status;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
         name = "retire",
         description =
                 "Declares a machine gone for good, so that nothing waits for it. This needs no quorum, and cannot be undone.")
-public final class RetireCommand extends DataCommand {
+public final class RetireCommand extends OperatorCommand {
     @Parameters(paramLabel = "NODE", description = "Its id, as status shows it.")
     private String node = "";
 
@@ -22,11 +22,14 @@ public final class RetireCommand extends DataCommand {
     private boolean force;
 
     @Override
-    void run(Tidetable client) {
+    void run(Operator client) {
         if (!force) {
             List<String> known = Futures.await(client.status()).nodes().stream()
                     .map(Status.NodeStatus::id)
                     .toList();
+            if (known.isEmpty())
+                throw new IllegalArgumentException(
+                        "this node has not joined the cluster, so it cannot check the id; if it is right, add --force");
             if (!known.contains(node))
                 throw new IllegalArgumentException("status lists no node '" + printable(node) + "', only "
                         + String.join(", ", known) + "; if the id is right, add --force");

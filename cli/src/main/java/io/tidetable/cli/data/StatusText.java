@@ -17,9 +17,14 @@ final class StatusText {
 
     static String of(Status status) {
         StatusText text = new StatusText();
-        text.summary(status);
-        text.nodes(status);
-        text.hotKeys(status.hotKeys());
+        if (status.nodes().isEmpty()) {
+            text.add("This node has not joined a cluster, and is NOT SERVING");
+            text.problems(status);
+        } else {
+            text.summary(status);
+            text.nodes(status);
+            text.hotKeys(status.hotKeys());
+        }
         return text.lines.stream().map(DataCommand::printable).collect(Collectors.joining("\n"));
     }
 
@@ -28,7 +33,7 @@ final class StatusText {
                 "Cluster %s is %s",
                 status.cluster(),
                 status.healthy() ? "healthy" : status.serving() ? "serving, but NOT HEALTHY" : "NOT SERVING");
-        status.problems().forEach(problem -> add("  ! %s", problem));
+        problems(status);
         add(
                 "Epoch       %d, lag %,d ms (interval %d ms), job version %d",
                 status.epoch(), status.lagMillis(), status.intervalMillis(), status.jobVersion());
@@ -59,6 +64,10 @@ final class StatusText {
                 totals.shadowTakeovers(),
                 totals.partitionsMoved(),
                 totals.nodesSetAside());
+    }
+
+    private void problems(Status status) {
+        status.problems().forEach(problem -> add("  ! %s", problem));
     }
 
     private void nodes(Status status) {

@@ -7,6 +7,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidetable.client.Admin;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.EventBatch;
+import io.tidetable.client.Operator;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.RefusedException;
@@ -36,12 +37,16 @@ public final class Client implements Tidetable {
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private Client(ClientOptions options) {
+        options.addresses().forEach(Link::parse);
         network = Objects.requireNonNullElseGet(options.network(), Client::ownNetwork);
         dispatcher = new Dispatcher(options, network);
     }
 
+    public static Operator unconnected(ClientOptions options) {
+        return new Client(options);
+    }
+
     public static CompletableFuture<Tidetable> connect(ClientOptions options) {
-        options.addresses().forEach(Link::parse);
         Client client = new Client(options);
         return client.refresh().<Tidetable>thenApply(done -> client).whenComplete((connected, failure) -> {
             if (failure != null) client.close();

@@ -43,6 +43,6 @@ public interface ControlLog {
     /** Stops waiting for that machine, for good. Needs no quorum. */
     void retire(String node);
 
-    /** What the group is waiting for, in plain words; empty if nothing. */
+    /** What the group is waiting for, in plain words; empty if nothing. Any thread. */
     String problem();
 }

@@ -42,7 +42,7 @@ final class ClusterMetrics {
 
     private ClusterMetrics() {}
 
-    /** The node's own meters win where a name is taken twice. Without a status, the cluster's metrics are left out. */
+    /** The node's own meters win where a name is taken twice. A node that knows no cluster gives no others. */
     static byte[] text(MetricSnapshots own, Optional<Status> status, String nodeAddress, boolean ready) {
         ClusterMetrics cluster = new ClusterMetrics();
         cluster.flag("ready", "Whether this node serves", ready);
@@ -50,7 +50,7 @@ final class ClusterMetrics {
                 "controller_reachable",
                 "Whether this node reaches a controller",
                 status.filter(known -> !known.controller().isEmpty()).isPresent());
-        status.ifPresent(known -> cluster.addAll(known, nodeAddress));
+        status.filter(known -> !known.nodes().isEmpty()).ifPresent(known -> cluster.addAll(known, nodeAddress));
         Map<String, MetricSnapshot> byName = new HashMap<>();
         Stream.concat(cluster.metrics.stream(), own.stream())
                 .forEach(metric -> byName.put(metric.getMetadata().getPrometheusName(), metric));

@@ -1,5 +1,6 @@
 package io.tidetable.gateway.http;
 
+import io.tidetable.client.Operator;
 import io.tidetable.client.Tidetable;
 import io.tidetable.gateway.serve.Clients;
 import java.util.concurrent.CompletableFuture;
@@ -13,13 +14,17 @@ record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
             case Route.UpdateRow update ->
                 client(request).thenCompose(client -> data.update(client, request, update.row()));
             case Route.SendEvents events -> client(request).thenCompose(client -> data.send(client, request, events));
-            case Route.Fixed.STATUS -> client(request).thenCompose(status::status);
+            case Route.Fixed.STATUS -> status.status(operator(request));
             case Route.Fixed.TABLES -> client(request).thenCompose(status::tables);
-            case Route.Fixed.METRICS -> status.metrics(client(request));
+            case Route.Fixed.METRICS -> status.metrics(operator(request));
             case Route.Fixed.HEALTH -> CompletableFuture.completedFuture(status.health());
             case Route.Fixed.READINESS -> CompletableFuture.completedFuture(status.readiness());
             case Route.Page page -> status.page(page);
         };
+    }
+
+    private Operator operator(Exchange request) {
+        return clients.operator(request.login(), request.loop());
     }
 
     private CompletableFuture<Tidetable> client(Exchange request) {

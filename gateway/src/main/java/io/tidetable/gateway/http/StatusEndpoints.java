@@ -2,6 +2,7 @@ package io.tidetable.gateway.http;
 
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.tidetable.client.Operator;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.StatusJson;
 import io.tidetable.gateway.serve.Failure;
@@ -21,7 +22,7 @@ record StatusEndpoints(HeavyWork work, NodeView node) {
     /** Well inside a scrape's deadline, so that the node's own metrics still arrive when the cluster is down. */
     private static final long STATUS_WAIT_SECONDS = 2;
 
-    CompletableFuture<Response> status(Tidetable client) {
+    CompletableFuture<Response> status(Operator client) {
         return client.status().thenCompose(status -> json(() -> StatusJson.toText(status)));
     }
 
@@ -30,8 +31,8 @@ record StatusEndpoints(HeavyWork work, NodeView node) {
                 .thenCompose(_ -> json(() -> StatusJson.toText(client.map().catalog())));
     }
 
-    CompletableFuture<Response> metrics(CompletableFuture<Tidetable> client) {
-        return client.thenCompose(Tidetable::status)
+    CompletableFuture<Response> metrics(Operator client) {
+        return client.status()
                 .handle((status, _) -> Optional.ofNullable(status))
                 .completeOnTimeout(Optional.empty(), STATUS_WAIT_SECONDS, TimeUnit.SECONDS)
                 .thenCompose(status -> work.run(() -> Response.ok(

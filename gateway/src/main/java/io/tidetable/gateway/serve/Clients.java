@@ -3,6 +3,7 @@ package io.tidetable.gateway.serve;
 import io.netty.channel.EventLoop;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Credentials;
+import io.tidetable.client.Operator;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.UnknownNameException;
 import java.util.Map;
@@ -17,6 +18,7 @@ public final class Clients {
     private final ClientOptions options;
     private final Sockets sockets;
     private final Map<Key, CompletableFuture<Tidetable>> clients = new ConcurrentHashMap<>();
+    private final Map<Key, Operator> operators = new ConcurrentHashMap<>();
 
     public Clients(ClientOptions options, Sockets sockets) {
         this.sockets = sockets;
@@ -25,15 +27,23 @@ public final class Clients {
 
     /** Connects on first use, and again after a failure, as while the node is starting. */
     public CompletableFuture<Tidetable> of(Login login, EventLoop loop) {
-        Credentials credentials = login.credentials();
-        Key key = new Key(loop, credentials);
+        Key key = new Key(loop, login.credentials());
         CompletableFuture<Tidetable> client = clients.get(key);
         if (client == null || client.isCompletedExceptionally()) {
-            client = Tidetable.connectAsync(options.withCredentials(credentials.account(), credentials.secret())
-                    .withEventLoops(loop, sockets.client()));
+            client = Tidetable.connectAsync(options(key));
             clients.put(key, client);
         }
         return client;
+    }
+
+    /** For the status, which matters most when the node has not joined. */
+    public Operator operator(Login login, EventLoop loop) {
+        return operators.computeIfAbsent(new Key(loop, login.credentials()), key -> Operator.of(options(key)));
+    }
+
+    private ClientOptions options(Key key) {
+        return options.withCredentials(key.credentials.account(), key.credentials.secret())
+                .withEventLoops(key.loop, sockets.client());
     }
 
     /** Looks something up in the client's catalog, and once more in a fresh one, since a deploy may have added it. */
@@ -47,6 +57,7 @@ public final class Clients {
 
     /** Fails what is under way. */
     public void close() {
+        operators.values().forEach(Operator::close);
         for (CompletableFuture<Tidetable> client : clients.values()) {
             var _ = client.thenAccept(Tidetable::close);
         }

@@ -199,6 +199,7 @@ async function showTables(status) {
 async function refresh() {
   try {
     const status = await call('v1/status');
+    if (status.nodes.length === 0) throw new Error(`it has not joined the cluster; ${status.problems.join('; ')}`);
     const now = Date.now();
     remember(status, now);
     const late = status.lag_millis > 2 * status.interval_millis && status.barrier.length > 0;

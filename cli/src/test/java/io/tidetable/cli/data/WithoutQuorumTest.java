@@ -1,0 +1,80 @@
+package io.tidetable.cli.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidetable.cli.cluster.LocalCluster;
+import io.tidetable.client.Futures;
+import io.tidetable.client.Operator;
+import io.tidetable.client.Session;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.TidetableException;
+import io.tidetable.client.Update;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** R13: nodes that cannot join say what they wait for, and can be told that it is gone. */
+@Timeout(300)
+class WithoutQuorumTest {
+    private static final String WAITING = "waiting for n4";
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void aMachineThatMissesARestartOfAllIsNamedAndRetired() throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(dir, LocalCluster.Options.DEFAULTS.with("partitions", 8))) {
+            try (Tidetable client = cluster.connect()) {
+                client.session().update(Update.of("viewers", "ann").add("strikes", 3));
+            }
+            cluster.stop();
+            for (String id : List.of("n1", "n2", "n3", "n5")) cluster.launch(id);
+
+            try (Operator operator = Operator.of(cluster.clientOptions())) {
+                soon().untilAsserted(() -> assertThat(StatusText.of(Futures.await(operator.status())))
+                        .contains("has not joined", WAITING));
+            }
+            soon().untilAsserted(() ->
+                    assertThat(Run.on(cluster, "status").json().toString()).contains(WAITING));
+            soon().ignoreExceptions()
+                    .untilAsserted(() -> assertThat(get(cluster, "/v1/status")).contains(WAITING));
+            assertThat(get(cluster, "/metrics"))
+                    .contains("tidetable_controller_reachable 0")
+                    .doesNotContain("tidetable_committed_epoch");
+
+            assertThat(Run.on(cluster, "retire", "n4").error()).contains("--force");
+            Run.on(cluster, "retire", "n4", "--force").json();
+            soon().untilAsserted(() -> {
+                try (Tidetable client = cluster.connect()) {
+                    Session session = client.session();
+                    session.sync();
+                    assertThat(session.get("viewers", "ann").row().getLong("strikes"))
+                            .isEqualTo(3);
+                }
+            });
+        }
+    }
+
+    private static ConditionFactory soon() {
+        return await().atMost(Duration.ofMinutes(2)).ignoreExceptionsInstanceOf(TidetableException.class);
+    }
+
+    private static String get(LocalCluster cluster, String path) throws Exception {
+        URI uri = URI.create("http://" + cluster.node("n1").address().http() + path);
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpResponse<String> response =
+                    http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+            assertThat(response.statusCode()).isEqualTo(200);
+            return response.body();
+        }
+    }
+}

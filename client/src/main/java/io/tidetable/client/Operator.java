@@ -1,0 +1,22 @@
+package io.tidetable.client;
+
+import io.tidetable.client.internal.Client;
+import io.tidetable.wire.Status;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls that need no map of the cluster, and so reach a node that has not joined one. Safe to share between threads. */
+public interface Operator extends AutoCloseable {
+    /** Connects at the first call, so it works where {@link Tidetable#connect} would fail for want of a quorum. */
+    static Operator of(ClientOptions options) {
+        return Client.unconnected(options);
+    }
+
+    /** The controller's, or else what the node that is asked knows and waits for. */
+    CompletableFuture<Status> status();
+
+    Admin admin();
+
+    /** Fails what is still under way, and closes the connections. */
+    @Override
+    void close();
+}
