@@ -9,10 +9,13 @@
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
+        <include>CHANGELOG.md</include>
         <include>README.md</include>
         <include>bin/**</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>examples/*/pom.xml</include>
+        <include>examples/*/src/**</include>
         <include>journal/**</include>
       </includes>
     </fileSet>

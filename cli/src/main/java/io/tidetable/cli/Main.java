@@ -23,6 +23,7 @@ import io.tidetable.cli.node.SecretsCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -40,8 +41,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
         description = "An epoch-versioned state table in a micro-batch engine.",
         scope = ScopeType.INHERIT,
         mixinStandardHelpOptions = true,
-        versionProvider = Main.Version.class,
-        subcommands = {
+        versionProvider = Main.Version.class)
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
@@ -62,17 +64,30 @@ import picocli.CommandLine.UnmatchedArgumentException;
             AcceptReplayCommand.class,
             BenchCommand.class,
             ScenarioCommand.class,
-            CommandLine.HelpCommand.class,
-        })
-public final class Main {
+            CommandLine.HelpCommand.class);
+
     public static void main(String[] args) {
-        System.exit(commandLine().execute(args));
+        // Reading every command's options takes a good part of the time that most commands need.
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command ->
+                        args.length > 0 && nameOf(command).equals(args[0]) && command != CommandLine.HelpCommand.class)
+                .toList();
+        System.exit(commandLine(named.isEmpty() ? COMMANDS : named).execute(args));
     }
 
     /** The whole command tree. Tests can give it their own output streams. */
     public static CommandLine commandLine() {
-        return new CommandLine(new Main())
-                .setExpandAtFiles(false) // a key may start with @
+        return commandLine(COMMANDS);
+    }
+
+    private static String nameOf(Class<?> command) {
+        return command.getAnnotation(Command.class).name();
+    }
+
+    private static CommandLine commandLine(List<Class<?>> commands) {
+        CommandLine root = new CommandLine(new Main());
+        commands.forEach(root::addSubcommand);
+        return root.setExpandAtFiles(false) // a key may start with @
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpAutoWidth(true)
                 .setParameterExceptionHandler((e, args) -> wrongUsage(e))
