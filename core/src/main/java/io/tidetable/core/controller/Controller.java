@@ -25,6 +25,9 @@ final class Controller {
     private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
     private static final Duration POLL = Duration.ofMillis(25);
 
+    /** Each record of new segments costs every node a pass over all partitions, so those of a recovery are gathered. */
+    private static final Duration ACTIVATION_PERIOD = Duration.ofMillis(50);
+
     private final Office office;
     private final ClusterState state;
     private final Roster roster;
@@ -39,12 +42,14 @@ final class Controller {
     private final List<Decision> checkpoints = new ArrayList<>();
     private ToMember.@Nullable Decided inFlight;
     private ToMember.@Nullable State image;
+    private long activationsDueNanos;
     private boolean installed;
     private boolean resigned;
 
     Controller(Office office) {
         this.office = office;
         state = office.state();
+        activationsDueNanos = office.now();
         roster = new Roster(office);
         sidelines = new Sidelines(office, roster);
         admissions = new Admissions(office, roster, sidelines);
@@ -205,8 +210,13 @@ final class Controller {
     }
 
     private List<Decision> repairs() {
-        List<Decision> decisions = new ArrayList<>(activations);
-        activations.clear();
+        List<Decision> decisions = new ArrayList<>();
+        if (!activations.isEmpty()
+                && (activations.size() >= state.layout().unsettled() || office.now() >= activationsDueNanos)) {
+            decisions.addAll(activations);
+            activations.clear();
+            activationsDueNanos = office.now() + ACTIVATION_PERIOD.toNanos();
+        }
         decisions.addAll(admissions.changes());
         // After a restart of all, the first node found gone would lose its seats to others that are just as gone.
         if (decisions.isEmpty() && roster.heardFromMost()) decisions.addAll(planner.repairs());

@@ -53,7 +53,7 @@ final class Seating {
         }
     }
 
-    int owned(String node) {
+    private int owned(String node) {
         return owned.getOrDefault(node, 0);
     }
 

@@ -7,8 +7,10 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Placement;
+import io.tidetable.core.state.Trio;
 import io.tidetable.wire.Status;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,7 +81,7 @@ public final class StatusBoard {
                 barrier,
                 partitions,
                 nodes,
-                owners(state),
+                state.ownerPlaces(),
                 List.copyOf(tally.timings),
                 tally.hotKeys,
                 tally.counters());
@@ -102,27 +104,35 @@ public final class StatusBoard {
                 List.of(),
                 partitions(state, planned, nodes),
                 nodes,
-                owners(state),
+                state.ownerPlaces(),
                 List.of(),
                 List.of(),
                 new Tally().counters());
     }
 
-    private static List<Integer> owners(ClusterState state) {
-        return state.layout()
-                .ownersAmong(state.members().stream().map(Member::peer).toList());
+    /** By name, how many partitions a node has in each of a trio's places. */
+    private static Map<String, int[]> holdings(ClusterState state) {
+        Map<String, int[]> holdings = new HashMap<>();
+        for (int partition = 0; partition < state.partitions(); partition++) {
+            List<Peer> trio = state.placement(partition).assigned().peers();
+            for (int place = 0; place < trio.size(); place++)
+                holdings.computeIfAbsent(trio.get(place).name(), _ -> new int[Trio.SIZE])[place]++;
+        }
+        return holdings;
     }
 
     /** The members, and then the nodes that have left. */
     private static List<Status.NodeStatus> nodes(
             ClusterState state, List<String> voters, PlannedMoves planned, Function<Peer, Status.NodeLoad> load) {
-        Seating seating = new Seating(state, 0);
+        Map<String, int[]> holdings = holdings(state);
         List<Status.NodeStatus> nodes = new ArrayList<>();
         for (Member member : state.members()) {
             String name = member.name();
-            int owned = seating.owned(name);
+            int[] held = holdings.getOrDefault(name, new int[Trio.SIZE]);
+            int owned = held[0];
+            int inherited = held[1] + held[2];
             String condition = member.draining()
-                    ? (seating.seats(name) == 0 && !planned.needs(member.peer()) ? "drained" : "draining")
+                    ? (owned + inherited == 0 && !planned.needs(member.peer()) ? "drained" : "draining")
                     : state.sidelined().contains(name) ? "slow" : "up";
             nodes.add(new Status.NodeStatus(
                     name,
@@ -132,7 +142,7 @@ public final class StatusBoard {
                     member.domain(),
                     member.weight(),
                     owned,
-                    seating.seats(name) - owned,
+                    inherited,
                     load.apply(member.peer())));
         }
         for (Peer peer : state.absent()) {
@@ -153,9 +163,10 @@ public final class StatusBoard {
             boolean moves = planned.underWay(partition);
             if (moves || placement.hasSuccessor()) moving++;
             if (moves) continue;
-            if (!state.settled(partition)) recovering++;
+            boolean settled = state.settled(partition);
+            if (!settled) recovering++;
             if (!placement.fullyCopied()
-                    || !placement.assigned().peers().stream().allMatch(state::isMember)) shortOfCopies++;
+                    || (!settled && !placement.assigned().peers().stream().allMatch(state::isMember))) shortOfCopies++;
         }
         long debt = nodes.stream()
                 .mapToLong(node -> node.load().replayDebtMillis())

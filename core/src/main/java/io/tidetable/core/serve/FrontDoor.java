@@ -147,7 +147,7 @@ public final class FrontDoor {
                 nodes.stream()
                         .map(peer -> new Reply.Endpoint(peer.name(), peer.address()))
                         .toList(),
-                state.layout().ownersAmong(nodes),
+                state.ownerPlaces(),
                 state.job().catalog());
     }
 }

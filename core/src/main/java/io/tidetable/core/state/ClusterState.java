@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ public final class ClusterState implements ControlLog.Machine {
     private long takeovers;
     private final List<CommittedEpoch> recent = new ArrayList<>(List.of(new CommittedEpoch(0, 0)));
     private final Map<String, Member> members = new TreeMap<>();
+    /** The members' incarnations. Every decision of a recovery has every node ask for each partition's three. */
+    private final Set<Long> incarnations = new HashSet<>();
+
     private final Map<String, Peer> absent = new TreeMap<>();
     private final LinkedHashSet<Long> expelled = new LinkedHashSet<>();
     private final Set<String> retired = new TreeSet<>();
@@ -47,6 +51,7 @@ public final class ClusterState implements ControlLog.Machine {
     private Checkpoints[] checkpoints = {};
     private long[] heads = {};
     private @Nullable Layout layout;
+    private @Nullable List<Integer> ownerPlaces;
 
     @Override
     public void apply(byte[] record) {
@@ -57,6 +62,7 @@ public final class ClusterState implements ControlLog.Machine {
     public boolean apply(Proposal proposal) {
         if (proposal.baseVersion() != version) return false;
         version++;
+        ownerPlaces = null;
         if (proposal.decisions().stream().anyMatch(Decision.Disruptive.class::isInstance)) generation++;
         proposal.decisions().forEach(this::decide);
         while (jobs.size() > 1 && noLineageBefore(jobs.get(1).firstEpoch())) jobs.removeFirst();
@@ -72,7 +78,7 @@ public final class ClusterState implements ControlLog.Machine {
             }
             case Decision.Abort _ -> nextEpoch++;
             case Decision.Admit admit -> {
-                members.put(admit.member().name(), admit.member());
+                admit(admit.member());
                 absent.remove(admit.member().name());
                 if (vacated.contains(admit.member().name()))
                     drain(admit.member().name(), true);
@@ -108,6 +114,11 @@ public final class ClusterState implements ControlLog.Machine {
         layout = null;
     }
 
+    private void admit(Member member) {
+        members.put(member.name(), member);
+        incarnations.add(member.peer().incarnation());
+    }
+
     private void drain(String node, boolean draining) {
         members.computeIfPresent(node, (_, m) -> new Member(m.peer(), m.weight(), m.domain(), draining));
     }
@@ -119,6 +130,7 @@ public final class ClusterState implements ControlLog.Machine {
 
     private void expel(Peer peer) {
         members.remove(peer.name());
+        incarnations.remove(peer.incarnation());
         absent.put(peer.name(), peer);
         expelled.add(peer.incarnation());
         if (expelled.size() > REMEMBERED_EXPULSIONS) expelled.removeFirst();
@@ -226,7 +238,9 @@ public final class ClusterState implements ControlLog.Machine {
         replace(sidelined, image.sidelined());
         replace(jobs, image.jobs());
         members.clear();
-        image.members().forEach(member -> members.put(member.name(), member));
+        incarnations.clear();
+        image.members().forEach(this::admit);
+        ownerPlaces = null;
         absent.clear();
         image.absent().forEach(peer -> absent.put(peer.name(), peer));
         streams.restore(image.streams());
@@ -299,8 +313,7 @@ public final class ClusterState implements ControlLog.Machine {
     }
 
     public boolean isMember(Peer peer) {
-        Member member = members.get(peer.name());
-        return member != null && member.peer().equals(peer);
+        return incarnations.contains(peer.incarnation());
     }
 
     /** Whether the member is to be given partitions. */
@@ -402,7 +415,19 @@ public final class ClusterState implements ControlLog.Machine {
     /** Whether the partition has an active segment on three members. */
     public boolean settled(int partition) {
         Placement placement = placements[partition];
-        return placement.activated() && placement.assigned().peers().stream().allMatch(this::isMember);
+        if (!placement.activated()) return false;
+        for (Peer peer : placement.assigned().peers()) {
+            if (!isMember(peer)) return false;
+        }
+        return true;
+    }
+
+    /** For each partition, its owner's place among the members, or -1. After a failure, every client asks at once. */
+    public List<Integer> ownerPlaces() {
+        if (ownerPlaces == null)
+            ownerPlaces = layout().ownersAmong(
+                            members.values().stream().map(Member::peer).toList());
+        return ownerPlaces;
     }
 
     /** The same object for as long as no term, segment or member has changed. */

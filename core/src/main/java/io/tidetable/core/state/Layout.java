@@ -32,7 +32,7 @@ public record Layout(List<Peer> owners, Routing routing, int unsettled, boolean 
     }
 
     /** For each partition, its owner's index in that list, or -1. */
-    public List<Integer> ownersAmong(List<Peer> nodes) {
+    List<Integer> ownersAmong(List<Peer> nodes) {
         int[] indexes = owners.stream().mapToInt(nodes::indexOf).toArray();
         return IntStream.of(routing.nodeOfPartition())
                 .map(node -> node < 0 ? -1 : indexes[node])

@@ -13,7 +13,7 @@ public record Trio(long term, List<Peer> peers) {
     }
 
     public boolean ownedBy(Peer peer) {
-        return term > 0 && owner().equals(peer);
+        return term > 0 && owner().incarnation() == peer.incarnation();
     }
 
     public List<String> names() {
