@@ -237,9 +237,25 @@ class ScenariosTest extends Script {
 
         world.servers.forEach(server -> server.handicaps.diskSlowdown = 1500);
 
-        assertThat(world.timeline.runUntil(() -> state.members().size() < world.servers.size(), 10 * SECOND))
+        assertThat(world.timeline.runUntil(
+                        () -> state.members().size() < world.servers.size()
+                                || !state.sidelined().isEmpty(),
+                        300 * SECOND))
                 .isFalse();
         world.servers.forEach(server -> server.handicaps.diskSlowdown = 1);
+    }
+
+    @Test
+    void aDiskThatHangsIsSetAsideEvenWhileAllAreSlow() {
+        work();
+        world.servers.forEach(server -> server.handicaps.diskSlowdown = 1500);
+        world.timeline.runFor(5 * SECOND);
+        Server hung = follower();
+        hung.handicaps.diskSlowdown = 1_000_000;
+        within(30, () -> state.sidelined().contains(hung.name));
+        world.servers.forEach(server -> server.handicaps.diskSlowdown = 1);
+        hung.cutPower();
+        hung.start();
     }
 
     @AfterEach

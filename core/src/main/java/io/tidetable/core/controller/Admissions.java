@@ -27,6 +27,9 @@ final class Admissions {
     private static final Logger LOG = LoggerFactory.getLogger(Admissions.class);
     private static final long INVITE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+    /** A disk that finishes nothing for this many stall limits is not merely overloaded. */
+    private static final int HUNG_STALLS = 5;
+
     private final Office office;
     private final ClusterState state;
     private final Roster roster;
@@ -156,19 +159,26 @@ final class Admissions {
         if (office.now() < since || state.members().size() <= Trio.SIZE) return Optional.empty();
         Map<Peer, Integer> blame = new LinkedHashMap<>();
         List<Peer> stalledDisks = new ArrayList<>(0);
+        List<Peer> hungDisks = new ArrayList<>(0);
         var heartbeats = roster.heartbeatsSince(since);
         heartbeats.forEach((peer, heartbeat) -> {
             if (heartbeat.diskStalled()) stalledDisks.add(peer);
+            if (heartbeat.diskStalled()
+                    && heartbeat.disk().waitingNanos()
+                            > HUNG_STALLS * office.tuning().stallAfter().toNanos()) hungDisks.add(peer);
             for (Peer other : heartbeat.stalled()) {
                 if (!state.isMember(other)) continue;
                 blame.merge(peer, 2, Integer::sum);
                 blame.merge(other, 3, Integer::sum);
             }
         });
-        // When most disks struggle they are overloaded, and one fewer would not help. They do not all stall at one
-        // instant.
+        if (!hungDisks.isEmpty()) return Optional.of(hungDisks.getFirst());
+        // When most disks struggle they are overloaded, and one fewer would not help. While an epoch waits for one of
+        // them the rest are idle, and only their trial writes show it.
         long struggling = heartbeats.values().stream()
-                .filter(heartbeat -> heartbeat.diskStalled() || heartbeat.diskLate())
+                .filter(heartbeat -> heartbeat.diskStalled()
+                        || heartbeat.diskLate()
+                        || heartbeat.disk().worstSyncNanos() > state.intervalNanos())
                 .count();
         if (!stalledDisks.isEmpty() && struggling * 2 < state.members().size())
             return Optional.of(stalledDisks.getFirst());

@@ -47,8 +47,9 @@ public final class DiskProbe {
     public ToController.Disk health() {
         long underWay = syncing ? context.now() - syncingSinceNanos : 0;
         return samples.size() < SAMPLES
-                ? new ToController.Disk(full, 0, Long.MAX_VALUE)
-                : new ToController.Disk(full, Collections.min(samples), Math.max(underWay, Collections.max(samples)));
+                ? new ToController.Disk(full, 0, Long.MAX_VALUE, underWay)
+                : new ToController.Disk(
+                        full, Collections.min(samples), Math.max(underWay, Collections.max(samples)), underWay);
     }
 
     private void tryRoom(Runnable then) {

@@ -46,8 +46,9 @@ public sealed interface ToController extends Message {
      *
      * @param full whether a new file could not be written
      * @param bestSyncNanos 0 until there have been enough of them, while the worst is endless
+     * @param waitingNanos for how long the one under way has been so
      */
-    record Disk(boolean full, long bestSyncNanos, long worstSyncNanos) {}
+    record Disk(boolean full, long bestSyncNanos, long worstSyncNanos, long waitingNanos) {}
 
     /** @param deal tells apart the ways in which outside input has been dealt out to the nodes */
     record Outside(long deal, Sources.Lag lag) {
