@@ -142,5 +142,22 @@ class LimitsOfThePromisesTest {
             assertRefused(read(ACCOUNT, written), Refusal.EPOCH_GONE);
             assertThat(((Reply.Row) read(ACCOUNT, state.committed())).found()).isTrue();
         }
+
+        @Test
+        void aMoveWhoseReplayDiffersGoesOnWithTheOwnersRowsOnceAccepted() {
+            long written = commitMove(0);
+            int partition = partition(ACCOUNT);
+            Server leaving = owner(partition);
+            var before = (Reply.Row) read(ACCOUNT, written);
+            answer(leader(), new Request.Drain(0, leaving.name, true));
+            awaitProblem(".*table 'accounts', partition " + partition + ", epoch " + written + " .*");
+            world.timeline.runFor(10 * SECOND);
+            assertThat(owner(partition)).isEqualTo(leaving);
+
+            answer(leader(), new Request.AcceptReplay(0));
+            within(20, () -> owned(leaving) == 0 && state.layout().settled());
+            assertThat(((Reply.Row) read(ACCOUNT, state.committed())).row()).isEqualTo(before.row());
+            trial.await(() -> String.join("; ", trial.problems()));
+        }
     }
 }

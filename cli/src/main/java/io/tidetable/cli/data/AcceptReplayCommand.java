@@ -5,7 +5,8 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "accept-replay",
-        description = "Accepts the rows of partitions whose replay differed from the first run, so that epochs go on.")
+        description =
+                "Accepts the rows of partitions whose replay differed from the first run, so that epochs and moves go on.")
 public final class AcceptReplayCommand extends DataCommand {
     @Override
     void run(Tidetable client) {

@@ -130,9 +130,13 @@ public final class Checkpointer {
             if (replica.head == 0 || replica.head > state.committed() || jobs.containsKey(partition)) continue;
             if (!placement.fullyCopied() && state.settled(partition)) return Optional.of(replica);
             if (!settled) continue;
-            // A warm-up needs the lineage that a checkpoint would cover.
-            if (placement.hasSuccessor()
-                    || replica.head == state.checkpoints(partition).newest()) continue;
+            long newest = state.checkpoints(partition).newest();
+            if (replica.head == newest) continue;
+            if (placement.hasSuccessor()) {
+                // A warm-up needs the lineage that a checkpoint would cover, unless that may replay to other rows.
+                if (newest < state.acceptedEpoch()) return Optional.of(replica);
+                continue;
+            }
             if (replica.debt.ageNanos(now) > tuning.checkpointAge().toNanos()) aged = replica;
             if (costliest == null || replica.debt.nanos() > costliest.debt.nanos()) costliest = replica;
             if (largest == null || replica.debt.bytes() > largest.debt.bytes()) largest = replica;

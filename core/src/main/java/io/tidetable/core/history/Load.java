@@ -128,6 +128,9 @@ final class Load {
                             replica.debt.add(outcome.busyNanos(), outcome.lineageBytes(), context.now());
                             if (!outcome.divergence().isEmpty() && !replica.diverged) {
                                 replica.diverged = true;
+                                replica.divergedAfter = replica.head == 0
+                                        ? recorded.newest()
+                                        : Math.min(replica.head, recorded.newest());
                                 replica.problem = outcome.divergence();
                             }
                             advance();

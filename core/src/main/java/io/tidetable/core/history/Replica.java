@@ -8,6 +8,7 @@ import io.tidetable.core.port.Rows;
  * <pre>
  * loading -> (caught up <-> replaying, as an heir) -> serving
  * loading -> diverged -> serving, once an operator has accepted it
+ * diverged, as an heir -> dropped, once the owner has a newer checkpoint to start from
  * </pre>
  *
  * A serving replica has readers, so it never replays again: only epochs change it.
@@ -31,6 +32,9 @@ public final class Replica {
     String problem = "";
 
     boolean diverged;
+
+    /** A checkpoint after this epoch would spare a new load some of the replay that diverged. */
+    long divergedAfter;
 
     /** The epoch that a checkpoint is reading, or 0. */
     long pinned;

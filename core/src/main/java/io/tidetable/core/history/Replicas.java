@@ -74,7 +74,7 @@ public final class Replicas {
             replica.head = -1;
         }
         if (replica != null && (replica.loading || replica.inEpoch)) return;
-        if (replica != null && (!wanted || replica.head < 0)) {
+        if (replica != null && (!wanted || replica.head < 0 || (!owned && canStartLater(replica)))) {
             departed.add(replica.rows);
             replica = null;
         }
@@ -91,6 +91,11 @@ public final class Replicas {
             replica.readableFrom = Math.max(head, state.committed());
             replica.serving = true;
         }
+    }
+
+    /** R15: the owner's rows stand, so a warm-up whose replay differed gets past that by a checkpoint of them. */
+    private boolean canStartLater(Replica replica) {
+        return replica.diverged && state.checkpoints(replica.partition()).newest() > replica.divergedAfter;
     }
 
     private void startLoads() {
