@@ -41,6 +41,8 @@ those count towards "most". In one scripted minute with all five disks at about 
 | slow disks too | 18 |
 | slow disks too, unless most are late | 7 |
 
+Those seven were [a fault too](review-of-changed-tests.md). With trial writes counted there are none, in five minutes.
+
 ## What the mutants taught about the simulator
 
 The first simulator passed thousands of seeds at once, which said little. Three mutants showed where it was weak.
@@ -64,7 +66,7 @@ At such rates, the 300 seeds in CI guard only against gross breaks, and a change
 A later run of 100,000 seeds, on `87857b0`, failed once, under P3 (seed 85,959). A partition last changed in epoch 11. In epoch 12 a row's time
 ran out and the sweeper removed it, which counts as no change. A checkpoint was then read at 12 and named 11, after the head. The partition was rebuilt from it,
 and a read at exactly 11 missed the row that an earlier read at 11 had seen. The wrong guess was that an unchanged partition reads the same at every epoch.
-A rebuilt partition now answers only from the epoch that was committed when it began to serve. Its test is still the pinned seed, not a script.
+A rebuilt partition now answers only from the epoch that was committed when it began to serve. Its test is a script in `LimitsOfThePromisesTest`, which misses the row without the fix.
 
 ## Choices
 

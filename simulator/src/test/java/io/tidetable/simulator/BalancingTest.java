@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,19 @@ class BalancingTest extends Script {
         load(() -> "hot" + world.now() / (3 * SECOND));
 
         assertStill(180);
+    }
+
+    @Test
+    void anOwnerThatIsLateUnderAFloodOfUpdatesIsNotTakenForSlow() {
+        serve();
+        Server flooded = owner(partition(ACCOUNT));
+        flooded.handicaps.workSlowdown = 400;
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), true, List.of()));
+        world.timeline.every(
+                MILLI / 20, () -> ask(flooded, new Request.Update(0, 0, ++offset, 0, state.committed(), body)));
+
+        assertStill(5);
+        assertThat(state.sidelined()).isEmpty();
     }
 
     private void assertStill(int seconds) {

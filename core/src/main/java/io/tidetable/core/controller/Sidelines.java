@@ -70,7 +70,8 @@ final class Sidelines {
         long sidelined = state.members().stream()
                 .filter(member -> state.sidelined().contains(member.name()))
                 .count();
-        return sidelined < state.members().size() / 4
+        int members = state.members().size();
+        return sidelined < Math.min(members / 4, 2 + members / 32)
                 && state.fitMembers().size() > Trio.SIZE
                 && office.now() - sidelinedNanos > office.tuning().stallAfter().toNanos();
     }

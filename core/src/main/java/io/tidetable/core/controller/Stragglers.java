@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Tells a slow machine from a busy one, and keeps a running mean of each partition's records. */
@@ -16,6 +17,7 @@ final class Stragglers {
     private static final int WINDOW = 0b11111;
 
     private static final int STRIKES = 3;
+    private static final int FEW_UPDATES = 50;
     /** Heat that moves on within seconds is gone before a partition could follow it, so only lasting heat counts. */
     private static final double SMOOTHING = 0.01;
 
@@ -70,9 +72,16 @@ final class Stragglers {
         long usualNanos = median(ownNanos.values());
         boolean lateEpoch = epochNanos > state.intervalNanos() * 7 / 10;
         double usualRecords = Math.max(1, median(recordsOf.values()));
+        double usualUpdates = FEW_UPDATES
+                + median(prepared.values().stream()
+                        .map(ToController.Prepared::updates)
+                        .toList());
         ownNanos.forEach((owner, nanos) -> {
-            // A copy of a hot task is as slow as the original, so more records excuse more time.
+            // A copy of a hot task is as slow as the original, so more records excuse more time. So do more updates: a
+            // key that draws them draws reads too, which workers yield to.
             double excuse = Math.max(1, recordsOf.getOrDefault(owner, 0L) / usualRecords);
+            excuse =
+                    Math.max(excuse, Objects.requireNonNull(prepared.get(owner)).updates() / usualUpdates);
             boolean late = lateEpoch && nanos > state.intervalNanos() / 3 && nanos > 3 * excuse * usualNanos;
             int history = (lateness.getOrDefault(owner, 0) << 1 | (late ? 1 : 0)) & WINDOW;
             lateness.put(owner, history);
