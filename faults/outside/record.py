@@ -48,9 +48,10 @@ class Record:
         self.is_stuck = False
 
     def stuck(self, what):
+        if not self.is_stuck:
+            print(f"{time.monotonic():.1f} {time.strftime('%T')} STUCK: {what}", flush=True)
         self.is_stuck = True
         self.add("stuck", what=what)
-        print(f"{time.monotonic():.1f} {time.strftime('%T')} STUCK: {what}", flush=True)
 
     def add(self, op, **fields):
         line = json.dumps({"op": op, "t": time.monotonic(), **fields}, separators=(",", ":"))

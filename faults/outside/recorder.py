@@ -1,4 +1,5 @@
 """Runs the callers against a cluster, and ends by reading every row through every node."""
+import re
 import secrets
 import threading
 import time
@@ -12,13 +13,13 @@ from .redis_clients import RedisReader, RedisUpdater
 RECOVERY_LIMIT = 120
 # Once anything is stuck the run has failed, and only its evidence is left to gather.
 LIMIT_ONCE_STUCK = 10
+DRILLS_CAUSE = re.compile("marked stale|has waited|Kafka source|user code|not deterministic|memory is at its limit")
 
 
 def is_whole(status, upset=False):
-    """Whether every node is up, and every partition has its three copies. Unless a drill has upset it, it must be healthy too."""
-    partitions = status["partitions"]
-    return ((status["healthy"] or upset and status["controller"] and partitions["recovering"] == 0)
-            and partitions["short_of_copies"] == 0
+    """Whether every node is up, every partition has its three copies, and nothing is wrong but what a drill has upset."""
+    is_well = status["healthy"] or upset and status["problems"] and all(map(DRILLS_CAUSE.search, status["problems"]))
+    return (is_well and status["partitions"]["short_of_copies"] == 0
             and all(node["state"] != "down" for node in status["nodes"]))
 
 
