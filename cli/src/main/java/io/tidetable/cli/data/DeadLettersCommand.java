@@ -4,6 +4,7 @@ import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.Saved;
 import io.tidetable.client.Session;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -76,7 +78,7 @@ public final class DeadLettersCommand {
     /**
      * A stage's letters are sent as one sparse stream, whose offsets come from their batch time. Letters only ever arrive
      * with later times, so the stream's position says which have been sent, and a run that was cut short before it had
-     * removed them repeats nothing.
+     * removed them repeats nothing. Imported letters are the exception, and are refused if they would be passed over.
      */
     @Command(
             name = "resend",
@@ -89,6 +91,12 @@ public final class DeadLettersCommand {
         @Option(names = "--stage", paramLabel = "NAME", description = "Only those of this stage.")
         private @Nullable String stage;
 
+        @Option(
+                names = "--stream",
+                paramLabel = "NAME",
+                description = "Keep track under this name, for imported letters that are older than an earlier resend.")
+        private String streamName = "dead-letters";
+
         @Override
         void run(Tidetable client) {
             Map<List<String>, List<DeadLetter>> byStage = client.withSnapshot(this::byStage);
@@ -97,11 +105,9 @@ public final class DeadLettersCommand {
             for (List<DeadLetter> letters : byStage.values()) {
                 letters.sort(DeadLetter.OLDEST_FIRST);
                 send(client, letters);
-                inGroups(
-                        letters,
-                        DELETES_AT_ONCE,
-                        letter -> session.updateAsync(
-                                Update.of(Catalog.DEAD_LETTERS, letter.key()).delete()));
+                // The newest goes last, since it shows that the others have been sent.
+                inGroups(letters.subList(0, letters.size() - 1), DELETES_AT_ONCE, letter -> remove(session, letter));
+                Futures.await(remove(session, letters.getLast()));
                 total += letters.size();
             }
             report("sent " + total + " dead letters again", object().put("resent", total));
@@ -118,10 +124,27 @@ public final class DeadLettersCommand {
             return byStage;
         }
 
-        private static void send(Tidetable client, List<DeadLetter> letters) {
+        private static CompletableFuture<Saved> remove(Session session, DeadLetter letter) {
+            return session.updateAsync(
+                    Update.of(Catalog.DEAD_LETTERS, letter.key()).delete());
+        }
+
+        /** A run that was cut short has left the last letter that it sent, which gave the stream its position. */
+        private static void requireNoneImported(List<DeadLetter> letters, long committed) {
+            long sentUpToMillis = committed >> OFFSET_BITS_PER_MILLI;
+            if (letters.getFirst().timeMillis() < sentUpToMillis
+                    && letters.stream().noneMatch(letter -> letter.timeMillis() == sentUpToMillis))
+                throw new IllegalStateException(
+                        "stage '" + printable(letters.getFirst().stage())
+                                + "' has letters that are older than its last resend, so they were imported and may have been"
+                                + " sent before. Delete them, or send all with --stream and a new name.");
+        }
+
+        private void send(Tidetable client, List<DeadLetter> letters) {
             String source = letters.getFirst().source();
-            String stream = "dead-letters-" + letters.getFirst().stage();
+            String stream = streamName + "-" + letters.getFirst().stage();
             long committed = Futures.await(client.position(source, stream));
+            requireNoneImported(letters, committed);
             try (Producer producer = client.producer(ProducerOptions.of(source).withStream(stream, committed))) {
                 EventBatch batch = producer.newBatch();
                 long next = 0;

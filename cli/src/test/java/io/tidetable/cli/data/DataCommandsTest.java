@@ -172,6 +172,13 @@ class DataCommandsTest {
         run("dead-letters", "resend").json();
 
         assertThat(row("refunded").get("sum").asInt()).isEqualTo(3);
+
+        // As if another cluster had made them, long ago.
+        String older = Files.readString(kept).replaceAll("\"time\":\\d+", "\"time\":1000");
+        run("import", Catalog.DEAD_LETTERS, file(older)).json();
+        assertThat(run("dead-letters", "resend").error()).contains("imported", "--stream");
+        run("dead-letters", "resend", "--stream", "other").json();
+        assertThat(row("refunded").get("sum").asInt()).isEqualTo(-4);
         assertThat(run("dead-letters", "list").json().get("total").asInt()).isZero();
     }
 
