@@ -40,6 +40,7 @@ writes are as cheap and a little quicker. But that needs the whole store to stay
 memory to rows. On fresh pages, which is what a growing store or a full machine gets, buffered writes cost 2.5 times the
 processor time. Direct I/O also means that nothing read after a failed sync comes from a cache that the disk never got.
 So direct I/O it is, with 1 MiB steps: smaller ones cost a quarter more processor time and did not help the journal.
+Buffered I/O came back later as a setting. It empties the cache at opening, so the two figures from the cache no longer apply.
 
 ## How much garbage
 

@@ -2,6 +2,7 @@ import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.PieceId;
 import io.tidetable.core.port.PieceStore;
 import io.tidetable.storage.Disk;
+import io.tidetable.storage.DiskIo;
 import io.tidetable.storage.FileDisk;
 import io.tidetable.storage.Sizes;
 import io.tidetable.storage.Storage;
@@ -145,30 +146,8 @@ Storage open(Path folder) throws Exception {
     Executor readers = Executors.newFixedThreadPool(16);
     var threads = new Threads(protocol, Executors.newSingleThreadExecutor(), Executors.newSingleThreadExecutor(),
             Executors.newSingleThreadExecutor(), readers, readers, Throwable::printStackTrace);
-    Disk disk = direct ? FileDisk.lock(folder) : new BufferedDisk(FileDisk.lock(folder), folder);
+    Disk disk = FileDisk.lock(folder, direct ? DiskIo.DIRECT : DiskIo.BUFFERED);
     Storage store = Storage.open(disk, new Sizes(Sizes.DEFAULTS.journalBytes(), Sizes.DEFAULTS.fileBytes(), stepBytes), threads, 1);
     store.mark().claim(1);
     return store;
-}
-
-/** The loser: the same files through the page cache. */
-record BufferedDisk(Disk disk, Path folder) implements Disk {
-    public int blockBytes() { return disk.blockBytes(); }
-    public ByteBuffer allocate(int bytes) { return disk.allocate(bytes); }
-    public List<String> list() throws IOException { return disk.list(); }
-    public void rename(String from, String to) throws IOException { disk.rename(from, to); }
-    public void delete(String name) throws IOException { disk.delete(name); }
-    public void syncFolder() throws IOException { disk.syncFolder(); }
-    public void close() throws IOException { disk.close(); }
-
-    public Disk.File open(String name) throws IOException {
-        var channel = FileChannel.open(folder.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
-        return new Disk.File() {
-            public long size() throws IOException { return channel.size(); }
-            public void read(ByteBuffer into, long offset) throws IOException { channel.read(into, offset); }
-            public void write(ByteBuffer from, long offset) throws IOException { channel.write(from, offset); }
-            public void sync() throws IOException { channel.force(false); }
-            public void close() throws IOException { channel.close(); }
-        };
-    }
 }

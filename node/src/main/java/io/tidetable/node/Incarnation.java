@@ -96,7 +96,8 @@ final class Incarnation implements AutoCloseable {
         ProtocolThread host = new ProtocolThread(nanos -> longTasks.record(nanos, TimeUnit.NANOSECONDS));
         Storage storage;
         try {
-            storage = Storage.open(around.config.folder().resolve("store"), host::execute, host::fail);
+            storage = Storage.open(
+                    around.config.folder().resolve("store"), around.config.diskIo(), host::execute, host::fail);
         } catch (IOException | RuntimeException e) {
             host.close();
             throw e;

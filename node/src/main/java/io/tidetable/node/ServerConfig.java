@@ -7,6 +7,7 @@ import io.tidetable.node.client.ClientLimits;
 import io.tidetable.node.net.Address;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.threads.WorkerPriority;
+import io.tidetable.storage.DiskIo;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,6 +24,7 @@ import java.util.List;
 public record ServerConfig(
         String id,
         Path folder,
+        DiskIo diskIo,
         String bindHost,
         Address advertised,
         SecretsFolder secrets,

@@ -8,16 +8,15 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A real folder, read and written past the page cache. That spares the cost of fresh pages, leaves the memory to the
- * tables, and means that a read never shows what a failed sync lost.
- */
+/** A real folder. */
 public final class FileDisk implements Disk {
     /** Closing any descriptor of a file ends the process's lock on it, so a second opening must not get that far. */
     private static final Set<Path> LOCKED = ConcurrentHashMap.newKeySet();
@@ -26,10 +25,14 @@ public final class FileDisk implements Disk {
 
     private final Path folder;
     private final int blockBytes;
+    /** Null with direct I/O. */
+    private final @Nullable PageCache cache;
+
     private final Set<FileChannel> channels = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private FileDisk(Path folder, int blockBytes) {
+    private FileDisk(Path folder, int blockBytes, DiskIo io) {
+        this.cache = io == DiskIo.BUFFERED ? new PageCache() : null;
         this.folder = folder;
         this.blockBytes = blockBytes;
     }
@@ -46,9 +49,9 @@ public final class FileDisk implements Disk {
     }
 
     /** Makes the folder if it is missing, and keeps others out of it until closed. */
-    public static FileDisk lock(Path path) throws IOException {
+    public static FileDisk lock(Path path, DiskIo io) throws IOException {
         Path folder = makeDurably(path.toAbsolutePath()).toRealPath();
-        var disk = new FileDisk(folder, (int) Files.getFileStore(folder).getBlockSize());
+        var disk = new FileDisk(folder, (int) Files.getFileStore(folder).getBlockSize(), io);
         if (!LOCKED.add(folder)) throw new IOException(folder + " is already open in this process");
         try {
             var lock = FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -98,14 +101,18 @@ public final class FileDisk implements Disk {
 
     @Override
     public File open(String name) throws IOException {
-        var channel = FileChannel.open(
-                folder.resolve(name),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                DIRECT);
+        Set<OpenOption> options =
+                new HashSet<>(List.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+        if (cache == null) options.add(DIRECT);
+        var channel = FileChannel.open(folder.resolve(name), options);
         channels.add(channel);
-        return new DirectFile(channel);
+        // A failed sync leaves its pages cached and marked clean: they would verify, and later syncs would pass them
+        // over.
+        if (cache != null && channel.size() > 0) {
+            channel.force(false);
+            cache.forget(folder.resolve(name));
+        }
+        return new OpenFile(channel);
     }
 
     @Override
@@ -133,10 +140,10 @@ public final class FileDisk implements Disk {
         }
     }
 
-    private final class DirectFile implements File {
+    private final class OpenFile implements File {
         private final FileChannel channel;
 
-        DirectFile(FileChannel channel) {
+        OpenFile(FileChannel channel) {
             this.channel = channel;
         }
 

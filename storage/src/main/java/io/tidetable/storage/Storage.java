@@ -43,8 +43,9 @@ public final class Storage implements Closeable {
     }
 
     /** Opens a real folder, with threads of its own that end at {@link #close}. */
-    public static Storage open(Path folder, Executor protocol, Consumer<Throwable> failed) throws IOException {
-        FileDisk disk = FileDisk.lock(folder);
+    public static Storage open(Path folder, DiskIo io, Executor protocol, Consumer<Throwable> failed)
+            throws IOException {
+        FileDisk disk = FileDisk.lock(folder, io);
         ExecutorService journal = pool("journal", 1);
         ExecutorService lineage = pool("lineage", 1);
         ExecutorService checkpoints = pool("checkpoints", 1);

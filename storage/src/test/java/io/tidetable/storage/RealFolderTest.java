@@ -2,10 +2,13 @@ package io.tidetable.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.tidetable.core.port.Piece;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -18,6 +21,8 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class RealFolderTest {
@@ -27,8 +32,8 @@ class RealFolderTest {
     /** The test's own thread is the protocol thread. */
     private final BlockingQueue<Runnable> protocol = new LinkedBlockingQueue<>();
 
-    private Storage open() throws IOException {
-        return Storage.open(folder.resolve("data/storage"), protocol::add, failure -> {
+    private Storage open(DiskIo io) throws IOException {
+        return Storage.open(folder.resolve("data/storage"), io, protocol::add, failure -> {
             throw new AssertionError(failure);
         });
     }
@@ -37,8 +42,9 @@ class RealFolderTest {
         while (!condition.getAsBoolean()) protocol.take().run();
     }
 
-    @Test
-    void keepsRecordsAndPiecesAcrossOpeningsAndACutFile() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"DIRECT, DIRECT", "DIRECT, BUFFERED", "BUFFERED, DIRECT", "BUFFERED, BUFFERED"})
+    void keepsRecordsAndPiecesAcrossOpeningsAndACutFile(DiskIo writing, DiskIo reading) throws Exception {
         var random = new SplittableRandom(1);
         List<Piece> pieces = new ArrayList<>();
         for (int size : new int[] {0, 1, 4096, 15_000, 9_000_001, 100, 20_000}) {
@@ -47,7 +53,7 @@ class RealFolderTest {
             pieces.add(new Piece(Rig.lineage(0, pieces.size() + 1), List.of(bytes)));
         }
         byte[] record = pieces.get(4).sections().getFirst();
-        try (Storage storage = open()) {
+        try (Storage storage = open(writing)) {
             var synced = new AtomicInteger();
             storage.mark().claim(9);
             storage.pieces().put(pieces, synced::incrementAndGet);
@@ -59,7 +65,7 @@ class RealFolderTest {
                 FileChannel.open(folder.resolve("data/storage/lineage-000000000001"), StandardOpenOption.WRITE)) {
             file.truncate(file.size() - 10_001);
         }
-        try (Storage storage = open()) {
+        try (Storage storage = open(reading)) {
             assertThat(storage.journal().recover()).containsExactly(record, new byte[] {7});
             List<Piece> read = new ArrayList<>();
             storage.pieces().read(pieces.stream().map(Piece::id).toList(), read::addAll);
@@ -73,9 +79,30 @@ class RealFolderTest {
     }
 
     @Test
+    void aBufferedFileIsReadFromTheDeviceOnceItIsOpenedAgain() throws IOException {
+        assumeThat(Files.getFileStore(folder).type()).as("a device").isNotEqualTo("tmpfs");
+        try (FileDisk disk = FileDisk.lock(folder, DiskIo.BUFFERED)) {
+            try (Disk.File file = disk.open("file")) {
+                file.write(disk.allocate(disk.blockBytes()), 0);
+            }
+            assertThat(isCached(folder.resolve("file"))).isTrue();
+            disk.open("file").close();
+            assertThat(isCached(folder.resolve("file"))).isFalse();
+        }
+    }
+
+    private static boolean isCached(Path path) throws IOException {
+        try (FileChannel file = FileChannel.open(path);
+                Arena arena = Arena.ofConfined()) {
+            return file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena)
+                    .isLoaded();
+        }
+    }
+
+    @Test
     void theFolderIsLockedAgainstThisProcessAndOthers() throws Exception {
-        try (Storage storage = open()) {
-            assertThatThrownBy(this::open).hasMessageContaining("already open");
+        try (Storage storage = open(DiskIo.DIRECT)) {
+            assertThatThrownBy(() -> open(DiskIo.DIRECT)).hasMessageContaining("already open");
             String java = ProcessHandle.current().info().command().orElseThrow();
             String path = folder.resolve("data/storage").toString();
             Process other = new ProcessBuilder(
@@ -89,7 +116,7 @@ class RealFolderTest {
 
     static final class Locker {
         static void main(String[] args) throws IOException {
-            FileDisk.lock(Path.of(args[0])).close();
+            FileDisk.lock(Path.of(args[0]), DiskIo.DIRECT).close();
         }
     }
 }

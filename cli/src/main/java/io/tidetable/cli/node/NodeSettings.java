@@ -70,6 +70,7 @@ final class NodeSettings {
         return new ServerConfig(
                 name,
                 required("data", data),
+                shared.diskIo,
                 bound.host(),
                 advertised(bound),
                 new SecretsFolder(required("secrets", secrets)),

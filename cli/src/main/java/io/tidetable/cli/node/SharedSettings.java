@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.tidetable.node.ServerConfig;
 import io.tidetable.node.client.ClientLimits;
 import io.tidetable.node.threads.WorkerPriority;
+import io.tidetable.storage.DiskIo;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -25,6 +26,12 @@ public final class SharedSettings {
             description =
                     "Memory for a node's rows, past which input is pushed back on. Default: 80%% of the machine's, less the heap.")
     Optional<Long> memoryLimitBytes = Optional.empty();
+
+    @Option(
+            names = "--disk-io",
+            paramLabel = "direct|buffered",
+            description = "Whether the store bypasses the page cache. Default: direct.")
+    DiskIo diskIo = DiskIo.DIRECT;
 
     @Option(
             names = "--nodes-per-machine",

@@ -32,7 +32,8 @@ class WithoutQuorumTest {
 
     @Test
     void aMachineThatMissesARestartOfAllIsNamedAndRetired() throws Exception {
-        try (LocalCluster cluster = LocalCluster.start(dir, LocalCluster.Options.DEFAULTS.with("partitions", 8))) {
+        try (LocalCluster cluster = LocalCluster.start(
+                dir, LocalCluster.Options.DEFAULTS.with("partitions", 8).with("disk-io", "buffered"))) {
             try (Tidetable client = cluster.connect()) {
                 client.session().update(Update.of("viewers", "ann").add("strikes", 3));
             }

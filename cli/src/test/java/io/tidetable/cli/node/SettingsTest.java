@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.core.Tuning;
 import io.tidetable.node.ServerConfig;
+import io.tidetable.storage.DiskIo;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,6 +33,7 @@ class SettingsTest {
         Path file = Files.writeString(folder.resolve("node.conf"), """
                 # a comment
                 weight = 2
+                disk-io = buffered
                 memory-limit = 1GB
                 suspect-after = 1.5min
                 bulk-rate = 2MiB/s
@@ -49,6 +51,7 @@ class SettingsTest {
 
         ServerConfig config = settings.config();
         assertThat(config.tls()).isTrue();
+        assertThat(config.diskIo()).isEqualTo(DiskIo.BUFFERED);
         assertThat(config.protocol().weight()).isEqualTo(4);
         assertThat(config.protocol().memoryLimitBytes()).isEqualTo(2L << 30);
         assertThat(config.protocol().founding().job().parameters()).containsExactly(new JobSpec.Parameter("N", "8"));
