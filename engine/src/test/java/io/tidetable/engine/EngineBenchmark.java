@@ -99,7 +99,18 @@ public final class EngineBenchmark {
     }
 
     private void measure() {
-        runEvents(EPOCHS - EPOCHS / 2);
+        long[] costs = new long[EPOCHS - EPOCHS / 2];
+        for (int i = 0; i < costs.length; i++) {
+            long before = spentNanos();
+            runEvents(1);
+            costs[i] = (spentNanos() - before) / events;
+        }
+        Arrays.sort(costs);
+        System.out.printf("epochs, ns an event: least %d, median %d%n", costs[0], costs[costs.length / 2]);
+    }
+
+    private long spentNanos() {
+        return nanos.values().stream().mapToLong(phase -> phase).sum();
     }
 
     private void runEvents(int epochs) {
@@ -265,7 +276,7 @@ public final class EngineBenchmark {
     }
 
     private void report(String what, long count) {
-        double total = nanos.values().stream().mapToLong(phase -> phase).sum();
+        double total = spentNanos();
         System.out.printf("%s: %.0f =", what, total / count);
         nanos.forEach((phase, spent) -> System.out.printf(" %s %.0f;", phase, (double) spent / count));
         System.out.println();

@@ -1,6 +1,6 @@
 package io.tidetable.engine.memory;
 
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 
 /**
  * Counts who is inside a partition's memory, so that none of it is freed under them. Nobody ever waits.
@@ -18,7 +18,9 @@ public final class Gate {
     private static final long PHASE = 1L << 60;
     private static final long CLOSED = 1L << 61;
 
-    private final AtomicLong state = new AtomicLong();
+    private static final AtomicLongFieldUpdater<Gate> STATE = AtomicLongFieldUpdater.newUpdater(Gate.class, "state");
+
+    private volatile long state;
     private final Runnable freeAll;
 
     public Gate(Runnable freeAll) {
@@ -35,30 +37,30 @@ public final class Gate {
     }
 
     public void leave(long ticket) {
-        if ((state.addAndGet(-ticket) & ~PHASE) == CLOSED) freeAll.run();
+        if ((STATE.addAndGet(this, -ticket) & ~PHASE) == CLOSED) freeAll.run();
     }
 
     /** Only when {@link #earlierReadersLeft}. */
     public void flip() {
-        state.getAndUpdate(now -> now ^ PHASE);
+        STATE.getAndUpdate(this, now -> now ^ PHASE);
     }
 
     /** Whether all who entered before the last flip have left. */
     public boolean earlierReadersLeft() {
-        long now = state.get();
+        long now = state;
         return (now & COUNT * reader(now ^ PHASE)) == 0;
     }
 
     public void close() {
-        if ((state.getAndUpdate(now -> now | CLOSED) & ~PHASE) == 0) freeAll.run();
+        if ((STATE.getAndUpdate(this, now -> now | CLOSED) & ~PHASE) == 0) freeAll.run();
     }
 
     private long enter(boolean writer) {
         while (true) {
-            long now = state.get();
+            long now = state;
             if ((now & CLOSED) != 0) return REFUSED;
             long ticket = writer ? WRITER : reader(now);
-            if (state.compareAndSet(now, now + ticket)) return ticket;
+            if (STATE.compareAndSet(this, now, now + ticket)) return ticket;
         }
     }
 

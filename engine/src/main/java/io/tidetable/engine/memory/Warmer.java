@@ -1,6 +1,7 @@
 package io.tidetable.engine.memory;
 
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 
 /** Brings places into the cache by loading from them, in loops so tight that many of the misses overlap. */
 public final class Warmer {
@@ -20,16 +21,32 @@ public final class Warmer {
         first = addresses.address();
     }
 
+    /** Loads the first lines of that many bytes. The caller must make some use of the result. */
+    public static int loadLines(long address, int bytes) {
+        int last = Math.min(bytes, MOST_BYTES) - 1;
+        return Memory.getByte(address)
+                + Memory.getByte(address + Math.min(last, LINE))
+                + Memory.getByte(address + Math.min(last, 2 * LINE))
+                + Memory.getByte(address + Math.min(last, 3 * LINE))
+                + Memory.getByte(address + Math.min(last, 4 * LINE))
+                + Memory.getByte(address + last);
+    }
+
     public void set(int index, long address) {
         Memory.putLong(first + (long) index * Long.BYTES, address);
     }
 
+    public long get(int index) {
+        return Memory.getLong(first + (long) index * Long.BYTES);
+    }
+
     /** Loads the first lines of that many bytes from each of the first {@code count} addresses. */
     public void load(int count, int bytes) {
+        // The compiler would take the loops for dead code after an import, in which every row is missing.
+        if (count == 0) return;
         long end = first + (long) count * Long.BYTES;
-        int last = Math.min(bytes, MOST_BYTES) - 1;
         // Two methods, so that the compiler does not neglect the loop that happened to be rare while it watched.
-        sink += last <= LINE ? loadEnds(end, last) : loadLines(end, last);
+        sink += bytes <= LINE + 1 ? loadEachEnd(end, bytes - 1) : loadEachLine(end, bytes);
     }
 
     /** Loads each line of a range. */
@@ -39,7 +56,14 @@ public final class Warmer {
         sink += sum;
     }
 
-    private long loadEnds(long end, int last) {
+    /** Loads the start of each array. */
+    public void load(List<byte[]> arrays) {
+        long sum = 0;
+        for (int i = 0; i < arrays.size(); i++) sum += arrays.get(i).length;
+        sink += sum;
+    }
+
+    private long loadEachEnd(long end, int last) {
         long sum = 0;
         for (long at = first; at != end; at += Long.BYTES) {
             long address = Memory.getLong(at);
@@ -48,20 +72,9 @@ public final class Warmer {
         return sum;
     }
 
-    private long loadLines(long end, int last) {
-        long second = Math.min(last, 2 * LINE);
-        long third = Math.min(last, 3 * LINE);
-        long fourth = Math.min(last, 4 * LINE);
+    private long loadEachLine(long end, int bytes) {
         long sum = 0;
-        for (long at = first; at != end; at += Long.BYTES) {
-            long address = Memory.getLong(at);
-            sum += Memory.getByte(address)
-                    + Memory.getByte(address + LINE)
-                    + Memory.getByte(address + second)
-                    + Memory.getByte(address + third)
-                    + Memory.getByte(address + fourth)
-                    + Memory.getByte(address + last);
-        }
+        for (long at = first; at != end; at += Long.BYTES) sum += loadLines(Memory.getLong(at), bytes);
         return sum;
     }
 }

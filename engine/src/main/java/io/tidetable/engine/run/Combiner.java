@@ -94,7 +94,7 @@ final class Combiner {
             return;
         }
         Memory.putLong(slot(probe), tag(hash) | merged.add(stage, record, hash, RecordStore.weight(entry)));
-        if (merged.size() > mask / 3) grow();
+        if (merged.size() > mask / 2) grow();
     }
 
     /** Bits that neither a partition's number nor a slot's is likely to take. */
@@ -103,9 +103,11 @@ final class Combiner {
     }
 
     private void warm(int from, int to) {
+        for (int i = from; i < to; i++) warmer.set(i - from, slot((int) RecordStore.hash(staged.entry(i))));
+        warmer.load(to - from, 1);
         long spare = merged.entry(0);
         for (int i = from; i < to; i++) {
-            long guess = Memory.getLong(slot((int) RecordStore.hash(staged.entry(i)))) & ADDRESS;
+            long guess = Memory.getLong(warmer.get(i - from)) & ADDRESS;
             // Without a branch, whose wrong guesses would keep the misses apart.
             warmer.set(i - from, guess | (spare & ((guess - 1) >> 63)));
         }

@@ -2,11 +2,13 @@ package io.tidetable.engine.run;
 
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.table.RowEditor;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
+import java.util.List;
 
 /**
  * Runs a partition's updates and input against its rows, on one thread. Epochs and replays both come through here.
@@ -26,6 +28,7 @@ final class Folder {
     private final StageContext[] contexts;
     private final Buffer amended = new Buffer();
     private final Buffer key = new Buffer();
+    private final Warmer warmer = new Warmer(0);
     private byte[] input = {};
     private int amendedUpTo;
     private int untilCheck;
@@ -68,8 +71,10 @@ final class Folder {
 
     private void update(TaskState task, int from) {
         RowUpdate[] updates = new RowUpdate[Math.min(ProbeBatch.SIZE, task.updates.size() - from)];
+        List<byte[]> encoded = task.updates.subList(from, from + updates.length);
+        warmer.load(encoded);
         for (int i = 0; i < updates.length; i++) {
-            updates[i] = RowUpdate.CODEC.decode(task.updates.get(from + i));
+            updates[i] = RowUpdate.CODEC.decode(encoded.get(i));
             probes.set(i, updates[i].table(), Partitioning.hash(updates[i].key(), 0, updates[i].key().length));
         }
         editors.prefetch(task, probes, updates.length, true);

@@ -3,6 +3,7 @@ package io.tidetable.engine.table;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Warmer;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -22,40 +23,38 @@ final class KeyIndex {
     private static final int MOST_SLOTS = 4096;
     private static final long REMOVED = 1L << 32;
 
-    /** Holds all hashes that share its first {@code depth} bits. */
+    /** The writer's view of a segment, which holds all hashes that share its first {@code depth} bits. */
     static final class Segment {
-        final long address;
-        final int mask;
-        final int depth;
+        /** | address: 48 | depth: 8 | logarithm of its slots: 8 | */
+        final long place;
+
         int occupied;
         int removed;
 
         Segment(long address, int slots, int depth) {
-            this.address = address;
-            this.mask = slots - 1;
-            this.depth = depth;
-        }
-
-        long slot(int probe) {
-            return address + (long) (probe & mask) * Long.BYTES;
-        }
-
-        int bytes() {
-            return (mask + 1) * Long.BYTES;
+            place = address << 16 | depth << 8 | Integer.numberOfTrailingZeros(slots);
         }
     }
 
     private final BlockPool pool;
-    private final RowHeap heap;
+    final RowHeap heap;
     private final Consumer<Segment> retire;
-    private volatile Segment[] directory;
+    private Segment[] segments;
+
+    /** Their places, and if there is just one that alone, else 0. Each spares a look-up a cache miss. */
+    private volatile long[] directory;
+
+    private volatile long solePlace;
+
     private int size;
 
     KeyIndex(BlockPool pool, RowHeap heap, Consumer<Segment> retire) {
         this.pool = pool;
         this.heap = heap;
         this.retire = retire;
-        this.directory = new Segment[] {segment(new Longs(), 0)};
+        segments = new Segment[] {segment(new Longs(), 0)};
+        directory = new long[] {segments[0].place};
+        solePlace = segments[0].place;
     }
 
     static long entry(int hash, int reference) {
@@ -72,37 +71,45 @@ final class KeyIndex {
 
     /** The reference to the key's newest version, or 0. */
     int find(int hash, long key, int length) {
-        Segment segment = segmentOf(hash);
+        long place = placeOf(hash);
         for (int probe = hash; ; probe++) {
-            long entry = Memory.getLong(segment.slot(probe));
+            long entry = Memory.getLong(slot(place, probe));
             VarHandle.acquireFence();
             if (entry == 0 || holds(entry, hash, key, length)) return (int) entry;
         }
     }
 
     long homeSlot(int hash) {
-        return segmentOf(hash).slot(hash);
+        return slot(placeOf(hash), hash);
     }
 
     /** The reference in the first entry with that hash, or 0. It looks at no row. */
     int guess(int hash) {
-        Segment segment = segmentOf(hash);
+        long place = placeOf(hash);
         for (int probe = hash; ; probe++) {
-            long entry = Memory.getLong(segment.slot(probe));
+            long entry = Memory.getLong(slot(place, probe));
+            VarHandle.acquireFence();
             if (entry == 0 || hash(entry) == hash) return (int) entry;
         }
+    }
+
+    /** Fetches what a look-up will need, with as few misses in a row as can be. The caller must make some use of the result. */
+    long warm(int hash) {
+        long sum = Memory.getByte(homeSlot(hash)) + heap.loadPlaces();
+        int head = guess(hash);
+        return head == 0 ? sum : sum + Warmer.loadLines(heap.address(head), heap.capacity(head));
     }
 
     /** Adds the entries of all keys with that hash. */
     void entriesOf(int hash, Longs entries) {
         Segment segment = segmentOf(hash);
         int probe = hash;
-        for (long entry; (entry = Memory.getLong(segment.slot(probe))) != 0; probe++)
+        for (long entry; (entry = Memory.getLong(slot(segment.place, probe))) != 0; probe++)
             if (hash(entry) == hash && (int) entry != 0) entries.add(entry);
     }
 
     void insert(int hash, int reference) {
-        while (segmentOf(hash).occupied >= segmentOf(hash).mask * 3 / 4) rebuild(hash);
+        while (segmentOf(hash).occupied >= mask(placeOf(hash)) * 3 / 4) rebuild(hash);
         VarHandle.releaseFence();
         place(segmentOf(hash), entry(hash, reference));
         size++;
@@ -113,9 +120,9 @@ final class KeyIndex {
         VarHandle.releaseFence();
         Segment segment = segmentOf(hash);
         int probe = hash;
-        for (long found; (found = Memory.getLong(segment.slot(probe))) != entry(hash, from); probe++)
+        for (long found; (found = Memory.getLong(slot(segment.place, probe))) != entry(hash, from); probe++)
             if (found == 0) throw new InternalError("a row is missing from its index");
-        Memory.putLong(segment.slot(probe), to == 0 ? REMOVED : entry(hash, to));
+        Memory.putLong(slot(segment.place, probe), to == 0 ? REMOVED : entry(hash, to));
         if (to != 0) return;
         segment.removed++;
         size--;
@@ -126,10 +133,10 @@ final class KeyIndex {
      * end. A walk that goes by hashes sees each key once, however the index grows meanwhile.
      */
     long collect(long from, long to, Longs entries) {
-        Segment segment = segmentOf((int) from);
-        long end = Math.min(to, (from | (HASH_LIMIT >>> segment.depth) - 1) + 1);
-        for (int i = 0; i <= segment.mask; i++) {
-            long entry = Memory.getLong(segment.slot(i));
+        long place = placeOf((int) from);
+        long end = Math.min(to, (from | (HASH_LIMIT >>> depth(place)) - 1) + 1);
+        for (int i = 0; i <= mask(place); i++) {
+            long entry = Memory.getLong(slot(place, i));
             if ((int) entry != 0 && entry >>> 32 >= from && entry >>> 32 < end) entries.add(entry);
         }
         VarHandle.acquireFence();
@@ -139,15 +146,16 @@ final class KeyIndex {
     /** Rebuilds the segment that holds this hash, if removals have left it nearly empty. */
     void tidy(int hash) {
         Segment segment = segmentOf(hash);
-        if (segment.mask >= LEAST_SLOTS && segment.occupied - segment.removed < segment.mask / 8) rebuild(hash);
+        if (mask(segment.place) >= LEAST_SLOTS && segment.occupied - segment.removed < mask(segment.place) / 8)
+            rebuild(hash);
     }
 
     void close() {
-        Arrays.stream(directory).distinct().forEach(this::free);
+        Arrays.stream(segments).distinct().forEach(this::free);
     }
 
     void free(Segment segment) {
-        pool.free(segment.address, segment.bytes());
+        pool.free(slot(segment.place, 0), (mask(segment.place) + 1) * Long.BYTES);
     }
 
     private boolean holds(long entry, int hash, long key, int length) {
@@ -155,46 +163,66 @@ final class KeyIndex {
     }
 
     private Segment segmentOf(int hash) {
-        Segment[] segments = directory;
-        return segments[placeIn(segments, Integer.toUnsignedLong(hash))];
+        return segments[indexIn(segments.length, Integer.toUnsignedLong(hash))];
     }
 
-    private static int placeIn(Segment[] directory, long hash) {
-        return (int) ((hash * directory.length) >>> 32);
+    private long placeOf(int hash) {
+        long sole = solePlace;
+        if (sole != 0) return sole;
+        long[] places = directory;
+        return places[indexIn(places.length, Integer.toUnsignedLong(hash))];
+    }
+
+    private static int indexIn(int length, long hash) {
+        return (int) ((hash * length) >>> 32);
+    }
+
+    private static long slot(long place, int probe) {
+        return (place >>> 16) + (long) (probe & mask(place)) * Long.BYTES;
+    }
+
+    private static int mask(long place) {
+        return (1 << ((int) place & 0x1f)) - 1;
+    }
+
+    private static int depth(long place) {
+        return (int) place >> 8 & 0xff;
     }
 
     private void rebuild(int hash) {
         Segment old = segmentOf(hash);
-        long span = HASH_LIMIT >>> old.depth;
+        long span = HASH_LIMIT >>> depth(old.place);
         long start = Integer.toUnsignedLong(hash) & -span;
         Longs entries = new Longs();
         collect(start, start + span, entries);
         // Keys that were chosen to share their high bits get a larger segment, not an enormous directory.
-        int parts = entries.size() > MOST_SLOTS / 2 && directory.length < 16L * size ? 2 : 1;
-        int depth = old.depth + parts - 1;
-        Segment[] next = new Segment[Math.max(directory.length, 1 << depth)];
-        for (int i = 0; i < next.length; i++) next[i] = directory[i / (next.length / directory.length)];
+        int parts = entries.size() > MOST_SLOTS / 2 && segments.length < 16L * size ? 2 : 1;
+        int depth = depth(old.place) + parts - 1;
+        Segment[] next = new Segment[Math.max(segments.length, 1 << depth)];
+        for (int i = 0; i < next.length; i++) next[i] = segments[i / (next.length / segments.length)];
         for (long from = start; from < start + span; from += span / parts) {
             entries.truncate(0);
             long to = collect(from, from + span / parts, entries);
-            Arrays.fill(next, placeIn(next, from), placeIn(next, to), segment(entries, depth));
+            Arrays.fill(next, indexIn(next.length, from), indexIn(next.length, to), segment(entries, depth));
         }
-        directory = next;
+        segments = next;
+        directory = Arrays.stream(next).mapToLong(segment -> segment.place).toArray();
+        solePlace = next.length == 1 ? next[0].place : 0;
         retire.accept(old);
     }
 
     private Segment segment(Longs entries, int depth) {
         int slots = Math.max(LEAST_SLOTS, Integer.highestOneBit(entries.size() * 3));
         Segment segment = new Segment(pool.allocate(slots * Long.BYTES), slots, depth);
-        Memory.zero(segment.address, segment.bytes());
+        Memory.zero(slot(segment.place, 0), slots * Long.BYTES);
         for (int i = 0; i < entries.size(); i++) place(segment, entries.get(i));
         return segment;
     }
 
     private static void place(Segment segment, long entry) {
         int probe = hash(entry);
-        while (Memory.getLong(segment.slot(probe)) != 0) probe++;
-        Memory.putLong(segment.slot(probe), entry);
+        while (Memory.getLong(slot(segment.place, probe)) != 0) probe++;
+        Memory.putLong(slot(segment.place, probe), entry);
         segment.occupied++;
     }
 }

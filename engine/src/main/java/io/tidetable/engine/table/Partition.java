@@ -2,8 +2,8 @@ package io.tidetable.engine.table;
 
 import io.tidetable.core.port.Rows;
 import io.tidetable.engine.memory.Gate;
-import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Partitioning;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -20,6 +20,10 @@ public final class Partition implements Rows {
     private final int number;
     private final Gate gate = new Gate(this::freeAll);
     private volatile VersionedTable[] tables = NO_TABLES;
+
+    /** Theirs, so that a point read need not fetch the table. */
+    private volatile KeyIndex[] indexes = {};
+
     private volatile Wish wish = new Wish(Retention.EVERYTHING, 0);
     private volatile Retention retention = Retention.EVERYTHING;
     private volatile long rowCount;
@@ -37,13 +41,17 @@ public final class Partition implements Rows {
 
     @Override
     public byte @Nullable [] read(int table, byte[] key, long epoch, long timeMillis) {
+        int hash = (int) Partitioning.hash(key, 0, key.length);
+        KeyIndex[] known = indexes;
+        KeyIndex index = table < known.length ? known[table] : null;
+        Scratch scratch = Scratch.emptied();
+        // A reader's caches are cold. These loads overlap, where behind the gate's fence they would come one by one.
+        scratch.sink += retention.oldest() + (index == null ? 0 : index.size());
+        long copy = scratch.out.fill(key, 0, key.length);
         return readAt(epoch, () -> {
-            VersionedTable rows = existing(table);
-            if (rows == null) return null;
-            Scratch scratch = Scratch.emptied();
-            long copy = scratch.out.fill(key, 0, key.length);
-            int head = rows.index.find((int) KeyHash.of(copy, key.length), copy, key.length);
-            long row = rows.steadyAsOf(head, epoch, scratch.row);
+            if (index == null) return null;
+            scratch.sink += index.warm(hash);
+            long row = Chains.steadyAsOf(index.heap, index.find(hash, copy, key.length), epoch, scratch.row);
             if (row == 0 || !Version.isLive(row, Version.form(row), timeMillis)) return null;
             return store.layout(table).pack(row, scratch.packed).toArray();
         });
@@ -169,6 +177,9 @@ public final class Partition implements Rows {
         VersionedTable[] more = Arrays.copyOf(tables, Math.max(tables.length, table + 1));
         more[table] = new VersionedTable(store.pool, () -> store.layout(table));
         tables = more;
+        KeyIndex[] longer = Arrays.copyOf(indexes, more.length);
+        longer[table] = more[table].index;
+        indexes = longer;
         return more[table];
     }
 

@@ -167,7 +167,7 @@ public class RowDraft {
     public void rollBack() {
         dropCopy();
         // The stack may have overflowed half way through.
-        if (saved != 0) VersionedTable.takeOver(heap.address(head), log.reference(saved), epoch);
+        if (saved != 0) Chains.takeOver(heap.address(head), log.reference(saved), epoch);
         saved = 0;
         undo.apply();
     }
@@ -197,12 +197,13 @@ public class RowDraft {
     }
 
     private void startInPlace() {
-        int bytes = (int) (tail(fixedBytes) - row);
+        // In whole units of a slot, for which copying is quickest.
+        int bytes = (int) (tail(fixedBytes) - row) + Memory.TWO_WORDS - 1 & -Memory.TWO_WORDS;
         int next = WRITING;
         if (!overwrites && Version.epoch(row) != epoch) {
             saved = log.save(row, bytes);
             undo.relyOn(row, saved, bytes);
-            VersionedTable.takeOver(row, log.reference(saved), epoch);
+            Chains.takeOver(row, log.reference(saved), epoch);
         } else {
             if (bytes <= MOST_BACKUP_BYTES) undo.backUp(row, bytes);
             else next = WRITING_WITH_UNDO;

@@ -5,8 +5,6 @@ import io.tidetable.engine.memory.Longs;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * The memory of one table in one partition: pages, each cut into slots of one size. Pages grow with the table, so a
@@ -51,7 +49,10 @@ final class RowHeap {
     }
 
     private final BlockPool pool;
-    private final Map<Integer, SizeClass> classes = new TreeMap<>();
+
+    /** By {@link #classOf}. */
+    private SizeClass[] classes = {};
+
     private final Longs spareNumbers = new Longs();
     private SizeClass recent = new SizeClass(0);
     private Page[] pages = new Page[4];
@@ -81,6 +82,12 @@ final class RowHeap {
         return places[reference >>> SLOT_BITS];
     }
 
+    /** Brings most of a small heap's places into the cache. The caller must make some use of the result. */
+    long loadPlaces() {
+        long[] known = places;
+        return known[known.length / 4] + known[known.length / 2] + known[known.length - 1];
+    }
+
     static int capacityIn(long place) {
         return (int) place & 0xffffff;
     }
@@ -94,9 +101,7 @@ final class RowHeap {
     }
 
     int allocate(int bytes) {
-        // Steps of 16 bytes up to 512, and of a sixteenth from there.
-        int step = Math.max(16, Integer.highestOneBit(bytes) >> 4);
-        int slotBytes = bytes + step - 1 & -step;
+        int slotBytes = bytes + step(bytes) - 1 & -step(bytes);
         SizeClass size = recent.slotBytes == slotBytes ? recent : switchTo(slotBytes);
         if (size.free.isEmpty()) addPage(size);
         int reference = (int) size.free.removeLast();
@@ -111,7 +116,7 @@ final class RowHeap {
         int left = --used[page];
         settled = false;
         if (left == DRAINING) release(pages[page]);
-        else if (left >= 0) (capacity(reference) == recent.slotBytes ? recent : pages[page].size).free.add(reference);
+        else if (left >= 0) classes[classOf(capacity(reference))].free.add(reference);
     }
 
     /** A page outside the size classes, for the {@link VersionLog}. Returns the reference to its first slot. */
@@ -136,7 +141,8 @@ final class RowHeap {
     void shrink() {
         if (settled) return;
         settled = true;
-        for (SizeClass size : classes.values()) {
+        for (SizeClass size : classes) {
+            if (size == null) continue;
             size.demand = Math.max(size.takenThisEpoch, size.demand * 3 / 4);
             size.takenThisEpoch = 0;
             int surplus = size.free.size() - size.demand;
@@ -151,8 +157,21 @@ final class RowHeap {
     }
 
     private SizeClass switchTo(int slotBytes) {
-        recent = classes.computeIfAbsent(slotBytes, SizeClass::new);
+        int number = classOf(slotBytes);
+        if (number >= classes.length) classes = Arrays.copyOf(classes, number + 1);
+        if (classes[number] == null) classes[number] = new SizeClass(slotBytes);
+        recent = classes[number];
         return recent;
+    }
+
+    /** Steps of 16 bytes up to 512, and of a sixteenth from there. */
+    private static int step(int bytes) {
+        return Math.max(16, Integer.highestOneBit(bytes) >> 4);
+    }
+
+    private static int classOf(int slotBytes) {
+        int shift = Integer.numberOfTrailingZeros(step(slotBytes));
+        return 16 * (shift - 4) + (slotBytes >>> shift);
     }
 
     private void drain(SizeClass size, int surplus) {

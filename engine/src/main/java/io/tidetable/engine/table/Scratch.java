@@ -14,6 +14,9 @@ final class Scratch {
     final RowDraft draft = new RowDraft();
     final Buffer packed = new Buffer();
 
+    /** Keeps loads that only warm the cache from being optimised away. */
+    long sink;
+
     private Scratch() {}
 
     static Scratch emptied() {

@@ -61,7 +61,7 @@ final class TableWalk {
             long hash = unsignedHash(versions.get(i));
             if (partly && i > 0 && scratch.out.size() >= bytes && hash != unsignedHash(versions.get(i - 1)))
                 return hash;
-            long row = table.steadyAsOf((int) versions.get(i), epoch, scratch.row);
+            long row = Chains.steadyAsOf(table.heap, (int) versions.get(i), epoch, scratch.row);
             // None, only if the epoch has just been let go of.
             if (row != 0) visitor.accept(row);
         }
@@ -74,7 +74,7 @@ final class TableWalk {
         long size = 0;
         for (int i = 0; i < entries.size(); i++) {
             if (i % ProbeBatch.SIZE == 0) warm(scratch.warmer, table, entries, i, 1);
-            int version = table.asOf((int) entries.get(i), epoch);
+            int version = Chains.asOf(table.heap, (int) entries.get(i), epoch);
             // One that a later epoch has just taken over passes for new, which only makes a delta longer.
             if (version == 0 || Version.epoch(table.heap.address(version)) <= since) continue;
             versions.add(KeyIndex.entry(KeyIndex.hash(entries.get(i)), version) ^ Long.MIN_VALUE);
