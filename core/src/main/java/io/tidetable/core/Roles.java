@@ -130,7 +130,7 @@ final class Roles {
                                 .voters()
                                 .contains(context.self().name())
                 ? 1
-                : 3;
+                : Math.clamp(context.tuning().suspectAfter().dividedBy(HEARTBEAT) / 4, 1, 3);
     }
 
     private void followScans() {

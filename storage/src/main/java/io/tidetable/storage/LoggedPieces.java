@@ -118,12 +118,12 @@ final class LoggedPieces implements PieceStore {
 
     @Override
     public void trySync(Consumer<Boolean> worked) {
-        new Scratch(folder).trySync(worked);
+        new TrialWrites(folder).trySync(worked);
     }
 
     @Override
-    public void tryRoom(long bytes, Consumer<Boolean> worked) {
-        new Scratch(folder).tryRoom(bytes, worked);
+    public void tryRoom(Consumer<Boolean> worked) {
+        new TrialWrites(folder).tryRoom(worked);
     }
 
     /** With the journal's files. */

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -45,6 +46,7 @@ public final class Intake {
     private final BooleanSupplier hasUpdates;
     private final Witness witness;
     private final Map<StreamId, Backlog> streams = new LinkedHashMap<>();
+    private final Set<StreamId> checked = new LinkedHashSet<>();
     private final List<Attempt> sealed = new ArrayList<>();
     private final Set<Attempt> routing = new LinkedHashSet<>();
     private long generation = -1;
@@ -89,12 +91,18 @@ public final class Intake {
         witness.receive(from, message);
     }
 
-    /** A batch of the stream is no longer in doubt. */
+    /** A batch of the stream is no longer in doubt. Thousands may be so at once, and one pass serves them all. */
     private void checked(StreamId id) {
-        Backlog stream = streams.get(id);
-        if (stream == null) return;
-        stream.takeAll();
-        route(stream, false);
+        if (checked.isEmpty()) context.host().execute(this::takeChecked);
+        checked.add(id);
+    }
+
+    private void takeChecked() {
+        checked.stream().map(streams::get).filter(Objects::nonNull).forEach(stream -> {
+            stream.takeAll();
+            route(stream, false);
+        });
+        checked.clear();
         answer();
     }
 

@@ -12,7 +12,6 @@ import java.util.concurrent.TimeUnit;
  */
 public final class DiskProbe {
     private static final int SAMPLES = 3;
-    private static final int ROOM_CHUNKS = 4;
 
     /** A node joins without knowing whether it has room, rather than wait longer than this. */
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -55,14 +54,12 @@ public final class DiskProbe {
     private void tryRoom(Runnable then) {
         context.ports()
                 .pieces()
-                .tryRoom(
-                        (long) ROOM_CHUNKS * context.tuning().chunkBytes(),
-                        worked -> context.host().execute(() -> {
-                            roomKnown = true;
-                            full = !worked;
-                            then.run();
-                            trySync();
-                        }));
+                .tryRoom(worked -> context.host().execute(() -> {
+                    roomKnown = true;
+                    full = !worked;
+                    then.run();
+                    trySync();
+                }));
     }
 
     private void trySync() {

@@ -25,6 +25,6 @@ public interface PieceStore {
     /** Overwrites and syncs one block of a scratch file. A failure ends nothing. It calls back on any thread. */
     void trySync(Consumer<Boolean> worked);
 
-    /** The same with a new file of that size, which it then deletes. One try at a time. */
-    void tryRoom(long bytes, Consumer<Boolean> worked);
+    /** The same with a new file of a few megabytes, which it then deletes. One try at a time. */
+    void tryRoom(Consumer<Boolean> worked);
 }

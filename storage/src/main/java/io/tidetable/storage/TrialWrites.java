@@ -4,19 +4,20 @@ import java.io.IOException;
 import java.util.function.Consumer;
 
 /** Writes that only show whether the disk works. */
-record Scratch(Folder folder) {
+record TrialWrites(Folder folder) {
     private static final String SYNC_FILE = "probe";
     private static final String ROOM_FILE = "probe-room";
+    private static final int ROOM_STEPS = 16;
 
     void trySync(Consumer<Boolean> worked) {
         attempt(() -> fill(SYNC_FILE, folder.disk().blockBytes()), worked);
     }
 
-    void tryRoom(long bytes, Consumer<Boolean> worked) {
+    void tryRoom(Consumer<Boolean> worked) {
         attempt(
                 () -> {
                     try {
-                        fill(ROOM_FILE, bytes);
+                        fill(ROOM_FILE, (long) ROOM_STEPS * folder.sizes().stepBytes());
                     } finally {
                         folder.disk().delete(ROOM_FILE);
                     }
