@@ -52,5 +52,28 @@ that fewer, fuller packets would remove much of that. Two ways were tried:
 | the same with 64 | 39,200 | 24,500 | 18,800 |
 
 The guess was wrong for this machine, probably because threads that wait for a core already find several requests each time they
-run. Resting saves little more than the noise, and halves the rate of callers that wait for each answer. Neither is in the product.
-Resting was tried only on cores that were contended, so it may yet pay on a quiet machine, where packets are emptier.
+run. Resting saves little more than the noise, and halves the rate of callers that wait for each answer. Neither is in the product in that form.
+
+## Rounds
+
+Plain resting had two faults. A read needed two rests, one before its request was seen and one before its owner's answer was, so a rest
+had to be short, and a short one gathers little. And it slowed callers that wait for each answer. A round now has one long rest and
+looks for the owners' answers in short steps, and `Pacing` tries both ways and compares the rates. Telling such callers by their
+behaviour was considered and dropped: fifty threads that share one Lettuce connection look just like an open loop.
+
+One gateway got a fifth of the target, with five nodes and the generator on four cores, and the machine's load average at 55 to 80.
+That makes every figure of time too large, and lets threads that wait for a core gather by accident. The counts are the firmer result.
+
+| | cores in the gateway | cores in the owners' client loops | times a second that those threads ran | p50 |
+| --- | --- | --- | --- | --- |
+| 20,000 Redis reads/s on 13 connections, before | 0.33 | 0.28 | 9,700 | 2.2 ms |
+| with rounds and direct reads, two runs | 0.27, 0.27 | 0.21, 0.17 | 2,800, 3,100 | 5.7, 4.6 ms |
+| 10,000 HTTP reads/s on 51 connections, before | 0.36 | 0.23 | 9,700 | 1.6 ms |
+| with rounds and direct reads, two runs | 0.39, 0.27 | 0.12, 0.11 | 3,500, 3,000 | 6.3, 4.4 ms |
+
+`redis-benchmark`, which waits for each answer, was not put into rounds: p50 0.1 ms with one connection, and 37,000 reads/s with 50.
+What is left is 41% (Redis) and 51% (HTTP) kernel, nearly all of it the packets to and from callers, and the rest is flat. An HTTP caller
+has one request in flight on a connection, so no round can save its packets.
+
+Overload showed two costs that grew with it. A refused stale read cost more than a row, for the stack trace of a future's wrapper. And the client's
+open-addressed map of pending requests held consecutive ids in one run, which every removal walked.

@@ -7,6 +7,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.tidetable.bench.load.Schedule;
 import io.tidetable.bench.load.Target;
 import io.tidetable.bench.measure.Meter;
 import java.net.InetSocketAddress;
@@ -31,6 +32,7 @@ public final class GatewayLoad {
     private static final int THREADS = 2;
     private static final int TICK_MICROS = 500;
     private static final int WINDOW_SECONDS = 10;
+    private static final double COLD_SHARE = 0.2;
     private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long MOST_MICROS = TimeUnit.HOURS.toMicros(3);
 
@@ -39,6 +41,7 @@ public final class GatewayLoad {
 
     private final Shape shape;
     private final LongFunction<Target> targets;
+    private final Schedule schedule;
     private final long firstMeasured;
     private final long total;
     private final List<Histogram> windows;
@@ -49,8 +52,11 @@ public final class GatewayLoad {
     public GatewayLoad(Shape shape, LongFunction<Target> targets) {
         this.shape = shape;
         this.targets = targets;
-        firstMeasured = (long) shape.perSecond * shape.warmupSeconds;
-        total = firstMeasured + (long) shape.perSecond * shape.seconds;
+        // Cold gateways that were given the full rate would start the measured part with a backlog.
+        schedule = new Schedule(
+                shape.perSecond, COLD_SHARE, 0, shape.warmupSeconds / 2.0, shape.warmupSeconds + shape.seconds);
+        total = schedule.total();
+        firstMeasured = total - (long) shape.perSecond * shape.seconds;
         windows = Stream.<Histogram>generate(() -> new AtomicHistogram(MOST_MICROS, 2))
                 .limit(Math.ceilDiv(shape.seconds, WINDOW_SECONDS))
                 .toList();
@@ -85,9 +91,9 @@ public final class GatewayLoad {
 
     private void tick(EventLoop loop, Map<GatewayReader, Channel> readers, CountDownLatch running) {
         long now = System.nanoTime() - startNanos;
-        long due = Math.min(total, (long) ((double) now * shape.perSecond / 1e9));
+        long due = schedule.dueBefore(now);
         readers.forEach((reader, channel) -> reader.sendBefore(due, targets, channel));
-        if (now > dueNanos(total) + GRACE_NANOS) readers.keySet().forEach(reader -> reader.giveUp(total));
+        if (now > schedule.dueNanos(total) + GRACE_NANOS) readers.keySet().forEach(reader -> reader.giveUp(total));
         if (readers.keySet().stream().allMatch(reader -> reader.hasSettled(total))) {
             running.countDown();
         } else {
@@ -95,13 +101,9 @@ public final class GatewayLoad {
         }
     }
 
-    private long dueNanos(long number) {
-        return (long) ((double) number * 1e9 / shape.perSecond);
-    }
-
     private void record(long number, boolean served) {
         if (number < firstMeasured || number >= total) return;
-        long nanos = System.nanoTime() - startNanos - dueNanos(number);
+        long nanos = System.nanoTime() - startNanos - schedule.dueNanos(number);
         if (!served) failed.increment();
         windows.get((int) ((number - firstMeasured) / shape.perSecond / WINDOW_SECONDS))
                 .recordValue((served ? nanos : Math.max(nanos, Meter.SLOW_NANOS)) / 1000);

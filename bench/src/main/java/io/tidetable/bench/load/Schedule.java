@@ -10,7 +10,7 @@ public final class Schedule {
     private final double burstEndItem;
     private final long total;
 
-    Schedule(double perSecond, double factor, double burstFromSecond, double burstToSecond, int seconds) {
+    public Schedule(double perSecond, double factor, double burstFromSecond, double burstToSecond, int seconds) {
         this.gapNanos = 1e9 / perSecond;
         this.factor = factor;
         this.burstFromNanos = burstFromSecond * 1e9;

@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.cli.cluster.LocalCluster;
-import io.tidetable.client.ReadResult;
+import io.tidetable.client.MultiReadResult;
+import io.tidetable.client.RowKey;
 import io.tidetable.client.Session;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -33,6 +35,7 @@ class KafkaRate {
     private static final int WARM_UP_SECONDS = 40;
     private static final String TOPIC = "events";
     private static final int BEACON_MILLIS = 10;
+    private static final int BEACONS_PER_READ = 100;
 
     /**
      * @param countsBeacons whether beacons, which are in no catalog, are part of the table's sum
@@ -135,16 +138,21 @@ class KafkaRate {
         int reads = 0;
         int stale = 0;
         Duration before = processorTime(cluster);
-        for (int millis = WARM_UP_SECONDS * 1000; millis < (WARM_UP_SECONDS + seconds) * 1000; reads++) {
-            ReadResult read = session.get(shape.firstTable, "beacon-" + millis);
-            long age = System.currentTimeMillis() - start - millis;
-            assertThat(age).as("the age of a beacon that has not arrived").isLessThan(60_000);
+        int end = (WARM_UP_SECONDS + seconds) * 1000;
+        // An epoch brings many beacons at once, and reading them one by one would add to their age.
+        for (int millis = WARM_UP_SECONDS * 1000, wanted = 1; millis < end; reads++) {
+            MultiReadResult read =
+                    session.getAll(IntStream.iterate(millis, due -> due < end, due -> due + BEACON_MILLIS)
+                            .limit(wanted)
+                            .mapToObj(due -> RowKey.of(shape.firstTable, "beacon-" + due))
+                            .toList());
+            long now = System.currentTimeMillis() - start;
+            assertThat(now - millis).as("the age of the next beacon").isLessThan(60_000);
             if (read.stale()) stale++;
-            if (read.row() == null) Thread.sleep(BEACON_MILLIS);
-            else {
-                ages.recordValue(age);
-                millis += BEACON_MILLIS;
-            }
+            long found = read.rows().stream().takeWhile(Objects::nonNull).count();
+            for (int i = 0; i < found; i++, millis += BEACON_MILLIS) ages.recordValue(now - millis);
+            wanted = found == 0 ? 1 : BEACONS_PER_READ;
+            if (found == 0) Thread.sleep(BEACON_MILLIS);
         }
         System.out.printf(
                 "%,d events/s on %.1f cores; due to readable: p50 %d, p99 %d, p99.9 %d, most %d ms; %d of %d reads stale%n",
