@@ -3,7 +3,6 @@ package io.tidetable.core.controller;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
-import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Trio;
@@ -122,7 +121,7 @@ final class AdminDesk {
         office.send(asked.from, new ToMember.Answer(asked.forward.ticket(), reply));
     }
 
-    /** Has a worker load and check a job. */
+    /** Loads and checks a job, which may be the cure for one that holds all workers. */
     static void describe(
             Office office,
             JobSpec job,
@@ -138,7 +137,7 @@ final class AdminDesk {
                 return new Described(null, String.valueOf(e.getMessage()));
             }
         };
-        office.ports().workers().run(Workers.Urgency.BARRIER, work, office.whileHeld(described -> {
+        office.ports().workers().runApart(work, office.whileHeld(described -> {
             if (described.catalog == null) refused.accept(described.problem);
             else accepted.accept(described.catalog);
         }));

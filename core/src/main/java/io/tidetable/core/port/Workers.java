@@ -18,4 +18,9 @@ public interface Workers {
 
     /** Runs {@code work} on a worker, the most urgent first, and then {@code then} on the protocol thread. */
     <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then);
+
+    /** The same, for rare work that touches no rows, and must run even while user code hangs on every worker. */
+    default <T> void runApart(Supplier<T> work, Consumer<T> then) {
+        run(Urgency.BARRIER, work, then);
+    }
 }

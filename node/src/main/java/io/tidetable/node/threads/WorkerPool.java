@@ -64,6 +64,18 @@ public final class WorkerPool implements Workers {
         (starvation.needsRelief() ? forRelief : forYielding).release();
     }
 
+    @Override
+    public <T> void runApart(Supplier<T> work, Consumer<T> then) {
+        Thread.ofPlatform()
+                .name("worker-apart")
+                .daemon()
+                .uncaughtExceptionHandler((_, e) -> host.fail(e))
+                .start(() -> {
+                    T result = work.get();
+                    host.execute(() -> then.accept(result));
+                });
+    }
+
     /** Drops waiting work. The result completes when running work has ended, which user code that hangs never does. */
     public CompletableFuture<Void> stop() {
         stopped = true;

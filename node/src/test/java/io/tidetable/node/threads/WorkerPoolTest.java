@@ -63,6 +63,14 @@ class WorkerPoolTest {
     }
 
     @Test
+    void workApartRunsWhileEveryWorkerHangs() {
+        occupy();
+        var onProtocolThread = new CompletableFuture<Boolean>();
+        pool.runApart(() -> 1, _ -> onProtocolThread.complete(host.loop().inEventLoop()));
+        assertThat(onProtocolThread.join()).isTrue();
+    }
+
+    @Test
     void stoppingDoesNotWaitForAHungWorker() {
         occupy();
         CompletableFuture<Void> idle = pool.stop();
