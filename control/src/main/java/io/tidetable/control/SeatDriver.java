@@ -118,6 +118,7 @@ final class SeatDriver {
     private synchronized Report answer(Call call) throws IOException {
         if (stopped) throw new IOException("this node has stopped");
         Report report = keeper.answer(call);
+        publish(keeper.problem());
         if (keeper.hurried()) wake.release();
         return report;
     }

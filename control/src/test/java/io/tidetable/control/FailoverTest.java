@@ -151,7 +151,12 @@ final class FailoverTest {
     void deadVotersAreReplacedAndTheirSuccessorsFoundAfterAFullRestart() throws IOException {
         try (TestCluster cluster = TestCluster.formed(root, 7)) {
             cluster.kill(0, 1);
+            await().untilAsserted(
+                            () -> assertThat(cluster.node(cluster.leader()).log.problem())
+                                    .contains("short of copies until the seats of [n0, n1]"));
             cluster.candidates(2, 3, 4, 5, 6);
+            await().until(() -> cluster.node(cluster.leader()).log.problem().isEmpty());
+            assertThat(cluster.node(cluster.leader()).log.voters()).containsExactly("n2", "n3", "n4", "n5", "n6");
             cluster.awaitSeated(2, 3, 4, 5, 6);
             cluster.commit("on the successors");
 

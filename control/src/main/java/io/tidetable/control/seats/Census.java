@@ -33,6 +33,11 @@ record Census(Map<String, Report> answers) {
         return of(seat).filter(report -> report.self().id() != seat.id()).isPresent();
     }
 
+    boolean votes(Seat seat) {
+        return of(seat).filter(report -> report.self().id() == seat.id() && report.phase() == Phase.VOTING)
+                .isPresent();
+    }
+
     Optional<Report> leader() {
         return reports().stream().filter(Report::leading).findAny();
     }

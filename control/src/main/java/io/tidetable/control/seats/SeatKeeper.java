@@ -110,7 +110,10 @@ public final class SeatKeeper {
 
     public Report answer(Call call) {
         if (call.cluster() == 0 || tenure.cluster() == 0 || call.cluster() == tenure.cluster()) {
-            hurried |= contacts.met(call.from()) && host.standing().led();
+            if (contacts.met(call.from()) && host.standing().led()) {
+                hurried = true;
+                if (host.standing().leading() && problem.isEmpty()) noteUnfilled(List.of(call.from()));
+            }
             call.retiring().forEach(this::retireSeatsOf);
             switch (call.request()) {
                 case Call.Probe _ -> {}
@@ -276,10 +279,20 @@ public final class SeatKeeper {
         settle();
         SeatHost.Standing before = round.standing();
         if (!before.leading()) return CALM_MILLIS;
+        noteUnfilled(Stream.concat(before.applied().roster().all().stream(), before.roster().all().stream())
+                .filter(seat -> !census.votes(seat))
+                .toList());
         SeatHost.Standing now = host.standing();
         if (!now.equals(before) || now.changing() || !now.applied().roster().equals(now.roster())) return BUSY_MILLIS;
         if (reseating.review(census, now.applied(), tenure.self(), clockMillis.getAsLong())) return 0;
         return host.standing().changing() ? BUSY_MILLIS : CALM_MILLIS;
+    }
+
+    /** P1: until its seat is filled again, a lost voter counts among the two, whatever became of its partitions. */
+    private void noteUnfilled(List<Seat> seats) {
+        if (!seats.isEmpty())
+            problem = "the control log is short of copies until the seats of "
+                    + seats.stream().map(Seat::node).distinct().toList() + " are filled again";
     }
 
     private long whileAdrift(Census census) {

@@ -54,7 +54,13 @@ public final class StatusBoard {
         if (state.members().size() < Planner.LEAST_NODES)
             problems.add("only %d nodes are up, and the promises need %d"
                     .formatted(state.members().size(), Planner.LEAST_NODES));
+        // The control log looks at its voters only once a second, and a repair of little data can be quicker.
+        List<String> lostVoters = controlLog.voters().stream()
+                .filter(name -> state.member(name) == null)
+                .toList();
         if (!controlLog.problem().isEmpty()) problems.add(controlLog.problem());
+        else if (!lostVoters.isEmpty())
+            problems.add("the voters " + lostVoters + " are not up, and have not been replaced yet");
         if (partitions.recovering() > 0) problems.add(partitions.recovering() + " partitions are recovering");
         if (partitions.shortOfCopies() > 0)
             problems.add(partitions.shortOfCopies() + " partitions are short of three whole copies");
