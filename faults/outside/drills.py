@@ -1,6 +1,7 @@
 """What an operator and a bad job do to a cluster. Drills run one after another, while faults strike on a schedule of their own."""
 import itertools
 import json
+import math
 import threading
 import time
 
@@ -136,10 +137,10 @@ class Operator(Client):
     def _problems(self):
         return self.http.call(self.any_node(), "/v1/status", timeout=2.0)["answer"].get("problems", [])
 
-    def _problems_once(self, wanted, provoke, seconds=90):
+    def _problems_once(self, wanted, provoke, seconds=math.inf):
         """Provokes the cluster until its status has the wanted problem. Returns the last problems seen."""
-        deadline = time.monotonic() + seconds
-        while not wanted(problems := self._problems()) and time.monotonic() < deadline:
+        t0 = time.monotonic()
+        while not wanted(problems := self._problems()) and self.run.time_left(t0) and time.monotonic() < t0 + seconds:
             provoke()
             time.sleep(0.05)
         return problems

@@ -41,6 +41,8 @@ class Recorder:
         self.tracked_epoch = -1
         self.model_size = None
         self.upset = False
+        # Faults that come by a timetable do not wait for recovery, so the time for it counts from their end.
+        self.faults_end = 0
         self.stopping = threading.Event()
         self._threads = []
 
@@ -75,7 +77,7 @@ class Recorder:
         self.stopping.set()
         t0 = time.monotonic()
         for thread in self._threads:
-            thread.join(self._time_left(t0))
+            thread.join(self.time_left(t0))
             if thread.is_alive():
                 self.record.stuck(f"{thread.name} got no answer")
         # By P6 a fresh read now holds everything. The wait also gives a refused write time to show, if it wrongly will.
@@ -89,7 +91,7 @@ class Recorder:
         """Attempts something until it succeeds, or records that it never did."""
         t0 = time.monotonic()
         while not attempt():
-            if not self._time_left(t0):
+            if not self.time_left(t0):
                 self.record.stuck(f"waited in vain for {what}")
                 return False
             time.sleep(0.2)
@@ -102,7 +104,7 @@ class Recorder:
         while True:
             calls = [http.call(node, "/v1/status") for node in self.access.nodes]
             unwell = [call for call in calls if call["status"] != OK or not is_whole(call["answer"], self.upset)]
-            if not unwell or not self._time_left(t0):
+            if not unwell or not self.time_left(t0):
                 break
             time.sleep(0.3)
         http.close()
@@ -110,8 +112,9 @@ class Recorder:
             self.record.stuck(f"{call['node']} says {call['answer'].get('problems', call['answer'])}")
         return None if unwell else calls[0]["answer"]
 
-    def _time_left(self, t0):
-        return max(0, t0 + (LIMIT_ONCE_STUCK if self.record.is_stuck else RECOVERY_LIMIT) - time.monotonic())
+    def time_left(self, t0):
+        deadline = t0 + LIMIT_ONCE_STUCK if self.record.is_stuck else max(t0, self.faults_end) + RECOVERY_LIMIT
+        return max(0, deadline - time.monotonic())
 
     def _work(self, client):
         try:
