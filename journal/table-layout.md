@@ -3,21 +3,21 @@
 ## The problem
 
 A node owns some 820 partitions, each of which gets a few hundred events an epoch. Rows run from 80 bytes to kilobytes, and change
-size. Readers take no lock and must see whole epochs. The aim was 500 ns of processor time an event, and row memory within 1.5 times
-the rows' bytes. The memory aim is met. **The time aim is not:** see the figures.
+size. Readers take no lock and must see whole epochs. The aim is 450 ns of processor time an event, and row memory within 1.5 times
+the rows' bytes. Both are met, the first narrowly.
 
 ## Decisions
 
-These were reasoned, not measured against each other.
+Apart from the first, these were reasoned, not measured against each other. [record-layout.md](record-layout.md) is about records.
 
 | question | chosen | instead of | why |
 | --- | --- | --- | --- |
-| Versions | Copy on an epoch's first write, chained newest first | Change in place, with undo records | Readers need no retry loop, and a pin keeps one version. The price is a whole copy of a wide row. |
+| Versions | Changed in place, the old one copied to a log; chained newest first | Copy on write | See [rows-in-place.md](rows-in-place.md). A wide row is still copied whole. |
 | Fields | Fixed width in catalog order, strings in a tail | The packed form | A write is one store. An older row is a prefix of a newer one, so a deploy rewrites nothing. |
 | Allocation | Size classes per partition, on pages from one buddy pool | A log with a cleaner | At 1.5 times the space, a cleaner copies each row two or three more times. |
 | Waste | Pages with many free slots are drained and their rows moved | Free lists alone | A preload, or a string that grows in every row, would strand as much again. |
 | Index | Extendible hashing over segments of 4,096 slots | One table that doubles | Growth costs one segment. A cursor is a position in hash space, which no split disturbs. |
-| Freeing | A list of replaced versions per epoch, and reader counts in two phases | Walking chains | Freeing touches no row. |
+| Freeing | Each epoch's log pages and list of replaced versions, and reader counts in two phases | Walking chains | Freeing touches no row. |
 | Digest | A hash of the values written, in order | A checksum of written rows | It is the same under any layout, and costs no more for 4 KB rows. It does not cover fields that were not written. |
 | Failed records | Replaced in the lineage by their dead letter | Failing again on replay | Stack depth and exception texts do not repeat: the JIT drops the messages of hot exceptions. |
 | Expiry | A deadline in the row | The table's lifetime at read time | Two reads at one epoch agree even if a deploy changes the lifetime. |
@@ -26,34 +26,43 @@ These were reasoned, not measured against each other.
 ## Figures
 
 `EngineBenchmark LOAD`, in the engine's tests, with `-Depochs=20` and ZGC. It counts one thread's processor time, without the
-collector's. The thread plays five nodes: 4,096 partitions, and 1,000,000 events and 25,000 updates an epoch (wide: a fifth of that,
-on 1,000,000 viewers). The machine was an AMD EPYC virtual machine at 2.6 GHz whose 32 processors had a load average of 45, and **the
-same run varied by a quarter either way**. The one-core yardstick, with a compiled-in job and no updates, shuffle or growth, took
-325 ns an event beside it.
+collector's. The thread plays five nodes: 4,096 partitions, and 1,000,000 events and 25,000 updates an epoch. Wide ran at one node's size
+(`-Dshrink=5 -Depochs=40`), with 200,000 viewers. The machine was an AMD EPYC virtual machine at 2.6 GHz whose 32 processors had a load average
+of 50 to 80. Each figure is one run, and **runs vary by a tenth**, so the first release ran at the same time and stands in brackets. The one-core
+yardstick, with a compiled-in job and no updates, shuffle or growth, took 268 ns an event.
 
 | ns | standard | viral | bot | wide |
 | --- | --- | --- | --- | --- |
-| an event, in all | 936 | 907 | 1,390 | 2,692 |
-| of which the read task | 125 | 119 | 193 | 181 |
-| updates, stage 1 and combining | 693 | 686 | 1,015 | 2,176 |
-| stage 2 | 116 | 101 | 180 | 325 |
-| an event replayed | 485 | 741 | 469 | 938 |
-| a row checkpointed | 287 | 436 | 297 | 1,257 |
-| a row restored | 559 | 623 | 598 | 3,135 |
-| a row imported | 1,636 | 1,981 | 1,914 | 5,939 |
+| an event, in all | 445 (691) | 409 (668) | 402 (648) | 1,082 (1,448) |
+| of which the read task | 53 (89) | 51 (91) | 50 (89) | 48 (92) |
+| updates, stage 1 and combining | 328 (511) | 308 (503) | 289 (469) | 913 (1,178) |
+| stage 2 | 63 (91) | 49 (73) | 62 (90) | 107 (165) |
+| an event replayed | 208 (324) | 208 (325) | 177 (253) | 344 (456) |
+| a point read | 554 (703) | 673 (730) | 461 (616) | 912 (1,094) |
+| a row checkpointed | 133 (223) | 135 (224) | 135 (220) | 547 (758) |
+| a row restored | 338 (426) | 350 (420) | 336 (403) | 1,249 (1,595) |
+| a row imported | 1,106 (1,308) | 517 (736) | 725 (963) | 8,547 (7,859) |
 
-At one node's size (`-Dshrink=5`), repeats gave 820 to 1,260 for standard, 950 and 1,000 for viral, and 830 and 890 for bot. So the
-differences between those three columns are noise. In the profile of an import, page faults were the largest part. Lineage is 39 bytes an
-event, both stages together. The standard load's rows take 1.3 times their bytes after the preload (2,966 MB), and 3,527 MB
-under load with two epochs retained.
+- The three narrow imports are the same work. They differ by what the machine charged for fresh pages, which is the largest part of an import, and half of a wide restore.
+  A wide restore runs at 3 GB/s when the machine has its pages at hand.
+- The bot's partition takes 55 ms an epoch (97), with its gathering and merging. The benchmark prints 40, which leaves those out, as the estimate of replay time does.
+- Trending takes 643 ns an event (815) at one node's size, over a third of it in the job's own estimate of a sketch.
+- Lineage is 39 bytes an event, both stages together. A checkpoint has 159 bytes a row, and a viewer's model takes 128 that do not compress.
+- The standard load's rows take 1.3 times their bytes after the preload (2,966 MB), and 3,579 MB under load with two epochs retained.
+
+Of an event's time, about a fifth goes on fetching index slots and rows, a fifth on the job's fold and map, a sixth on merging, and a tenth on decoding and hashing.
+
+A point read is nearly all cache misses, one after another. In a cluster, whose network threads wake with cold caches, reads took a third of the engine's time.
+So a read now goes from the partition straight to its index, starts the independent loads before it enters the gate, and fetches all of a row's lines at once:
+1,125 ns against 1,367, side by side. Five misses in a row remain, and only taking reads in batches would overlap those.
 
 ## Trials
 
-At one node's size, side by side, in ns.
+On the first release, at one node's size, side by side, in ns.
 
 | trial | with | without | so |
 | --- | --- | --- | --- |
-| Touching the free slots that a batch's copies will take | 973 | 1,108 | Kept. |
+| Touching the free slots that a batch's copies will take | 973 | 1,108 | Kept, until rows were changed in place. |
 | Batches of 32 records, not 64 | 1,019 | 973 | No difference. |
 | Merging in bursts of 256 KB, not after each batch | 1,054 | 1,036 | Dropped. |
 | The parallel collector, not ZGC | 1,002 | 1,054 | Barriers are not the cost. |
@@ -63,10 +72,7 @@ At one node's size, side by side, in ns.
 
 ## Wrong guesses
 
-- That cache misses would be most of it. Fetching index slots and rows takes about 170 ns, and copying rows 30. The rest is spread thin:
-  combining 175, the fold's field accesses 120, the read task 120, decoding at the owner 50, hashing 40. Varints without loops, and reusing
-  the prefetch's probe, each changed less than the noise. The next thing to try is code generated for each schema, so that
-  field positions are constants.
+- That cache misses would be most of it. In the first release they were a fifth. The rest was spread thin over checks and barriers.
 - That counting readers made unlinking safe. It keeps memory alive, but with an older pin in place, a version is unlinked from the
   middle of its chain, and a reader on its way there got the pinned version instead. The test with concurrent readers caught it. A
   reader now checks that its epoch is still retained after it has its answer.
