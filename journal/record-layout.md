@@ -45,5 +45,5 @@ arrays: a slip in the engine can now corrupt memory where it would have thrown. 
   gain came from `Unsafe` and from [rows changed in place](rows-in-place.md).
 - That the job's field accesses were worth folding to constants. They are a tenth of the time, but taking a third of their instructions away showed nothing.
 - That a method of one line is always inlined. The compiler judges by the profile, and a cluster starts with an import, in which every row is missing. The loop
-  that warms rows looked dead, was compiled with a call for each load, and stayed so: up to 130 ns an event more, in some runs and not in others. It now
+  that warms rows looked dead, was compiled with a call for each load, and stayed so: some 80 ns an event more, in some runs and not in others. It now
   returns early when it has nothing to do, and the varint methods are short enough to be inlined where they were seldom called.

@@ -137,7 +137,8 @@ public final class EngineBenchmark {
 
     /** Rebuilds one node's partitions in a fresh engine. */
     private void recover() {
-        long checkpoint = epoch;
+        // As in a cluster, a later epoch has already changed some of the rows.
+        long checkpoint = epoch - 1;
         Map<Integer, List<byte[]>> chunks = new HashMap<>();
         // Only the last pass counts: the first ones warm up the compiler.
         for (int pass = 0; pass < 4; pass++) {
@@ -148,8 +149,8 @@ public final class EngineBenchmark {
             }
         }
         Map<String, Long> before = Map.copyOf(nanos);
-        List<Rig.Lineage> since = new ArrayList<>();
-        for (int i = 0; i < REPLAYED; i++) {
+        List<Rig.Lineage> since = new ArrayList<>(lineage);
+        for (int i = 1; i < REPLAYED; i++) {
             runEvents(1);
             since.addAll(lineage);
         }

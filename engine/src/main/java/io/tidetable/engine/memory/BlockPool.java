@@ -74,7 +74,7 @@ public final class BlockPool {
             Libc.advise(block & -HUGE_PAGE_BYTES, Math.max(bytes, HUGE_PAGE_BYTES), Libc.DISCARD);
     }
 
-    /** What follows a slab is its {@link Memory#SLACK}, which is never written and so takes no memory. */
+    /** A slab is followed by ample slack, which is never written and so takes no memory. */
     private long newSlab() {
         long slab = Libc.allocate(HUGE_PAGE_BYTES, SLAB_BYTES + HUGE_PAGE_BYTES);
         // A small engine stays on small pages, and so only pays for what it touches.

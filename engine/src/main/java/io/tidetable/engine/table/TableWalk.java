@@ -86,12 +86,14 @@ final class TableWalk {
     /** Warms the first bytes of the next entries' versions. */
     private static void warm(Warmer warmer, VersionedTable table, Longs list, int from, int bytes) {
         int count = Math.min(ProbeBatch.SIZE, list.size() - from);
+        int largest = 1;
         for (int i = 0; i < count; i++) {
             int version = (int) list.get(from + i);
             warmer.set(i, table.heap.address(version));
-            bytes = Math.min(bytes, table.heap.capacity(version));
+            largest = Math.max(largest, table.heap.capacity(version));
         }
-        warmer.load(count, bytes);
+        // The log does not know its versions' sizes. Loading past a row's end stays within its slab's slack.
+        warmer.load(count, Math.min(bytes, largest));
     }
 
     private static long unsignedHash(long version) {
