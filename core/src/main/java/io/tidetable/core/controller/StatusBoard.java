@@ -59,7 +59,7 @@ public final class StatusBoard {
                 .filter(name -> state.member(name) == null)
                 .toList();
         if (!controlLog.problem().isEmpty()) problems.add(controlLog.problem());
-        else if (!lostVoters.isEmpty())
+        else if (!lostVoters.isEmpty() && state.members().size() >= Planner.LEAST_NODES)
             problems.add("the voters " + lostVoters + " are not up, and have not been replaced yet");
         if (partitions.recovering() > 0) problems.add(partitions.recovering() + " partitions are recovering");
         if (partitions.shortOfCopies() > 0)
