@@ -23,6 +23,11 @@ final class Segment {
     long end;
     /** The frames that the index points to. */
     long liveBytes;
+
+    /** Its live bytes when a file was last sealed, and whether they had changed since the time before. */
+    long earlierLiveBytes;
+
+    boolean emptying;
     /** Transfers under way, which keep the file from being reused. */
     int pins;
     /** Holds only what compaction wrote, all of it live. Compacting it again would gain nothing. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Segments {
     private final Folder folder;
     private final String prefix;
-    private final double mostGrowth;
+    private final PieceId.Kind kind;
     private final List<Segment> sealed = new ArrayList<>();
     private final Deque<Segment> spares = new ArrayDeque<>();
     private @Nullable Segment active;
@@ -30,7 +30,7 @@ final class Segments {
     Segments(Folder folder, PieceId.Kind kind) {
         this.folder = folder;
         this.prefix = Segment.prefix(kind);
-        mostGrowth = kind == PieceId.Kind.LINEAGE ? 2.1 : 1.75;
+        this.kind = kind;
     }
 
     /** The files on disk, oldest first and not yet opened. None is appended to again, since its tail may be torn. */
@@ -65,6 +65,10 @@ final class Segments {
         if (active != null && active.pins == 0 && (active.end >= full || largeAndDead)) {
             sealed.add(active);
             active = null;
+            for (Segment segment : sealed) {
+                segment.emptying = segment.liveBytes != segment.earlierLiveBytes;
+                segment.earlierLiveBytes = segment.liveBytes;
+            }
         }
         sealed.removeIf(segment -> segment.liveBytes == 0 && segment.pins == 0 && spares.add(segment));
         long spareBytes = 0;
@@ -86,8 +90,9 @@ final class Segments {
     }
 
     /**
-     * The emptiest file, if sealed files take too many times their live bytes. Lineage dies evenly and settles at twice by
-     * itself, so only what outlives its neighbours is copied.
+     * The emptiest file, if sealed files take over 1.75 times their live bytes. Lineage dies evenly and settles at twice by
+     * itself, and copying its small pieces keeps the disk from the journal. So a lineage file is left alone while it is
+     * still emptying, up to three times.
      */
     @Nullable
     Segment toCompact() {
@@ -95,9 +100,10 @@ final class Segments {
         Segment emptiest = null;
         for (Segment segment : sealed) {
             sealedLiveBytes += segment.liveBytes;
-            if (segment.dense || segment.liveBytes == 0 || fill(segment) > 1 / mostGrowth) continue;
+            if (segment.dense || segment.liveBytes == 0 || fill(segment) > 4.0 / 7) continue;
             if (emptiest == null || fill(segment) < fill(emptiest)) emptiest = segment;
         }
+        double mostGrowth = emptiest != null && emptiest.emptying && kind == PieceId.Kind.LINEAGE ? 3 : 1.75;
         return diskBytes(sealed) > sealedLiveBytes * mostGrowth + fileBytes() ? emptiest : null;
     }
 
