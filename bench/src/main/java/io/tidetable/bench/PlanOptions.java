@@ -31,7 +31,8 @@ public final class PlanOptions {
     @Option(
             names = "--warmup",
             paramLabel = "S",
-            description = "Seconds of load before that. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "Seconds of load before that. From 40 on, its first half climbs to the full rate. Default: ${DEFAULT-VALUE}.")
     private int warmup = 20;
 
     @Option(names = "--seed", description = "Default: a fresh one.")

@@ -54,7 +54,8 @@ public final class GatewayLoad {
         this.targets = targets;
         // Cold gateways that were given the full rate would start the measured part with a backlog.
         schedule = new Schedule(
-                shape.perSecond, COLD_SHARE, 0, shape.warmupSeconds / 2.0, shape.warmupSeconds + shape.seconds);
+                new Schedule.Stretch(shape.perSecond * COLD_SHARE, shape.warmupSeconds / 2.0),
+                new Schedule.Stretch(shape.perSecond, shape.warmupSeconds + shape.seconds));
         total = schedule.total();
         firstMeasured = total - (long) shape.perSecond * shape.seconds;
         windows = Stream.<Histogram>generate(() -> new AtomicHistogram(MOST_MICROS, 2))

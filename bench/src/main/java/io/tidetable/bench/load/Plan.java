@@ -20,6 +20,9 @@ public record Plan(
         int viralMillis,
         boolean faults) {
 
+    /** A warm-up this long climbs to the full rate over its first half, so that cold JVMs leave no backlog behind. */
+    private static final int LEAST_RAMPED_SECONDS = 40;
+
     public record Keys(int viewers, int videos) {
         public Keys {
             require(viewers >= 1 && viewers <= 100_000_000, "viewers must be from 1 to 100,000,000");
@@ -103,7 +106,13 @@ public record Plan(
 
     private Schedule schedule(double perSecond, double factor) {
         double from = Math.min(totalSeconds(), warmupSeconds + (double) burst.atSecond);
-        return new Schedule(perSecond, factor, from, Math.min(totalSeconds(), from + burst.seconds), totalSeconds());
+        double ramp = warmupSeconds >= LEAST_RAMPED_SECONDS ? warmupSeconds / 4.0 : 0;
+        return new Schedule(
+                new Schedule.Stretch(perSecond / 3, ramp),
+                new Schedule.Stretch(perSecond * 2 / 3, 2 * ramp),
+                new Schedule.Stretch(perSecond, from),
+                new Schedule.Stretch(perSecond * factor, Math.min(totalSeconds(), from + burst.seconds)),
+                new Schedule.Stretch(perSecond, totalSeconds()));
     }
 
     private static void require(boolean holds, String rule) {

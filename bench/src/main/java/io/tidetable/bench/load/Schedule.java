@@ -1,23 +1,27 @@
 package io.tidetable.bench.load;
 
-/** An open loop's timetable: evenly spaced items, with one stretch at another rate. Times count from the run's start. */
+import java.util.ArrayList;
+import java.util.List;
+
+/** An open loop's timetable: stretches of evenly spaced items, each at its own rate. Times count from the run's start. */
 public final class Schedule {
-    private final double gapNanos;
-    private final double factor;
-    private final double burstFromNanos;
-    private final double burstToNanos;
-    private final double burstFirstItem;
-    private final double burstEndItem;
+    /** It begins where the one before it ends. */
+    public record Stretch(double perSecond, double untilSecond) {}
+
+    private record Span(double fromNanos, double firstItem, double gapNanos) {}
+
+    private final List<Span> spans = new ArrayList<>();
     private final long total;
 
-    public Schedule(double perSecond, double factor, double burstFromSecond, double burstToSecond, int seconds) {
-        this.gapNanos = 1e9 / perSecond;
-        this.factor = factor;
-        this.burstFromNanos = burstFromSecond * 1e9;
-        this.burstToNanos = burstToSecond * 1e9;
-        this.burstFirstItem = burstFromSecond * perSecond;
-        this.burstEndItem = burstFirstItem + (burstToSecond - burstFromSecond) * perSecond * factor;
-        this.total = Math.round(burstEndItem + (seconds - burstToSecond) * perSecond);
+    public Schedule(Stretch... stretches) {
+        double second = 0;
+        double items = 0;
+        for (Stretch stretch : stretches) {
+            spans.add(new Span(second * 1e9, items, 1e9 / stretch.perSecond));
+            items += (stretch.untilSecond - second) * stretch.perSecond;
+            second = stretch.untilSecond;
+        }
+        total = Math.round(items);
     }
 
     public long total() {
@@ -25,16 +29,18 @@ public final class Schedule {
     }
 
     public long dueNanos(long item) {
-        double at = (double) item;
-        if (at < burstFirstItem) return (long) (at * gapNanos);
-        if (at < burstEndItem) return (long) (burstFromNanos + (at - burstFirstItem) * gapNanos / factor);
-        return (long) (burstToNanos + (at - burstEndItem) * gapNanos);
+        int at = spans.size() - 1;
+        while (at > 0 && spans.get(at).firstItem > (double) item) at--;
+        Span span = spans.get(at);
+        return (long) (span.fromNanos + ((double) item - span.firstItem) * span.gapNanos);
     }
 
     /** How many items are due before that time. */
     public long dueBefore(long nanos) {
-        double at = (double) nanos;
-        double inBurst = Math.clamp(at, burstFromNanos, burstToNanos) - burstFromNanos;
-        return Math.clamp((long) Math.ceil((at + inBurst * (factor - 1)) / gapNanos), 0, total);
+        int at = spans.size() - 1;
+        while (at > 0 && spans.get(at).fromNanos > (double) nanos) at--;
+        Span span = spans.get(at);
+        return Math.clamp(
+                (long) Math.ceil(span.firstItem + ((double) nanos - span.fromNanos) / span.gapNanos), 0, total);
     }
 }
