@@ -53,6 +53,11 @@ abstract class Call<T> implements Exchange {
     /** Whether a late try at that node should be given up for another. */
     abstract boolean leaves(String node);
 
+    /** Whether its node will hold it too, for a group commit. */
+    boolean waitsAtNode() {
+        return false;
+    }
+
     Links.Lane lane() {
         return Links.Lane.POINT;
     }

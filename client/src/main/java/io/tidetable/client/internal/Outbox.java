@@ -32,6 +32,9 @@ final class Outbox {
     private double callsPerStep;
     private int drained;
 
+    /** For so many more steps, calls are held for just one, since some of them wait again at their node. */
+    private int briefSteps;
+
     /** @param nodes over how many nodes the calls are spread */
     Outbox(EventLoop loop, Packets packets, Duration gather, IntSupplier nodes) {
         this.loop = loop;
@@ -59,7 +62,10 @@ final class Outbox {
         if (calls.isEmpty()) return;
         long now = System.nanoTime();
         drainedNanos = now;
-        for (Call<?> call; (call = calls.poll()) != null; drained++) call.attempt(now);
+        for (Call<?> call; (call = calls.poll()) != null; drained++) {
+            if (call.waitsAtNode()) briefSteps = STEPS;
+            call.attempt(now);
+        }
     }
 
     private boolean quiet(long now) {
@@ -82,7 +88,9 @@ final class Outbox {
         callsPerStep += (drained - callsPerStep) / 16;
         boolean ended = quiet(System.nanoTime());
         boolean companyLikely = callsPerStep * STEPS >= nodes.getAsInt();
-        packets.sendHeldFor(companyLikely && !ended ? STEPS - 1 : 0);
+        int most = briefSteps > 0 ? 1 : STEPS - 1;
+        briefSteps = Math.max(0, briefSteps - 1);
+        packets.sendHeldFor(companyLikely && !ended ? most : 0);
         if (!ended) {
             stepLater();
             return;

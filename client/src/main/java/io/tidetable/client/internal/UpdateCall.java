@@ -55,6 +55,11 @@ abstract class UpdateCall extends RowCall<Saved> {
     }
 
     @Override
+    final boolean waitsAtNode() {
+        return true;
+    }
+
+    @Override
     public final Request request(long id) {
         Update.Identity same = Objects.requireNonNull(identity);
         byte[] body = RowUpdate.CODEC.encode(Objects.requireNonNull(resolved));
