@@ -30,6 +30,9 @@ final class Admissions {
     /** A disk that finishes nothing for this many stall limits is not merely overloaded. */
     private static final int HUNG_STALLS = 5;
 
+    /** Where all disks are slow, it must also have waited this many times as long as most do. */
+    private static final int HUNG_SYNCS = 12;
+
     private final Office office;
     private final ClusterState state;
     private final Roster roster;
@@ -161,11 +164,12 @@ final class Admissions {
         List<Peer> stalledDisks = new ArrayList<>(0);
         List<Peer> hungDisks = new ArrayList<>(0);
         var heartbeats = roster.heartbeatsSince(since);
+        double hungNanos = Math.max(
+                (double) (HUNG_STALLS * office.tuning().stallAfter().toNanos()),
+                HUNG_SYNCS * (double) Sidelines.usualSyncNanos(heartbeats.values()));
         heartbeats.forEach((peer, heartbeat) -> {
             if (heartbeat.diskStalled()) stalledDisks.add(peer);
-            if (heartbeat.diskStalled()
-                    && heartbeat.disk().waitingNanos()
-                            > HUNG_STALLS * office.tuning().stallAfter().toNanos()) hungDisks.add(peer);
+            if (heartbeat.diskStalled() && heartbeat.disk().waitingNanos() > hungNanos) hungDisks.add(peer);
             for (Peer other : heartbeat.stalled()) {
                 if (!state.isMember(other)) continue;
                 blame.merge(peer, 2, Integer::sum);

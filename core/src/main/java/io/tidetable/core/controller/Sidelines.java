@@ -9,6 +9,7 @@ import io.tidetable.core.state.Trio;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * fit -> sidelined   its tasks are late, or its disk is slow, stalled or full
- * sidelined -> fit   its probation is over, and its trial writes are all quick
+ * sidelined -> fit   its probation is over, and its trial writes have long been quick
  * </pre>
  */
 final class Sidelines {
@@ -46,6 +47,9 @@ final class Sidelines {
     private final Probation lateProbation = new Probation(LATE_PROBATION);
     private final Probation diskProbation;
     private final Set<String> pending = new TreeSet<>();
+    /** When each node's trial writes last looked slow. */
+    private final Map<String, Long> slowNanos = new HashMap<>();
+
     private long sidelinedNanos;
 
     Sidelines(Office office, Roster roster) {
@@ -92,16 +96,23 @@ final class Sidelines {
         heartbeats.forEach((peer, heartbeat) -> {
             ToController.Disk disk = heartbeat.disk();
             String node = peer.name();
+            if (disk.worstSyncNanos() > limit) slowNanos.put(node, office.now());
             if (disk.full()) {
                 diskFailed(node);
             } else if (!state.sidelined().contains(node)) {
                 if (disk.bestSyncNanos() > limit && canSpareOne()) sideline(node, diskProbation, "its disk is slow");
-            } else if (disk.worstSyncNanos() <= limit && served(node)) {
+            } else if (longQuick(node) && served(node)) {
                 LOG.info("{} may take partitions again", node);
                 decisions.add(new Decision.Sideline(node, false));
             }
         });
         return decisions;
+    }
+
+    /** A slow disk has a few quick syncs in a row now and then. */
+    private boolean longQuick(String node) {
+        return office.now() - slowNanos.getOrDefault(node, Lease.never(office.now()))
+                > 2 * office.tuning().stallAfter().toNanos();
     }
 
     /** A new controller does not know the sentences, and takes each for a first one. */
@@ -111,14 +122,18 @@ final class Sidelines {
                 && !diskProbation.holds(node, office.now());
     }
 
-    /** Disks do not all slow down at one instant, so the others count with their worst. */
     private static long slowSyncNanos(Collection<ToController.Heartbeat> heartbeats) {
+        long usual = Math.min(usualSyncNanos(heartbeats), Long.MAX_VALUE / SLOWER_THAN_MOST);
+        return Math.max(SLOW_SYNC_NANOS, SLOWER_THAN_MOST * usual);
+    }
+
+    /** Disks do not all slow down at one instant, so each counts with its worst. */
+    static long usualSyncNanos(Collection<ToController.Heartbeat> heartbeats) {
         long[] worst = heartbeats.stream()
                 .mapToLong(heartbeat -> heartbeat.disk().worstSyncNanos())
                 .sorted()
                 .toArray();
-        long usual = worst.length == 0 ? 0 : worst[worst.length / 2];
-        return Math.max(SLOW_SYNC_NANOS, SLOWER_THAN_MOST * Math.min(usual, Long.MAX_VALUE / SLOWER_THAN_MOST));
+        return worst.length == 0 ? 0 : worst[worst.length / 2];
     }
 
     /** The decisions that sideline nodes. What it returns must be proposed at once. */
