@@ -68,7 +68,7 @@ final class Incarnation implements AutoCloseable {
         this.host = host;
         this.storage = storage;
         self = new Peer(config.id(), host.randomLong() | 1, config.advertised().toString());
-        workers = new WorkerPool(host, threads.workers(), threads.workerPriority());
+        workers = new WorkerPool(host, threads.workers(), threads.steadyWorkers(), threads.workerPriority());
         links = new TcpLinks(
                 self,
                 around.trust,

@@ -33,8 +33,12 @@ public record ServerConfig(
         ClientLimits clients,
         Protocol protocol) {
 
-    /** @param network the threads that serve clients, and as many again for the gateway and for bulk traffic between nodes */
-    public record Threads(int workers, WorkerPriority workerPriority, int network, Duration gatewayRound) {}
+    /**
+     * @param steadyWorkers how many workers run while they keep up
+     * @param network the threads that serve clients, and as many again for the gateway and for bulk traffic between nodes
+     */
+    public record Threads(
+            int workers, int steadyWorkers, WorkerPriority workerPriority, int network, Duration gatewayRound) {}
 
     /** What {@link NodeConfig} needs, apart from the incarnation. */
     public record Protocol(

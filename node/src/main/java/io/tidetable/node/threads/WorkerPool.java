@@ -9,6 +9,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -18,34 +20,50 @@ import org.jspecify.annotations.Nullable;
  * An incarnation's workers. They run at a low priority, so any of them may be off its core for long: nothing here takes
  * a lock that the protocol thread would have to wait for. The protocol bounds how much work it hands over.
  *
+ * <p>While they keep up, only a few of them work. Some cores then stay free of workers, and Linux moves one there when a
+ * busy thread takes its own; with every core taken it can wait for 100 ms, and hold up the epoch or a pause of the JVM.
+ * The spare ones join for a recovery, and when work has waited long.
+ *
  * <p>A thread without privileges cannot raise its priority again, so a second crew at normal priority takes the work
  * while the first starves.
  */
 public final class WorkerPool implements Workers {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long WATCH_NANOS = PATIENCE_NANOS / 4;
+
+    private record Task(Runnable work, long queuedNanos) {}
+
     private final ProtocolThread host;
     private final int count;
-    private final List<Queue<Runnable>> queues = Stream.<Queue<Runnable>>generate(ConcurrentLinkedQueue::new)
+    private final List<Queue<Task>> queues = Stream.<Queue<Task>>generate(ConcurrentLinkedQueue::new)
             .limit(Urgency.values().length)
             .toList();
     /** Between them the two have a permit for each waiting task. */
     private final Semaphore forYielding = new Semaphore(0);
 
     private final Semaphore forRelief = new Semaphore(0);
+    private final Semaphore forSpares = new Semaphore(0);
+    private final AtomicBoolean watching = new AtomicBoolean();
+    private final int spares;
     private final Starvation starvation;
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean stopped;
 
-    public WorkerPool(ProtocolThread host, int count, WorkerPriority priority) {
+    /** @param steady how many of them work while they keep up */
+    public WorkerPool(ProtocolThread host, int count, int steady, WorkerPriority priority) {
         this.host = host;
         this.count = count;
+        spares = Math.max(0, count - steady);
         starvation = new Starvation(System::nanoTime, priority.headroom());
         Thread.Builder yielding = Thread.ofPlatform().name("worker-", 1).daemon();
         Thread.Builder relief = Thread.ofPlatform().name("relief-", 1).daemon();
         for (int i = 0; i < count; i++) {
-            threads.add(yielding.unstarted(() -> work(priority, forYielding, this::runWatched)));
-            threads.add(relief.unstarted(() -> work(WorkerPriority.NORMAL, forRelief, Runnable::run)));
+            Runnable turn = i < steady ? forYielding::acquireUninterruptibly : this::awaitAsSpare;
+            threads.add(yielding.unstarted(() -> work(priority, turn, this::runWatched)));
+            threads.add(relief.unstarted(
+                    () -> work(WorkerPriority.NORMAL, forRelief::acquireUninterruptibly, Runnable::run)));
         }
         threads.forEach(Thread::start);
     }
@@ -57,11 +75,38 @@ public final class WorkerPool implements Workers {
 
     @Override
     public <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then) {
-        queues.get(urgency.ordinal()).add(() -> {
+        Runnable task = () -> {
             T result = work.get();
             host.execute(() -> then.accept(result));
-        });
+        };
+        queues.get(urgency.ordinal()).add(new Task(task, System.nanoTime()));
         (starvation.needsRelief() ? forRelief : forYielding).release();
+        // An epoch's round is one task for each worker, so more than that is a recovery.
+        if (urgency == Urgency.BARRIER && queues.getFirst().size() > count) callSpares();
+        watchLater();
+    }
+
+    private void watchLater() {
+        if (spares > 0 && watching.compareAndSet(false, true)) host.after(WATCH_NANOS, this::watch);
+    }
+
+    private void watch() {
+        watching.set(false);
+        for (Queue<Task> queue : queues) {
+            Task oldest = queue.peek();
+            if (oldest == null) continue;
+            if (System.nanoTime() - oldest.queuedNanos > PATIENCE_NANOS) callSpares();
+            watchLater();
+        }
+    }
+
+    private void callSpares() {
+        forSpares.release(Math.max(0, spares - forSpares.availablePermits()));
+    }
+
+    /** A spare goes on for as long as it finds work waiting. */
+    private void awaitAsSpare() {
+        while (!stopped && !forYielding.tryAcquire()) forSpares.acquireUninterruptibly();
     }
 
     @Override
@@ -83,14 +128,15 @@ public final class WorkerPool implements Workers {
         threads.forEach(Thread::interrupt);
         forYielding.release(count);
         forRelief.release(count);
+        forSpares.release(count);
         return CompletableFuture.runAsync(this::join, Thread::startVirtualThread);
     }
 
-    private void work(WorkerPriority priority, Semaphore permits, Consumer<Runnable> runner) {
+    private void work(WorkerPriority priority, Runnable awaitTurn, Consumer<Runnable> runner) {
         try {
             priority.applyToThisThread();
             while (!stopped) {
-                permits.acquireUninterruptibly();
+                awaitTurn.run();
                 Thread.interrupted(); // user code may have left the flag set
                 Runnable task = mostUrgent();
                 if (task != null) runner.accept(task);
@@ -98,7 +144,8 @@ public final class WorkerPool implements Workers {
         } catch (Throwable e) {
             host.fail(e);
         } finally {
-            permits.release(); // another worker may have moved the permits that were to end the rest
+            // Another worker may have moved the permits that were to end the rest.
+            if (stopped) forYielding.release();
         }
     }
 
@@ -113,9 +160,9 @@ public final class WorkerPool implements Workers {
     /** A pass can miss: others may take what was ahead while new work arrives behind. */
     private @Nullable Runnable mostUrgent() {
         while (!stopped && !host.ending().isDone())
-            for (Queue<Runnable> queue : queues) {
-                Runnable task = queue.poll();
-                if (task != null) return task;
+            for (Queue<Task> queue : queues) {
+                Task task = queue.poll();
+                if (task != null) return task.work;
             }
         return null;
     }

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.condition.OS;
 @Timeout(30)
 class WorkerPoolTest {
     private final ProtocolThread host = new ProtocolThread(_ -> {});
-    private final WorkerPool pool = new WorkerPool(host, 1, WorkerPriority.LOW);
+    private final WorkerPool pool = new WorkerPool(host, 1, 1, WorkerPriority.LOW);
     private final CompletableFuture<Void> release = new CompletableFuture<>();
 
     @AfterEach
@@ -98,6 +98,17 @@ class WorkerPoolTest {
         pool.run(Urgency.BARRIER, offTheCore, _ -> {});
         pool.run(Urgency.BARRIER, () -> Thread.currentThread().getName(), next::complete);
         assertThat(next.join()).startsWith("relief");
+    }
+
+    @Test
+    void aSpareWorkerTakesWhatWaitsBehindAHungOne() {
+        WorkerPool withSpare = new WorkerPool(host, 2, 1, WorkerPriority.LOW);
+        CompletableFuture<Boolean> next = new CompletableFuture<>();
+        withSpare.run(Urgency.BARRIER, release::join, _ -> {});
+        withSpare.run(Urgency.BACKGROUND, release::isDone, next::complete);
+        assertThat(next.join()).isFalse();
+        release.complete(null);
+        withSpare.stop().join();
     }
 
     private void occupy() {
