@@ -15,13 +15,13 @@ import java.util.Map;
 /** One node's lineage for one epoch. It is put together on a worker, since updates would wait for the protocol thread. */
 record EpochLineage(CommittedEpoch epoch, int jobVersion, Map<Integer, List<LogEntry>> updates) {
     /** Each piece takes a read of its own, which under light load is most of a replay. */
-    private static final long PIECE_NANOS = 50_000;
+    private static final long PIECE_NANOS = 30_000;
 
-    /** A partition that the epoch changed, as it stood before. */
-    record Change(Replica replica, long term, long head, EpochRun.Outcome outcome) {}
+    /** A partition that the epoch changed, as it stood before, and how many of its inputs have gone ahead as parts. */
+    record Change(Replica replica, long term, long head, int earlyParts, EpochRun.Outcome outcome) {}
 
     /** @param busyNanos what replaying it is likely to take */
-    record Written(Replica replica, Piece piece, RequestLedger.Applied updates, long busyNanos) {}
+    record Written(Replica replica, Piece piece, RequestLedger.Applied updates, long busyNanos, long bytes) {}
 
     List<Written> write(List<Change> changes) {
         double nanosPerRecord = nanosPerRecord(changes);
@@ -30,14 +30,22 @@ record EpochLineage(CommittedEpoch epoch, int jobVersion, Map<Integer, List<LogE
             EpochRun.Outcome outcome = change.outcome;
             List<LogEntry> applied = updates.getOrDefault(outcome.partition(), List.of());
             var id = new PieceId(
-                    outcome.partition(), change.term, PieceId.Kind.LINEAGE, change.head, epoch.epoch(), 0, true);
+                    outcome.partition(),
+                    change.term,
+                    PieceId.Kind.LINEAGE,
+                    change.head,
+                    epoch.epoch(),
+                    change.earlyParts,
+                    true);
             Piece piece = new Lineage(jobVersion, epoch.timeMillis(), applied, outcome.digests())
-                    .toPiece(id, outcome.inputs());
-            written.add(new Written(
-                    change.replica,
-                    piece,
-                    RequestLedger.Applied.of(applied),
-                    PIECE_NANOS + (long) (nanosPerRecord * (outcome.records() + 1))));
+                    .toPiece(
+                            id,
+                            outcome.inputs()
+                                    .subList(change.earlyParts, outcome.inputs().size()));
+            long bytes = piece.bytes()
+                    + (change.earlyParts == 0 ? 0 : outcome.inputs().getFirst().length);
+            long busyNanos = (1 + change.earlyParts) * PIECE_NANOS + (long) (nanosPerRecord * (outcome.records() + 1));
+            written.add(new Written(change.replica, piece, RequestLedger.Applied.of(applied), busyNanos, bytes));
         }
         return written;
     }

@@ -44,6 +44,7 @@ public final class Runner {
         final List<Replica> replicas;
         final Map<Integer, List<LogEntry>> updates;
         final EpochRun work;
+        final EarlyLineage early;
         final List<Runnable> onCommit = new ArrayList<>();
         int round;
         boolean running;
@@ -55,7 +56,8 @@ public final class Runner {
                 int rounds,
                 List<Replica> replicas,
                 Map<Integer, List<LogEntry>> updates,
-                EpochRun work) {
+                EpochRun work,
+                EarlyLineage early) {
             generation = state.generation();
             jobVersion = state.job().number();
             owners = state.layout().owners();
@@ -64,6 +66,8 @@ public final class Runner {
             this.replicas = replicas;
             this.updates = updates;
             this.work = work;
+            this.early = early;
+            work.listen(early);
         }
 
         long epoch() {
@@ -190,7 +194,8 @@ public final class Runner {
                 program.rounds(),
                 owned,
                 cut,
-                program.begin(epoch, open.epoch().timeMillis(), tasks, layout.routing(), context.workers()));
+                program.begin(epoch, open.epoch().timeMillis(), tasks, layout.routing(), context.workers()),
+                new EarlyLineage(context, keeper, epoch));
     }
 
     private void ran(Run current, List<byte[]> output) {
@@ -218,7 +223,11 @@ public final class Runner {
             int partition = outcome.partition();
             Replica replica = Objects.requireNonNull(replicas.serving(partition));
             changes.add(new EpochLineage.Change(
-                    replica, state.placement(partition).assigned().term(), replica.head(), outcome));
+                    replica,
+                    state.placement(partition).assigned().term(),
+                    replica.head(),
+                    current.early.sent(partition) ? 1 : 0,
+                    outcome));
             touched.add(new ToController.Touched(partition, outcome.records()));
         }
         long updateCount =
@@ -236,15 +245,12 @@ public final class Runner {
         for (EpochLineage.Written one : written) {
             pieces.add(one.piece());
             current.onCommit.add(() -> one.replica()
-                    .committed(
-                            current.epoch(),
-                            one.updates(),
-                            one.busyNanos(),
-                            one.piece().bytes(),
-                            context.now()));
+                    .committed(current.epoch(), one.updates(), one.busyNanos(), one.bytes(), context.now()));
         }
-        keeper.replicate(pieces, () -> {
-            if (!current.aborting) context.tellController(prepared);
-        });
+        keeper.replicate(
+                pieces,
+                () -> current.early.whenSynced(() -> {
+                    if (!current.aborting) context.tellController(prepared);
+                }));
     }
 }

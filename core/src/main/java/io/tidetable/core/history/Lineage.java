@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * What it takes to run one partition's task of one epoch again, apart from its shuffled input. It is the first section
- * of a lineage piece, and the inputs are the rest. It holds the epoch's updates, so the update log can forget them.
+ * of the last part of a lineage, and the inputs are all other sections, in order. It holds the epoch's updates, so the update log can forget them.
  */
 public record Lineage(int jobVersion, long timeMillis, List<LogEntry> updates, List<Long> digests) {
     private static final Codec<Lineage> CODEC = Codec.of(Lineage.class);
@@ -26,6 +26,7 @@ public record Lineage(int jobVersion, long timeMillis, List<LogEntry> updates, L
     }
 
     static List<byte[]> inputs(Piece piece) {
-        return piece.sections().subList(1, piece.sections().size());
+        return piece.sections()
+                .subList(piece.id().last() ? 1 : 0, piece.sections().size());
     }
 }

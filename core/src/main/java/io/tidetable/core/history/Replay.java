@@ -6,14 +6,34 @@ import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.PieceId;
 import io.tidetable.core.port.Program;
 import io.tidetable.wire.Catalog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Applies pieces to a replica that nobody else is using. It runs on a worker. */
-record Replay(Replica replica, Catalog catalog, Map<Integer, Program> programs, Host host) {
+/** Applies pieces, in the order of their chain, to a replica that nobody else is using. It runs on one worker at a time. */
+final class Replay {
     /** @param divergence where a digest first differed, or empty */
     record Outcome(long busyNanos, long lineageBytes, String divergence) {}
+
+    private final Replica replica;
+    private final Catalog catalog;
+    private final Map<Integer, Program> programs;
+    private final Host host;
+
+    /** From the parts of an epoch's lineage that have come so far. */
+    private final List<byte[]> inputs = new ArrayList<>();
+
+    Replay(Replica replica, Catalog catalog, Map<Integer, Program> programs, Host host) {
+        this.replica = replica;
+        this.catalog = catalog;
+        this.programs = programs;
+        this.host = host;
+    }
+
+    Replica replica() {
+        return replica;
+    }
 
     Outcome apply(List<Piece> pieces) {
         long busyNanos = 0;
@@ -24,11 +44,14 @@ record Replay(Replica replica, Catalog catalog, Map<Integer, Program> programs, 
                 CheckpointWriter.restore(piece, replica, catalog);
                 continue;
             }
+            lineageBytes += piece.bytes();
+            inputs.addAll(Lineage.inputs(piece));
+            if (!piece.id().last()) continue;
             long start = host.nanos();
             String differs = runAgain(piece);
             if (divergence.isEmpty()) divergence = differs;
             busyNanos += host.nanos() - start;
-            lineageBytes += piece.bytes();
+            inputs.clear();
         }
         return new Outcome(busyNanos, lineageBytes, divergence);
     }
@@ -40,7 +63,7 @@ record Replay(Replica replica, Catalog catalog, Map<Integer, Program> programs, 
         Program program = Objects.requireNonNull(programs.get(lineage.jobVersion()));
         var task = new Program.Task(
                 replica.rows, lineage.updates().stream().map(LogEntry::body).toList());
-        List<Long> digests = program.replay(epoch, lineage.timeMillis(), task, Lineage.inputs(piece));
+        List<Long> digests = program.replay(epoch, lineage.timeMillis(), task, inputs);
         replica.ledger.add(RequestLedger.Applied.of(lineage.updates()));
         replica.ledger.expire(epoch);
         for (int table = 0; table < lineage.digests().size(); table++) {

@@ -17,6 +17,14 @@ public interface EpochRun {
     /** @param outcomes for each partition that had an update or a record; the others did not change */
     record Result(List<Outcome> outcomes, long deadLetters, List<Status.HotKey> hotKeys) {}
 
+    interface InputListener {
+        /** On a worker, before the round's own callback: the first of the partition's {@link Outcome#inputs}. */
+        void ran(int partition, byte[] input);
+    }
+
+    /** Before the first round. */
+    void listen(InputListener listener);
+
     /**
      * Runs the next round. The first round's blocks come from {@link Program#route}, in the order that their records must
      * be folded. Later rounds get one block from each node, in routing order.

@@ -25,6 +25,7 @@ final class RunningEpoch implements EpochRun {
     private final Workers workers;
     private final HotKeys hotKeys;
     private final List<Runnable> waitingForAbort = new ArrayList<>();
+    private InputListener listener = (_, _) -> {};
     private int rounds;
     private int running;
     private volatile boolean aborted;
@@ -37,6 +38,11 @@ final class RunningEpoch implements EpochRun {
         this.workers = workers;
         slices = Slices.of(tasks, workers.count());
         hotKeys = new HotKeys(program.plan.tables().size());
+    }
+
+    @Override
+    public void listen(InputListener listener) {
+        this.listener = listener;
     }
 
     @Override
@@ -110,6 +116,7 @@ final class RunningEpoch implements EpochRun {
             task.inputs.add(lane.folder.run(task, round, input));
         });
         task.busyNanos += System.nanoTime() - start;
+        if (round == 0 && task.records > 0) listener.ran(task.partition.partition(), task.inputs.getFirst());
     }
 
     /** One block for each node, out of every worker's segments. */

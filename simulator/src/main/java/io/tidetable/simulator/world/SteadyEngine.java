@@ -94,6 +94,11 @@ final class SteadyEngine implements Engine {
 
     private record SteadyRun(EpochRun real) implements EpochRun {
         @Override
+        public void listen(InputListener listener) {
+            real.listen(listener);
+        }
+
+        @Override
         public void round(List<byte[]> blocks, Consumer<List<byte[]>> then) {
             real.round(blocks, then);
         }
