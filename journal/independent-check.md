@@ -9,7 +9,7 @@ It ran on one shared machine through `faults/run`, and on seven two-core virtual
 The load is light: about 700 events, 120 updates and 150 reads a second on 206 rows. Checkpoints came every 1 to 20 s, so
 that faults hit them. No disk was harmed until every node's status showed three copies again, and never more than two at once.
 
-## Result
+## The first round
 
 **No violation of P1 to P7 in 577 faults, 263 of them on separate machines.** Every run recovered by itself. On the machines
 that covers 934,605 events, 169,943 updates and 220,095 reads. The last commit checked is `2994dd3`, with 160 of the faults.
@@ -77,11 +77,44 @@ None is a wrong answer.
   and the run missed its two-minute limit for recovery, with no wrong answer. On two free cores it passed in 125 s. That fault was
   then left out of CI, which was wrong, and it is back. CI's run does without the optimising compiler.
 
+## The second round: Kafka, jobs, expiry and restore
+
+The first round left out half of what the documents promise. Fitting Kafka, two jars and expiry into the Tidewater model would have
+meant finding every record's epoch. Instead a probe job keeps a ledger in which each stream has its own accounts and a row that counts its
+entries, so each read can be judged alone. What Kafka holds is taken from a plain consumer, not from what the producer sent.
+`faults/test_probe.py` doctors a record for each new check.
+
+All of these runs were on one crowded machine, and three were in network namespaces with TLS and real partitions. They are few and short.
+[The fixes](independent-check-fixes.md) have a page of their own.
+
+| finding | found at | state |
+| --- | --- | --- |
+| After a restart of all with one voter gone, `status` and `retire` were both refused, so the cluster never came back. | `00944c4` | Mended in `9c6c803`, and seen to work. |
+| `accept-replay` did not free a planned move whose warm-up had replayed to another digest. Status stayed unhealthy. | `00944c4` | Changed in `ed00c36`, and not seen since. |
+| **A dead letter was lost.** Epochs start again after a restore, so a new letter took a restored one's key. | `35ad681` | Changed in `f3dd16f`, and not seen since. |
+| **P6 was broken with Kafka.** Just after the nodes changed, reads up to 18 s behind the topic were not marked stale. | `35ad681` | Changed in `917cce9`, and not seen since. |
+| Code that hung on the controller's only worker kept any mended jar from being deployed. | `f3dd16f` | Changed in `4f52930`. Hangs were freed since, but none is known to have hit the controller. |
+| **P1, as it was worded.** Status showed full copies while two control seats were still those of retired machines. One more lost disk then stopped the cluster for good. | `9c6c803` | Changed in `275bb50`. Three retirements, each followed by harmed disks, passed since. |
+
+Between them, two later runs passed every drill, a restore and the loss of three machines: 11 faults on seven nodes in namespaces
+(`ea3f76a`), and 13 on five processes (`284a349`).
+
+Two runs on four cores shared with other work missed the limit for recovery, with no wrong answer. In one, nodes kept expelling one
+another for four minutes (`b21106d`); the cause was not shown. In the other, faults came faster than nodes could restart (`76a8dde`).
+
+Two checks were changed after they had failed a run:
+
+- The words by which status names a loss had been guessed before any was seen. Status did name the partition and its machines.
+- With faults on a timetable, a drill's two minutes ran while faults still struck. They now count from the last fault.
+
 ## What this does not show
 
 - **The store's own fsyncs.** These power cuts drop unsynced buffered writes, which tests the control log and file metadata. They keep direct
-  writes and tear no block, and the store writes directly. Only the simulator's `write-without-fsync` mutant covers that.
+  writes and tear no block, and the store writes directly. Only the simulator's `write-without-fsync` mutant covers that, until a
+  run with `disk-io = buffered`.
 - **A prompt refusal under P7.** Of 373 tries through cut-off machines none was acknowledged, but most timed out in the client or found
   the node down. Eight got 503 and eight 504, since the HTTP port tries for 5 s first.
-- Full load, large state, three lost machines, another cluster's disk, memory at its limit, bad user code, Kafka, job changes,
-  expiry, restore, updates through the Redis protocol, and the Java client's own API.
+- The second round's checks on separate machines, or with a power cut.
+- Full load and large state. The Java client is checked only through `bench`.
+- Resending dead letters, closing streams, Kafka partitions that are added or expire, a throw in a later stage, and expiry after a restore.
+- Three machines lost while writers still run.

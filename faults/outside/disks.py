@@ -27,7 +27,8 @@ def harm(folder, kind, random):
     if kind == "old":
         swap_in(folder, old_copy(folder))
         return folder.name
-    file = random.choice(sorted(path for path in folder.rglob("*") if path.is_file() and path.stat().st_size))
+    files = (path for path in folder.rglob("*") if path.is_file() and path.stat().st_size and not path.name.endswith("lock"))
+    file = random.choice(sorted(files))
     # Files are padded with zeros, where damage would test nothing.
     content = file.read_bytes()
     at = random.randrange(max(1, len(content.rstrip(b"\0"))))
