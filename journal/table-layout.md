@@ -28,24 +28,24 @@ Apart from the first, these were reasoned, not measured against each other. [rec
 `EngineBenchmark LOAD`, in the engine's tests, with `-Depochs=20` and ZGC. It counts one thread's processor time, without the
 collector's. The thread plays five nodes: 4,096 partitions, and 1,000,000 events and 25,000 updates an epoch. Wide ran at one node's size
 (`-Dshrink=5 -Depochs=40`), with 200,000 viewers. The machine was an AMD EPYC virtual machine at 2.6 GHz whose 32 processors had a load average
-of 50 to 80. Each figure is one run, and **runs vary by a tenth**, so the first release ran at the same time and stands in brackets. The one-core
+of 45 to 60. Each figure is one run, and **runs vary by a tenth**, so the first release ran at the same time and stands in brackets. The one-core
 yardstick, with a compiled-in job and no updates, shuffle or growth, took 268 ns an event.
 
 | ns | standard | viral | bot | wide |
 | --- | --- | --- | --- | --- |
-| an event, in all | 445 (691) | 409 (668) | 402 (648) | 1,082 (1,448) |
-| of which the read task | 53 (89) | 51 (91) | 50 (89) | 48 (92) |
-| updates, stage 1 and combining | 328 (511) | 308 (503) | 289 (469) | 913 (1,178) |
-| stage 2 | 63 (91) | 49 (73) | 62 (90) | 107 (165) |
-| an event replayed | 208 (324) | 208 (325) | 177 (253) | 344 (456) |
-| a point read | 554 (703) | 673 (730) | 461 (616) | 912 (1,094) |
-| a row checkpointed | 133 (223) | 135 (224) | 135 (220) | 547 (758) |
-| a row restored | 338 (426) | 350 (420) | 336 (403) | 1,249 (1,595) |
-| a row imported | 1,106 (1,308) | 517 (736) | 725 (963) | 8,547 (7,859) |
+| an event, in all | 436 (672) | 412 (733) | 421 (648) | 1,115 (1,466) |
+| of which the read task | 49 (89) | 51 (98) | 51 (89) | 52 (92) |
+| updates, stage 1 and combining | 324 (493) | 309 (552) | 306 (468) | 936 (1,198) |
+| stage 2 | 62 (89) | 50 (82) | 62 (90) | 112 (163) |
+| an event replayed | 210 (332) | 208 (361) | 168 (256) | 416 (480) |
+| a point read | 563 (819) | 583 (1,099) | 533 (730) | 938 (1,035) |
+| a row checkpointed | 149 (233) | 147 (244) | 147 (232) | 566 (823) |
+| a row restored | 398 (480) | 334 (431) | 346 (410) | 1,267 (1,675) |
+| a row imported | 1,071 (1,234) | 612 (792) | 723 (965) | 3,455 (3,333) |
 
 - The three narrow imports are the same work. They differ by what the machine charged for fresh pages, which is the largest part of an import, and half of a wide restore.
   A wide restore runs at 3 GB/s when the machine has its pages at hand.
-- The bot's partition takes 55 ms an epoch (97), with its gathering and merging. The benchmark prints 40, which leaves those out, as the estimate of replay time does.
+- The bot's partition takes 55 ms an epoch (97), with its gathering and merging. The benchmark prints 42, which leaves those out, as the estimate of replay time does.
 - Trending takes 643 ns an event (815) at one node's size, over a third of it in the job's own estimate of a sketch.
 - Lineage is 39 bytes an event, both stages together. A checkpoint has 159 bytes a row, and a viewer's model takes 128 that do not compress.
 - The standard load's rows take 1.3 times their bytes after the preload (2,966 MB), and 3,579 MB under load with two epochs retained.
@@ -73,6 +73,8 @@ On the first release, at one node's size, side by side, in ns.
 ## Wrong guesses
 
 - That cache misses would be most of it. In the first release they were a fifth. The rest was spread thin over checks and barriers.
+- That the benchmark's checkpoints were like a cluster's. No epoch had followed them, so they met no saved version, one of which spoilt a whole batch's
+  fetching ahead: 217 ns a row, against 151 once mended. A cluster's profile showed it.
 - That counting readers made unlinking safe. It keeps memory alive, but with an older pin in place, a version is unlinked from the
   middle of its chain, and a reader on its way there got the pinned version instead. The test with concurrent readers caught it. A
   reader now checks that its epoch is still retained after it has its answer.
