@@ -9,8 +9,11 @@ import java.util.List;
 sealed interface JournalRecord {
     Codec<JournalRecord> CODEC = Codec.of(JournalRecord.class);
 
-    /** New segments, or in a snapshot all of them. */
+    /** New segments. */
     record Segments(List<Tail> tails) implements JournalRecord {}
 
     record Entries(List<ToLog.Appended> entries) implements JournalRecord {}
+
+    /** A snapshot: encoded records that stand for all before them. */
+    record Summary(List<byte[]> records) implements JournalRecord {}
 }

@@ -78,6 +78,8 @@ public final class LogCopies {
         switch (record) {
             case JournalRecord.Segments(List<Tail> tails) ->
                 tails.forEach(tail -> segments.put(new SegmentId(tail.partition(), tail.term()), new Segment(tail)));
+            case JournalRecord.Summary(List<byte[]> records) ->
+                records.forEach(part -> take(JournalRecord.CODEC.decode(part)));
             case JournalRecord.Entries(List<ToLog.Appended> entries) -> {
                 for (ToLog.Appended appended : entries) {
                     Objects.requireNonNull(
@@ -178,14 +180,16 @@ public final class LogCopies {
         unsorted.removeIf(append -> append.newestStamp() <= committed);
         if (!journal.wantsSnapshot() || state.spares(context.self().name())) return;
         // Just after a commit the tails are at their shortest.
-        sort();
         for (Segment segment : segments.values()) {
             while (!segment.entries.isEmpty() && segment.entries.getFirst().stamp() <= committed)
                 segment.entries.removeFirst();
         }
-        gate.snapshot(JournalRecord.CODEC.encode(new JournalRecord.Segments(segments.entrySet().stream()
+        List<byte[]> records = new ArrayList<>();
+        records.add(JournalRecord.CODEC.encode(new JournalRecord.Segments(segments.entrySet().stream()
                 .map(e -> e.getValue().tail(e.getKey()))
                 .toList())));
+        unsorted.forEach(append -> records.add(append.record()));
+        gate.snapshot(JournalRecord.CODEC.encode(new JournalRecord.Summary(records)));
     }
 
     public boolean diskStalled() {
