@@ -12,5 +12,6 @@ and asked of each whether it was right, and whether the test is as strict as bef
 | `64daf63`: the Kafka tests' own producer sends one batch at a time | Right, and as strict | |
 | The seat simulation counts a retirement that [arrives late](control-log.md#the-simulation) as a loss | Right, and as strict | |
 | `d76b526`: `KafkaSourceTest` lists dead letters through `withSnapshot`, which starts a scan again | As strict for what it asserts: each try has a list of its own, there are five at most, and the last must hold each letter exactly once. But it hid two faults. A scan failed when a partition moved, and partitions moved because the first controller after a restart of all gave its own node's seats to the other dead incarnations. | Scans follow moves, and `afterARestartOfAllEveryNodeKeepsItsSeats` holds the second fix. The retry stays, since a node may still be expelled on a crowded machine. |
-| `5517191`: `whenAllDisksAreSlowNoneIsSetAsideForIt` watched for 10 s | Too short, and it hid a fault: over a longer time nodes were expelled. While an epoch waits for one disk, the others are idle, and did not count as late. | Trial writes show an idle disk's speed. The test watches for 300 s, and a second one has a disk hang among the slow ones. |
+| `5517191`: `whenAllDisksAreSlowNoneIsSetAsideForIt` watched for 10 s | Too short, and it hid a fault: over a longer time nodes were expelled. While an epoch waits for one disk, the others are idle, and did not count as late. | Trial writes show an idle disk's speed. The test watches for 300 s, and a second one has a disk hang among the slow ones. A fixed limit for "hangs" then failed the longer test, on one sync of 10 s, so it is now relative to the other disks. |
 | `35bc855`: CI's outside fault run has `TieredStopAtLevel=1` | Its faults, checks and limits are unchanged, but it covers less. A race that only the optimising compiler brings out cannot show, and neither can a slow start with the shipped options: that had missed the two-minute limit on two crowded cores. | The flag stays. `RecoveryUnderLoadTest` kills nodes with the shipped options, and a long `faults/run` must be made without the flag. |
+| `aDiskThatIsSlowButNeverStuckIsSetAside` also accepts a node that has lost all its seats without an expulsion | Changed by the author of sidelining, and not independently reviewed. Under one of twelve other dice, the node was relieved before its disk counted as stalled. The 8 s are the same. | |

@@ -226,8 +226,7 @@ class ScenariosTest extends Script {
 
         slow.handicaps.diskSlowdown = 1500;
 
-        assertThat(world.timeline.runUntil(() -> trial.epochs.state().wasExpelled(before), 8 * SECOND))
-                .isTrue();
+        within(8, () -> state.wasExpelled(before) || trios().stream().noneMatch(trio -> trio.contains(slow.name)));
         slow.handicaps.diskSlowdown = 1;
     }
 

@@ -53,11 +53,14 @@ class UnfitNodesTest extends Script {
     @Test
     void aDiskThatKeepsUpWithEpochsButHoldsUpdatesLosesItsSeatsWithoutAnExpulsion() {
         Peer incarnation = state.member(node.name).peer();
-        node.handicaps.diskSlowdown = 500;
+        node.handicaps.diskDelayNanos = 200 * MILLI;
         assertStaysOut(10);
+        // Just under the limit for going is not enough for returning.
+        node.handicaps.diskDelayNanos = 80 * MILLI;
+        assertStaysOut(1);
         assertThat(status().problems()).containsExactly(node.name + ": its disk is slow");
         assertThat(state.isMember(incarnation)).isTrue();
-        node.handicaps.diskSlowdown = 1;
+        node.handicaps.diskDelayNanos = 0;
     }
 
     @Test
@@ -143,10 +146,10 @@ class UnfitNodesTest extends Script {
     }
 
     private long secondsOutForASlowSpell() {
-        node.handicaps.diskSlowdown = 500;
+        node.handicaps.diskDelayNanos = 200 * MILLI;
         within(20, () -> state.sidelined().contains(node.name));
         long since = world.now();
-        node.handicaps.diskSlowdown = 1;
+        node.handicaps.diskDelayNanos = 0;
         within(60, () -> state.sidelined().isEmpty());
         return Math.round((double) (world.now() - since) / SECOND);
     }

@@ -40,6 +40,9 @@ final class Sidelines {
 
     private static final int SLOWER_THAN_MOST = 4;
 
+    /** A disk near the limit would go and return by turns. */
+    private static final int RETURN_MARGIN = 2;
+
     private final Office office;
     private final ClusterState state;
     private final Roster roster;
@@ -96,7 +99,7 @@ final class Sidelines {
         heartbeats.forEach((peer, heartbeat) -> {
             ToController.Disk disk = heartbeat.disk();
             String node = peer.name();
-            if (disk.worstSyncNanos() > limit) slowNanos.put(node, office.now());
+            if (disk.worstSyncNanos() > limit / RETURN_MARGIN) slowNanos.put(node, office.now());
             if (disk.full()) {
                 diskFailed(node);
             } else if (!state.sidelined().contains(node)) {
@@ -151,11 +154,11 @@ final class Sidelines {
         List<String> problems = new ArrayList<>(0);
         heartbeats.forEach((peer, heartbeat) -> {
             ToController.Disk disk = heartbeat.disk();
-            long syncNanos = state.sidelined().contains(peer.name()) && disk.bestSyncNanos() > 0
-                    ? disk.worstSyncNanos()
-                    : disk.bestSyncNanos();
+            boolean slow = state.sidelined().contains(peer.name())
+                    ? disk.bestSyncNanos() > 0 && disk.worstSyncNanos() > limit / RETURN_MARGIN
+                    : disk.bestSyncNanos() > limit;
             if (disk.full()) problems.add(peer.name() + ": its disk is full or failing");
-            else if (syncNanos > limit) problems.add(peer.name() + ": its disk is slow");
+            else if (slow) problems.add(peer.name() + ": its disk is slow");
         });
         return problems;
     }

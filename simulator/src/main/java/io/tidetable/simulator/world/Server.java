@@ -39,6 +39,10 @@ public final class Server {
     /** What faults have done to the machine, short of stopping it. */
     public static final class Handicaps {
         public int diskSlowdown = 1;
+
+        /** Added to each task of the disk, as a cap on its operations would. */
+        public long diskDelayNanos;
+
         public int workSlowdown = 1;
         public long wallStepMillis;
         public boolean memoryFull;

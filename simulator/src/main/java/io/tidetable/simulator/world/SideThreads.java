@@ -51,7 +51,10 @@ final class SideThreads implements Workers {
             }
         };
         diskTasks.add(once);
-        later(world.dice.around(world.setup.delays().diskNanos() * server.handicaps.diskSlowdown), once);
+        later(
+                world.dice.around(world.setup.delays().diskNanos() * server.handicaps.diskSlowdown)
+                        + server.handicaps.diskDelayNanos,
+                once);
     }
 
     /** The disk tasks that a crash finds under way get a few calls further. */
