@@ -46,7 +46,7 @@ Buffered I/O came back later as a setting. It empties the cache at opening, so t
 
 Checkpoints are staggered, so a lineage file's pieces die evenly over one checkpoint period. Left alone, the files settle
 at twice the live bytes. By arithmetic, holding 1.5 times would copy 29% of all lineage again, and 1.75 times copies 13%.
-The limit is 1.75. In the steady run a store with about 470 MB live held 800 MB.
+The limit is 1.75, and [3 while a file is still emptying](early-lineage.md#two-other-users-of-the-disk). In the steady run a store with about 470 MB live held 800 MB.
 
 ## Do the tests bite?
 

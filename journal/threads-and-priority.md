@@ -24,7 +24,7 @@ run a row, so differences under a fifth mean little. "Cores" leaves the compiler
 | low | G1, 10 ms goal | paced | 3.6 | 9.6 | 34 | 4.2 |
 | low, with TLS | ZGC | paced | 4.0 | 11.1 | 38 | 4.8 |
 
-## Priority: low, with a relief crew
+## Priority, first: low, with a relief crew
 
 The first guess was the idle scheduling class, and it does give the best latency. But a safepoint waits for every worker, and an idle one
 may not get a core: one safepoint took 936 ms during warm-up, against 271 ms at worst with nice 10, and a node is expelled after 1,500 ms of
@@ -39,6 +39,31 @@ priority takes over for five seconds whenever workers get under an eighth of a c
 | with the relief crew | 200,000 | 606 ms | 1,327 ms |
 
 Without the busy loops the relief crew used no measurable time.
+
+## Priority again: the idle class, with few workers
+
+At 1x, nice 10 was not enough. The kernel ticks 250 times a second, and a woken thread waits for the next tick unless the thread in its way is in the idle class.
+These were switched on one running cluster, with the requests of 1x and half its events. Each is the range of ten one-second p99s, in milliseconds.
+
+| workers | read | update |
+| --- | --- | --- |
+| nice 10 | 8.3 to 14.1 | 24 to 92 |
+| nice 19 | 8.1 to 12.0 | 20 to 84 |
+| nice 10, with slices of 30 ms | 7.5 to 13.5 | 20 to 55 |
+| nice 10, compilers too, and slices of 1.5 ms for the network threads | 7.5 to 10.8 | 19 to 26 |
+| **idle class** | 6.9 to 8.1 | 17 to 30 |
+| idle class, compilers too, and bulk threads at nice 5 | 6.9 to 7.5 | 16 to 24 |
+
+The last row was left, because a thread cannot raise its priority again, and a starved compiler would keep a crowded node slow for good.
+
+The idle class brought back the long safepoints: 90 to 120 ms, several times a minute. A worker that a compiler had displaced was never moved, since the
+other nodes' workers kept every core from going idle. With one worker a node, the longest in 30 s at 1x was 24 ms, and epochs were no slower: the free
+processor time is their limit, not the number of workers. So three quarters of the cores get a worker, and the spare ones join for a recovery, or when work has waited 200 ms.
+
+On a crowded machine the idle class gets next to nothing, and noticing that from a worker's own times comes too late. So the pool reads `/proc/stat` three times a
+second, and uses the relief crew while normal threads leave under a fifth of its cores.
+
+Generational Shenandoah on huge pages cost the same as ZGC. The parallel collector saved a tenth, with pauses of 70 ms.
 
 ## Collector: ZGC
 
