@@ -27,9 +27,10 @@ So the model keeps one bit for those. `CheckerTest` shows that 3 and 20 portions
 
 No machines could be had for the run, at any of its sizes. So nothing here has been measured, and the shared check has run on loopback only. What to look at first:
 
-1. **The hottest server's packets.** At 90 servers a reader asks for the top video about 110 times a second, so gathering for 2 ms puts few of those reads
-   in one packet. That owner has over 4% of all reads, enough to decide the p99 alone. In the viral load all 80 clients send to one server in every
-   gathering window, up to 40,000 packets a second, at about 0.1 ms each on small virtual machines. Handing hot rows to other nodes with each epoch would
+1. **The hottest server's packets.** At 90 servers a reader asks for the top video about 110 times a second, so few of those reads can share
+   a packet. That owner has over 4% of all reads, enough to decide the p99 alone. The viral load's requests could share packets, but `Outbox` holds
+   them only if the mean node gets one in each 5 ms, which ends at about 15 servers. Past that the viral video's owner would take about 49,000 packets a second,
+   and at most 16,000 if each link decided for itself. Handing hot rows to other nodes with each epoch would
    help the first case. In the second the heat moves every 3 s, so half a second to notice it leaves 5% of all reads on one server.
 2. **Connections at the start.** Clients dial on first use, so 7,200 TLS handshakes fall into the first seconds of the warm-up.
 3. **The 3 GB heap** beside 1 GB of rows on an 8 GB server while rows are loaded: the backlog, lineage and first checkpoints all peak then.
