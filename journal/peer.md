@@ -1,0 +1,44 @@
+# The peer: Flink and Valkey
+
+The goal is stated against Flink with a fsynced, replicated Valkey, at 80,000 events/s per core. That figure was derived from a lighter job, with no service levels.
+[bench/peer](../bench/peer) runs the whole job under the same load as Tidetable. Its README says what it does not promise.
+
+## How it was tuned
+
+| choice | why |
+| --- | --- |
+| Records and rows are byte arrays, changed in place, with object reuse | Serializing is a copy, and an event makes no garbage in the old generation. |
+| Tallies by video are added up for 200 ms before the second shuffle | The most that fits, with the 500 ms below, in the 1,000 ms until an event is readable. |
+| A row is written 500 ms after its first change, in `MSET`s every 5 ms | It coalesces as a flush each interval would, without a burst in front of the reads. |
+| The job and the moderators write different keys | So Flink can use `MSET` on packed values, and not one `HSET` for each row. |
+| Flink's subtasks match the shards | Each has one connection, and full batches. |
+| One `WAITAOF` for all of a connection's updates that fell due meanwhile | It blocks its connection. |
+| Checkpoints every 5 s, a full snapshot every 3 minutes, staggered rewrites in Valkey | Reads do not wait for checkpoints, so they can be rare. |
+| The parallel collector, and Flink at a lower priority | Its pauses delay only events. |
+
+These were chosen by reasoning. Three things were tried both ways, in single short runs on cores that other work often filled:
+
+- **`WAITAOF` with no timeout** left one update waiting 917 ms. A replica seems to report a finished fsync only when asked, or once a second. Asking again every 2 ms brought the
+  longest wait to 43 ms, with p99 much the same (25 and 22 ms).
+- **Sixteen connections for each subtask's writes.** Valkey took about eight turns of its loop to read one large `MSET`, so we guessed that one connection was the limit. At 0.1x on two shards
+  the median read went from 1.9 to 3.2 ms, and update p99 stayed at 44 ms. It was not kept.
+- **Shards.** Each adds three processes that fsync all the time. Two are better than four at 0.05x, and worse at 0.1x. Four is the default.
+
+## Figures
+
+Real processes on six cores, with the load on two more, at the standard skew. Those cores were otherwise almost idle, but other work shared the disk and the rest of the machine. Each is one
+run of 8 to 15 s on fewer than Tidewater's 11 million rows, mostly too short to meet a rewrite or a full snapshot, so they are indications. No row was wrong.
+
+| scale | shards | million rows | held | read p99, ms | update p99 | readable p99.9 | cores: Flink, primaries, replicas | MB/s to disk |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.05x | 2 | 1.1 | yes | 6.0 | 15.8 | 815 | 0.7, 0.8, 0.9 | 108 |
+| 0.05x | 4 | 1.1 | no | 10.4 | 20.4 | 795 | 0.8, 1.1, 1.2 | 121 |
+| 0.1x | 2 | 2.1 | no | 9.2 | 44.0 | 913 | 1.0, 1.1, 1.3 | 186 |
+| 0.1x | 3 | 3.3 | no | 8.8 | 28.8 | 815 | 1.0, 1.3, 1.4 | 200 |
+| 0.1x | 4 | 5.5 | no | 7.7 | 22.9 | 844 | 1.1, 1.5, 1.8 | 218 |
+| 0.2x | 4 | 4.4 | no | 18.8 | 80.4 | 959 | 1.7, 1.8, 2.3 | 345 |
+
+At 0.2x it still keeps up, with 69,000 events/s for each core that it uses, which is near the derived figure. The service levels give way long before that, the update's first.
+Valkey takes 70% of the processor time: nearly every viewer's event rewrites a whole row in three processes, and requests wait behind those writes and their fsyncs on one thread.
+
+The viral and bot loads were run only for their rows, which were right. With one penalty in the job changed from 10 to 11, the check found 1,156 wrong rows in a five-second run.
