@@ -5,8 +5,10 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.Message;
+import io.tidetable.core.message.Tail;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToKeeper;
+import io.tidetable.core.message.ToLog;
 import io.tidetable.core.port.Lane;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.Placement;
@@ -215,6 +217,22 @@ class ScenariosTest extends Script {
         start();
 
         assertThat(trios()).isEqualTo(before);
+    }
+
+    @Test
+    void aTailThatWasReadFromTheJournalIsHandedOverWithoutItsCommittedUpdates() {
+        work();
+        quieten();
+        List<Tail> tails = new ArrayList<>();
+        world.watch(new Watcher() {
+            @Override
+            public void sent(Server from, Server to, Message message) {
+                if (message instanceof ToLog.Fenced fenced) fenced.held().forEach(held -> tails.add(held.tail()));
+            }
+        });
+        restartAll();
+
+        assertThat(tails).isNotEmpty().allMatch(tail -> tail.entries().isEmpty());
     }
 
     @Test

@@ -21,7 +21,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's copies of update logs, as a member of trios, its own included. A copy holds only the entries that no
+ * This node's copies of update logs, as a member of trios, its own included. A copy answers only for the entries that no
  * committed epoch is known to hold, since lineage keeps the rest.
  *
  * <p>Appends go to the journal as they came, and nearly all are committed before anyone asks for them. So they are sorted
@@ -44,7 +44,8 @@ public final class LogCopies {
             end = entry.position() + 1;
         }
 
-        Tail tail(SegmentId id) {
+        Tail uncommitted(SegmentId id, long committed) {
+            while (!entries.isEmpty() && entries.getFirst().stamp() <= committed) entries.removeFirst();
             return new Tail(id.partition, id.term, end, List.copyOf(entries));
         }
     }
@@ -160,7 +161,7 @@ public final class LogCopies {
             SegmentId id = new SegmentId(takeover.partition(), takeover.activeTerm());
             Segment segment = segments.get(id);
             if (segment == null) lacking.add(takeover);
-            else held.add(new ToLog.Held(takeover, segment.tail(id)));
+            else held.add(new ToLog.Held(takeover, segment.uncommitted(id, state.committed())));
         }
         context.send(from, Lane.PROMPT, new ToLog.Fenced(held, lacking));
     }
@@ -178,15 +179,14 @@ public final class LogCopies {
         if (trimmedFor == committed) return;
         trimmedFor = committed;
         unsorted.removeIf(append -> append.newestStamp() <= committed);
-        if (!journal.wantsSnapshot() || state.spares(context.self().name())) return;
         // Just after a commit the tails are at their shortest.
-        for (Segment segment : segments.values()) {
-            while (!segment.entries.isEmpty() && segment.entries.getFirst().stamp() <= committed)
-                segment.entries.removeFirst();
-        }
+        if (journal.wantsSnapshot() && !state.spares(context.self().name())) snapshot();
+    }
+
+    private void snapshot() {
         List<byte[]> records = new ArrayList<>();
         records.add(JournalRecord.CODEC.encode(new JournalRecord.Segments(segments.entrySet().stream()
-                .map(e -> e.getValue().tail(e.getKey()))
+                .map(e -> e.getValue().uncommitted(e.getKey(), state.committed()))
                 .toList())));
         unsorted.forEach(append -> records.add(append.record()));
         gate.snapshot(JournalRecord.CODEC.encode(new JournalRecord.Summary(records)));
