@@ -1,0 +1,83 @@
+package io.tidetable.core.state;
+
+import io.tidetable.core.port.Peer;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** The part of {@link ClusterState} that says where each partition lives, and how far its history goes. */
+final class Partitions {
+    final Placement[] placements;
+    final Checkpoints[] checkpoints;
+    final long[] heads;
+
+    Partitions(int count) {
+        placements = Collections.nCopies(count, Placement.NONE).toArray(Placement[]::new);
+        checkpoints = Collections.nCopies(count, Checkpoints.NONE).toArray(Checkpoints[]::new);
+        heads = new long[count];
+    }
+
+    Partitions(StateImage image) {
+        placements = image.placements().toArray(Placement[]::new);
+        checkpoints = image.checkpoints().toArray(Checkpoints[]::new);
+        heads = image.heads().stream().mapToLong(Long::longValue).toArray();
+    }
+
+    /** Starts the partition's next term. */
+    void assign(int partition, List<Peer> peers) {
+        Placement old = placements[partition];
+        List<String> whole = peers.stream()
+                .filter(old.assigned().peers()::contains)
+                .map(Peer::name)
+                .filter(old.whole()::contains)
+                .toList();
+        placements[partition] = new Placement(new Trio(old.assigned().term() + 1, peers), old.active(), whole, "");
+    }
+
+    void groom(Decision.Groom groom) {
+        Placement old = placements[groom.partition()];
+        placements[groom.partition()] = new Placement(old.assigned(), old.active(), old.whole(), groom.successor());
+    }
+
+    /** Returns whether it took effect, which it does not for a deposed owner or a second time. */
+    boolean activate(Decision.Activate activate) {
+        Placement old = placements[activate.partition()];
+        if (old.assigned().term() != activate.term() || old.activated()) return false;
+        placements[activate.partition()] =
+                new Placement(old.assigned(), old.assigned(), activate.whole(), old.successor());
+        return true;
+    }
+
+    void checkpoint(Decision.Checkpoint done) {
+        int partition = done.partition();
+        Placement placement = placements[partition];
+        Checkpoints old = checkpoints[partition];
+        if (placement.assigned().term() != done.term() || done.epoch() < old.newest()) return;
+        checkpoints[partition] = done.base()
+                ? new Checkpoints(done.epoch(), done.term(), done.epoch(), done.term())
+                : new Checkpoints(old.base(), old.baseTerm(), done.epoch(), done.term());
+        // Only an accepted replay is checkpointed above the head.
+        heads[partition] = Math.max(heads[partition], done.epoch());
+        if (done.base() && !placement.fullyCopied()) {
+            placements[partition] = new Placement(
+                    placement.assigned(),
+                    placement.active(),
+                    placement.assigned().names(),
+                    placement.successor());
+        }
+    }
+
+    void commit(long epoch, BitSet touched) {
+        touched.stream().forEach(partition -> heads[partition] = epoch);
+    }
+
+    boolean noLineageBefore(long epoch) {
+        return IntStream.range(0, heads.length).allMatch(p -> checkpoints[p].newest() >= Math.min(heads[p], epoch - 1));
+    }
+
+    List<Long> headList() {
+        return LongStream.of(heads).boxed().toList();
+    }
+}
