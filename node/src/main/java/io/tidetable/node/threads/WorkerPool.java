@@ -75,11 +75,7 @@ public final class WorkerPool implements Workers {
 
     @Override
     public <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then) {
-        Runnable task = () -> {
-            T result = work.get();
-            host.execute(() -> then.accept(result));
-        };
-        queues.get(urgency.ordinal()).add(new Task(task, System.nanoTime()));
+        queues.get(urgency.ordinal()).add(new Task(reporting(work, then), System.nanoTime()));
         (starvation.needsRelief() ? forRelief : forYielding).release();
         // An epoch's round is one task for each worker, so more than that is a recovery.
         if (urgency == Urgency.BARRIER && queues.getFirst().size() > count) callSpares();
@@ -115,10 +111,14 @@ public final class WorkerPool implements Workers {
                 .name("worker-apart")
                 .daemon()
                 .uncaughtExceptionHandler((_, e) -> host.fail(e))
-                .start(() -> {
-                    T result = work.get();
-                    host.execute(() -> then.accept(result));
-                });
+                .start(reporting(work, then));
+    }
+
+    private <T> Runnable reporting(Supplier<T> work, Consumer<T> then) {
+        return () -> {
+            T result = work.get();
+            host.execute(() -> then.accept(result));
+        };
     }
 
     /** Drops waiting work. The result completes when running work has ended, which user code that hangs never does. */
