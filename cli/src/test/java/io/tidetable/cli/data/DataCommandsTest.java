@@ -172,6 +172,7 @@ class DataCommandsTest {
         run("dead-letters", "resend").json();
 
         assertThat(row("refunded").get("sum").asInt()).isEqualTo(3);
+        assertThat(run("dead-letters", "list").json().get("total").asInt()).isZero();
 
         // As if another cluster had made them, long ago.
         String older = Files.readString(kept).replaceAll("\"time\":\\d+", "\"time\":1000");
