@@ -18,7 +18,7 @@ import java.time.Duration;
  * @param checkpointAge the oldest that a partition's lineage may get
  * @param lineageBytes lineage of one node's own partitions, above which it checkpoints
  * @param chunkBytes the size of a checkpoint's parts and a scan's pages
- * @param bulkBytesPerSecond the pace of one node's checkpoints and repairs
+ * @param bulkBytesPerSecond the pace of one node's repairs, and the most for its checkpoints
  * @param heirSpread over how many nodes one node's heirs are spread
  * @param balance whether the controller moves partitions for load and for slow nodes
  */

@@ -23,6 +23,7 @@ import java.util.Set;
 public final class LocalCluster implements AutoCloseable {
     /**
      * @param nodes five for a new cluster, unless given; a used folder keeps all the nodes that it has
+     * @param basePort without one, a new cluster gets free ports
      * @param settings for every node, by the names of {@code cluster start}'s flags; a folder remembers them
      */
     public record Options(OptionalInt nodes, OptionalInt basePort, Settings settings, Duration timeout) {
@@ -31,11 +32,6 @@ public final class LocalCluster implements AutoCloseable {
 
         public Options withNodes(int count) {
             return new Options(OptionalInt.of(count), basePort, settings, timeout);
-        }
-
-        /** Without one, a new cluster gets free ports. */
-        public Options withBasePort(int port) {
-            return new Options(nodes, OptionalInt.of(port), settings, timeout);
         }
 
         /** For example {@code with("partitions", 64).with("param", "N=8").with("checkpoint-age", "5s")}. */

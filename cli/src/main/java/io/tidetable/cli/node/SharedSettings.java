@@ -57,7 +57,8 @@ public final class SharedSettings {
             names = "--network-threads",
             paramLabel = "N",
             converter = Units.Count.class,
-            description = "Threads for clients, and as many for bulk traffic. Default: one for four cores.")
+            description =
+                    "Threads for Java clients; as many for HTTP and Redis, and for bulk traffic. Default: one for four cores.")
     Optional<Integer> networkThreads = Optional.empty();
 
     @Option(

@@ -22,9 +22,8 @@ public final class Ledger {
     public static final int EXTRA = 3;
 
     /** Fields of receipts. */
-    public static final int TIMES = 0;
-
     public static final int EPOCH = 1;
+
     public static final int VERSION = 2;
 
     /** Amounts with a meaning. */
