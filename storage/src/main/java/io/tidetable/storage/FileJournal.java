@@ -29,9 +29,9 @@ final class FileJournal implements Journal {
     /** The journal thread's. The first write copies these into a new generation, and so never follows a torn tail. */
     private @Nullable List<byte[]> carried;
 
-    FileJournal(Folder folder) throws IOException {
+    FileJournal(Folder folder, long seed) throws IOException {
         this.folder = folder;
-        this.files = new JournalFiles(folder);
+        this.files = new JournalFiles(folder, seed);
         List<byte[]> records = files.open();
         recovered = records;
         carried = List.copyOf(records);

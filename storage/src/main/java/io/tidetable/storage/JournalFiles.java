@@ -22,7 +22,10 @@ final class JournalFiles {
     /** A file that a large snapshot grew to this many times the usual size is made anew. */
     private static final int OVERSIZE = 4;
 
+    private static final long MOST_LEAP = (1 << 24) - 1;
+
     private final Folder folder;
+    private final long leap;
     private final Disk.@Nullable File[] files = new Disk.File[2];
     private final long[] sizes = new long[2];
     private volatile long diskBytes;
@@ -32,7 +35,9 @@ final class JournalFiles {
     private int baseRecords;
     private long end;
 
-    JournalFiles(Folder folder) {
+    /** @param seed random bits of this opening */
+    JournalFiles(Folder folder, long seed) {
+        leap = seed & MOST_LEAP;
         this.folder = folder;
     }
 
@@ -52,6 +57,10 @@ final class JournalFiles {
                 current = turn;
             }
         }
+        // The last process may have begun a generation of which no frame is whole. Under the same number, this one's
+        // torn
+        // writes could complete those frames.
+        generation += leap;
         List<byte[]> records = new ArrayList<>();
         if (best.isEmpty()) return records;
         try (FrameReader reader = reader(current)) {

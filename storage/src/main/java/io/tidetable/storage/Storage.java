@@ -34,7 +34,7 @@ public final class Storage implements Closeable {
         try {
             disk.syncFolder();
             folder = new Folder(disk, sizes, threads, tasks, new Buffers(disk, sizes), new Mark(disk, tasks, seed));
-            journal = new FileJournal(folder);
+            journal = new FileJournal(folder, seed);
             pieces = new LoggedPieces(folder, journal);
         } catch (IOException | RuntimeException e) {
             close(tasks, ownThreads, disk);

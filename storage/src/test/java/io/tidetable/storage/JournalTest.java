@@ -69,6 +69,11 @@ class JournalTest {
         }
     }
 
+    @Test
+    void twoTornWritesOfDifferentLivesDoNotAddUpToARecord() throws IOException {
+        aCrashAtAnyPointKeepsAllThatWasSyncedAndInventsNothing(-5122);
+    }
+
     @Property(tries = 1000)
     void damageLeavesAPrefixWithNoHole(@ForAll long seed) throws IOException {
         var rig = new Rig(seed);
