@@ -23,8 +23,11 @@ The 97 ms were the disk: five nodes wrote 125 MB at once to a device that takes 
 The guess was a gain of 80 ms. It is about 30, because the copying now takes its processor time from the first round. The writes are also spread over
 twice the time, and an update's fsync waits less behind them (p99 5 ms, from 9).
 
-## Two other users of the disk
+## Other users of the disk
 
+- **Deleting.** Every run at 1x had one stall of 600 to 900 ms, about 64 s in. The guesses were the request ids' expiry at 120 epochs, the generator's collector,
+  TCP retransmits, and the host's write-back. The disk's counters showed 5 GB of discards in that second: the first checkpoint cycle had ended, and 80 spare
+  files were deleted at once on a file system mounted with `discard`. Spares now go one at a time, at a sixteenth of the pace of writing.
 - **Compaction.** Lineage files empty evenly and settle at twice their live bytes, but the limit was 1.75. Copying that tail took thousands of small reads
   a second, 140 MB/s and 0.3 cores. A limit of 2.1 still tripped after every change of load. Now a file is left alone for as long as it is still emptying.
 - **Checkpoints** ran at the full bulk rate from the moment the debt passed its limit, which was just after each commit, on all nodes at once. They now start at

@@ -46,7 +46,7 @@ Buffered I/O came back later as a setting. It empties the cache at opening, so t
 
 Checkpoints are staggered, so a lineage file's pieces die evenly over one checkpoint period. Left alone, the files settle
 at twice the live bytes. By arithmetic, holding 1.5 times would copy 29% of all lineage again, and 1.75 times copies 13%.
-The limit is 1.75, and [3 while a file is still emptying](early-lineage.md#two-other-users-of-the-disk). In the steady run a store with about 470 MB live held 800 MB.
+The limit is 1.75, and [3 while a file is still emptying](early-lineage.md#other-users-of-the-disk). In the steady run a store with about 470 MB live held 800 MB.
 
 ## Do the tests bite?
 
@@ -58,3 +58,9 @@ The test of disk use found two real leaks later, both from recycling large files
 active file was never sealed, and a file sealed short of its size kept a tail that compaction could not win back. A
 recycled file is now filled to its end, and one over twice the wanted size is deleted. The worst of 3,000 seeds then held 2.0
 times its live bytes, where one had held 2.5.
+
+## A generation used twice
+
+The journal's crash property failed for one random seed after thousands had passed. One life's first write was torn so that no frame of its
+generation was whole. The next life saw none, took the same number, and was torn too: its marker completed the old frame, and a record that had never been
+acknowledged came back in place of another. Each opening now leaps a random distance ahead. The seed is kept as a test, and 150,000 others pass.

@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
  * under a higher number, or deleted. File size, spares and garbage all scale with the live bytes.
  */
 final class Segments {
+    /**
+     * A file system that discards freed blocks holds the device meanwhile, for a second if gigabytes go at once. So spares
+     * that are merely many go one at a time, between this many sealed files.
+     */
+    private static final int SEALS_PER_DELETION = 16;
+
     private final Folder folder;
     private final String prefix;
     private final PieceId.Kind kind;
@@ -24,6 +30,7 @@ final class Segments {
     private @Nullable Segment active;
     private long activeRecycledBytes;
     private long lastNumber;
+    private long sealedSinceDeletion;
     private long liveBytes;
     private volatile long diskBytes;
 
@@ -65,6 +72,7 @@ final class Segments {
         if (active != null && active.pins == 0 && (active.end >= full || largeAndDead)) {
             sealed.add(active);
             active = null;
+            sealedSinceDeletion++;
             for (Segment segment : sealed) {
                 segment.emptying = segment.liveBytes != segment.earlierLiveBytes;
                 segment.earlierLiveBytes = segment.liveBytes;
@@ -75,12 +83,13 @@ final class Segments {
         for (Iterator<Segment> each = spares.iterator(); each.hasNext(); ) {
             Segment spare = each.next();
             // A larger file would be sealed with a dead tail, which no compaction could win back.
-            if (spare.diskBytes <= 2 * fileBytes
-                    && spareBytes + spare.diskBytes <= Math.max(2 * fileBytes, liveBytes / 4)) {
+            long room = sealedSinceDeletion < SEALS_PER_DELETION ? 2 * liveBytes : liveBytes / 4;
+            if (spare.diskBytes <= 2 * fileBytes && spareBytes + spare.diskBytes <= Math.max(2 * fileBytes, room)) {
                 spareBytes += spare.diskBytes;
                 continue;
             }
             each.remove();
+            sealedSinceDeletion = 0;
             folder.tasks().run(folder.threads().readers(), () -> {
                 spare.file().close();
                 folder.disk().delete(spare.name);
