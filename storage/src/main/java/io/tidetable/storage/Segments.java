@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segments {
     /**
-     * A file system that discards freed blocks holds the device meanwhile, for a second if gigabytes go at once. So spares
-     * that are merely many go one at a time, between this many sealed files.
+     * A file system that discards freed blocks holds the device meanwhile, for a second if gigabytes go at once. So large
+     * spares that are merely many go one at a time, between this many sealed files.
      */
     private static final int SEALS_PER_DELETION = 16;
+
+    private static final int LARGE_FILE_BYTES = 16 << 20;
 
     private final Folder folder;
     private final String prefix;
@@ -83,7 +85,8 @@ final class Segments {
         for (Iterator<Segment> each = spares.iterator(); each.hasNext(); ) {
             Segment spare = each.next();
             // A larger file would be sealed with a dead tail, which no compaction could win back.
-            long room = sealedSinceDeletion < SEALS_PER_DELETION ? 2 * liveBytes : liveBytes / 4;
+            boolean waits = spare.diskBytes >= LARGE_FILE_BYTES && sealedSinceDeletion < SEALS_PER_DELETION;
+            long room = waits ? 2 * liveBytes : liveBytes / 4;
             if (spare.diskBytes <= 2 * fileBytes && spareBytes + spare.diskBytes <= Math.max(2 * fileBytes, room)) {
                 spareBytes += spare.diskBytes;
                 continue;
@@ -100,7 +103,7 @@ final class Segments {
 
     /**
      * The emptiest file, if sealed files take over 1.75 times their live bytes. Lineage dies evenly and settles at twice by
-     * itself, and copying its small pieces keeps the disk from the journal. So a lineage file is left alone while it is
+     * itself, and copying its small pieces keeps the disk from the journal. So a large lineage file is left alone while it is
      * still emptying, up to three times.
      */
     @Nullable
@@ -112,7 +115,11 @@ final class Segments {
             if (segment.dense || segment.liveBytes == 0 || fill(segment) > 4.0 / 7) continue;
             if (emptiest == null || fill(segment) < fill(emptiest)) emptiest = segment;
         }
-        double mostGrowth = emptiest != null && emptiest.emptying && kind == PieceId.Kind.LINEAGE ? 3 : 1.75;
+        boolean waits = kind == PieceId.Kind.LINEAGE
+                && emptiest != null
+                && emptiest.emptying
+                && emptiest.diskBytes >= LARGE_FILE_BYTES;
+        double mostGrowth = waits ? 3 : 1.75;
         return diskBytes(sealed) > sealedLiveBytes * mostGrowth + fileBytes() ? emptiest : null;
     }
 
