@@ -21,7 +21,7 @@ Eighty clients have 400 connections, and each connection carries a request every
 | Each client talks to one node, which forwards | 36,000, by arithmetic | | | Not built: it adds a hop and doubles the work of a read, and with 90 nodes it saves nothing. |
 
 The wrong guess was that a window for each node would send a fifth fewer packets than the tick. It costs about the same, and was kept for what it does at
-other loads: the client counts its calls per node, and holds nothing that is unlikely to be joined. A stream that pauses for 1.5 ms is sent, since its
+other loads: the client counts its calls for each node apart, and holds nothing that is unlikely to be joined. A stream that pauses for 1.5 ms is sent, since its
 callers may be waiting for their answers.
 
 Pinning threads to cores (three layouts) saved at most 5%.

@@ -40,7 +40,7 @@ final class Dispatcher {
         Packets packets = new Packets(loop);
         links = new Links(options, loop, packets, network.channelType());
         view = new ClusterView(options.addresses());
-        outbox = new Outbox(loop, packets, options.gather(), links::pointNodes);
+        outbox = new Outbox(loop, packets, options.gather());
     }
 
     static RefusedException closedRefusal() {

@@ -41,6 +41,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private final ClientOptions options;
     private final EventLoop loop;
     private final Packets packets;
+    private final Packets.Rate rate = new Packets.Rate();
     /** Not an open-addressed map, in which consecutive ids form one run that each removal walks. */
     private final Map<Long, Pending> pending = new HashMap<>();
 
@@ -128,6 +129,10 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         answered = false;
         if (now - unansweredSince > SILENCE_NANOS) fail("it is silent");
         return true;
+    }
+
+    Packets.Rate rate() {
+        return rate;
     }
 
     String address() {

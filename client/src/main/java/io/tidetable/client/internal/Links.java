@@ -45,11 +45,6 @@ final class Links {
         return link;
     }
 
-    /** How many nodes have been sent point requests. */
-    int pointNodes() {
-        return lanes.get(Lane.POINT.ordinal()).size();
-    }
-
     void suspect(String address, long now) {
         suspectedAt.put(address, now);
     }

@@ -7,7 +7,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntSupplier;
 
 /**
  * Hands calls from any thread to the event loop. A packet costs a node far more than a request does, so a stream of
@@ -15,31 +14,25 @@ import java.util.function.IntSupplier;
  * takes all with it at once.
  */
 final class Outbox {
-    /** The steps in a gathering period. */
-    private static final int STEPS = 5;
+    private static final int STEPS = Packets.STEPS;
 
     /** A stream has ended after this many steps without a call. Its callers may be waiting for their answers. */
     private static final int QUIET_STEPS = 2;
 
     private final EventLoop loop;
     private final Packets packets;
-    private final IntSupplier nodes;
     private final long stepNanos;
     private final Queue<Call<?>> calls = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean drainQueued = new AtomicBoolean();
     private final AtomicBoolean stepping = new AtomicBoolean();
     private volatile long drainedNanos;
-    private double callsPerStep;
-    private int drained;
 
     /** For so many more steps, calls are held for just one, since some of them wait again at their node. */
     private int briefSteps;
 
-    /** @param nodes over how many nodes the calls are spread */
-    Outbox(EventLoop loop, Packets packets, Duration gather, IntSupplier nodes) {
+    Outbox(EventLoop loop, Packets packets, Duration gather) {
         this.loop = loop;
         this.packets = packets;
-        this.nodes = nodes;
         stepNanos = gather.toNanos() / STEPS;
         drainedNanos = System.nanoTime() - gather.toNanos();
     }
@@ -62,7 +55,7 @@ final class Outbox {
         if (calls.isEmpty()) return;
         long now = System.nanoTime();
         drainedNanos = now;
-        for (Call<?> call; (call = calls.poll()) != null; drained++) {
+        for (Call<?> call; (call = calls.poll()) != null; ) {
             if (call.waitsAtNode()) briefSteps = STEPS;
             call.attempt(now);
         }
@@ -83,14 +76,11 @@ final class Outbox {
     }
 
     private void step() {
-        drained = 0;
         packets.hold(this::drain);
-        callsPerStep += (drained - callsPerStep) / 16;
         boolean ended = quiet(System.nanoTime());
-        boolean companyLikely = callsPerStep * STEPS >= nodes.getAsInt();
         int most = briefSteps > 0 ? 1 : STEPS - 1;
         briefSteps = Math.max(0, briefSteps - 1);
-        packets.sendHeldFor(companyLikely && !ended ? most : 0);
+        packets.sendHeldFor(ended ? 0 : most);
         if (!ended) {
             stepLater();
             return;
