@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,6 +46,27 @@ class ReadTest {
         assertThat(leastEpoch(elsewhere, A)).isEqualTo(12);
         assertThat(leastEpoch(session, B)).isEqualTo(12);
         assertThat(leastEpoch(client.session(), A)).isZero();
+    }
+
+    @Test
+    void aCallThatThrowsWhileCallsAreGatheredHoldsUpNoLaterOne() throws Exception {
+        Semaphore thrown = new Semaphore(0);
+        ClientOptions options = cluster.options().withGather(Duration.ofSeconds(1));
+        var broken = new HomeNode(options.addresses().get(0), read -> {
+            thrown.release();
+            throw new IllegalStateException("scripted");
+        });
+        cluster.script = got -> got.row(10, count(1));
+        try (Tidetable gathering = Tidetable.connect(options.withHome(broken))) {
+            Session own = gathering.session();
+            // The first stays under way, so the second is gathered.
+            for (int i = 0; i < 2; i++) {
+                var unused = own.getAsync(A);
+                assertThat(thrown.tryAcquire(10, TimeUnit.SECONDS)).isTrue();
+            }
+
+            assertThat(own.getAsync(B).get(10, TimeUnit.SECONDS).epoch()).isEqualTo(10);
+        }
     }
 
     @Test

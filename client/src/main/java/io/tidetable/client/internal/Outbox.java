@@ -76,7 +76,15 @@ final class Outbox {
     }
 
     private void step() {
-        packets.hold(this::drain);
+        try {
+            packets.hold(this::drain);
+        } finally {
+            endStep();
+        }
+    }
+
+    /** Also after an exception: nothing else takes the calls that wait for a step, or looks at their deadlines. */
+    private void endStep() {
         boolean ended = quiet(System.nanoTime());
         int most = briefSteps > 0 ? 1 : STEPS - 1;
         briefSteps = Math.max(0, briefSteps - 1);
