@@ -44,7 +44,7 @@ that fewer, fuller packets would remove much of that. Two ways were tried:
 | one thread | 2.26 | 1.45 |
 | one thread, calls to owners held for 1 ms | 2.18 | 1.38 |
 
-| a busy thread rests between rounds (experiments/gateway-rounds), no other load | no rest | 0.5 ms | 1 ms |
+| a busy thread rests between rounds ([a patch](../experiments/gateway-rounds) against `00944c4`), no other load | no rest | 0.5 ms | 1 ms |
 | --- | --- | --- | --- |
 | gateway cores for 100,000 Redis reads/s | 2.48, 2.14 | 2.14 | 2.02 |
 | gateway cores for 50,000 HTTP reads/s | 2.51, 2.41 | 2.41 | 2.27 |
