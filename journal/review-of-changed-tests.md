@@ -14,4 +14,12 @@ and asked of each whether it was right, and whether the test is as strict as bef
 | `d76b526`: `KafkaSourceTest` lists dead letters through `withSnapshot`, which starts a scan again | As strict for what it asserts: each try has a list of its own, there are five at most, and the last must hold each letter exactly once. But it hid two faults. A scan failed when a partition moved, and partitions moved because the first controller after a restart of all gave its own node's seats to the other dead incarnations. | Scans follow moves, and `afterARestartOfAllEveryNodeKeepsItsSeats` holds the second fix. The retry stays, since a node may still be expelled on a crowded machine. |
 | `5517191`: `whenAllDisksAreSlowNoneIsSetAsideForIt` watched for 10 s | Too short, and it hid a fault: over a longer time nodes were expelled. While an epoch waits for one disk, the others are idle, and did not count as late. | Trial writes show an idle disk's speed. The test watches for 300 s, and a second one has a disk hang among the slow ones. A fixed limit for "hangs" then failed the longer test, on one sync of 10 s, so it is now relative to the other disks. |
 | `35bc855`: CI's outside fault run has `TieredStopAtLevel=1` | Its faults, checks and limits are unchanged, but it covers less. A race that only the optimising compiler brings out cannot show, and neither can a slow start with the shipped options: that had missed the two-minute limit on two crowded cores. | The flag stays. `RecoveryUnderLoadTest` kills nodes with the shipped options, and a long `faults/run` must be made without the flag. |
-| `aDiskThatIsSlowButNeverStuckIsSetAside` also accepts a node that has lost all its seats without an expulsion | Changed by the author of sidelining, and not independently reviewed. Under one of twelve other dice, the node was relieved before its disk counted as stalled. The 8 s are the same. | |
+| `f695f28`: `aDiskThatIsSlowButNeverStuckIsSetAside` also accepts a node that has lost all its seats without an expulsion | Right, and as strict. Balancing is off in that script, so only being set aside takes a node's seats, and the 8 s are the same. Under one of twelve other dice, the node was relieved before its disk counted as stalled. | |
+| `f695f28`: in `UnfitNodesTest` a slow disk takes a steady 200 ms, not 60 to 440 ms | Stricter in one way: a disk just under the limit must stay out too. It covers less in another, since a disk whose times straddle the limit is now left to the seeds. | |
+| `ef47bc2`: the pinned seed 85,959 became a script | Stricter. New faults had changed what that seed does. The script fails when the fix is taken out. | |
+| `6888399`: `deadLettersAreListedAndSentAgainOnce` imports the letters again before it finds the table empty | A small weakening: that import would have hidden letters that the resend before it had left. | It looks after both resends. |
+| `b21106d`: the words by which status must name a loss, in the outside check | Right, and as strict. It takes the product's two sentences, and no longer any line with "lost" or "missing". "waiting for" is as loose as it was, since it need not be followed by a machine. | |
+| `ea3f76a`: with faults on a timetable, the two minutes for recovery count from their end | Right, since nothing is promised while faults outpace restarts. But it asks less: `faults/record` now passes a cluster that commits nothing until the faults end, and only prints the gap. It also gave status 120 s, from 90, to name a drill's trouble, in local runs too. No check of safety changed. | Read the longest times without a commit beside the verdict. `faults/run` still demands recovery after each fault. |
+| `749c66f`: the outside check's last fresh read has two minutes for each node, not for all; during a drill, a fault may start while status is unhealthy | The first is slightly looser. The second overlooked every problem. | `76a8dde` overlooks only those that a drill causes. |
+| `ce2cabd`, `749c66f`: lock files are not harmed; a check with nothing to judge says `not tried` | Stricter, and clearer. Such a run still passes, as it did. | |
+| `ManifestTest`, `BacklogTest`, `RequestLedgerTest`, `ProgressTest`, `MeetingTest`, `PipelineTest`, `TlsTest`, `RealFolderTest`, the engine's `Packing`, `P7Majority` and four mutants follow changed signatures | As strict: no assertion was dropped or loosened. | |
