@@ -57,9 +57,8 @@ final class JournalFiles {
                 current = turn;
             }
         }
-        // The last process may have begun a generation of which no frame is whole. Under the same number, this one's
-        // torn
-        // writes could complete those frames.
+        // The last process may have begun a generation of which no frame is whole.
+        // Under the same number, this one's torn writes could complete those frames.
         generation += leap;
         List<byte[]> records = new ArrayList<>();
         if (best.isEmpty()) return records;
