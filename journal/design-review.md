@@ -42,6 +42,6 @@ These were looked at and found sound:
 | `SeatKeeper` (329 lines) both answers calls and drives rounds. | The halves share the seat, the shelf and the contacts, and the decisions are already apart, in `Regroup`, `Founding` and `Reseating`. |
 | `RowEditor` is the user's row, and also applies updates. `Intake` takes batches, and also answers ticks. | Both are worth splitting, but on the measured path, so only with new measurements. |
 | `Runner.Run` takes seven arguments, and `Tuning` fifteen. | The first is private. The second wants groups for input, history and failure, which changes every place that makes one. |
-| `Outbox` judges by the mean over all nodes whether a call will get company, and a call that must not wait can be swept into a step that is running, and be held for up to 4 ms. | Both cost only time. Deciding for each link, in `Packets`, would mend both. |
+| In `Outbox`, a call that must not wait can be swept into a step that is running, and be held for up to 4 ms. | It is rare and costs only time, and the cure changes when packets leave. |
 | A call in which the client itself throws never completes. | Only a bug or a lack of memory gets there. `Call.attempt` should fail it, as unknown if it may have been written. |
 | `Headroom.share` is not locked, and a starved worker may still be in it when the next sample is due. | A wrong sample only picks the other crew for 300 ms, and a lock would let that worker hold up the protocol thread. |
