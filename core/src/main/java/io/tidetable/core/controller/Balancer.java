@@ -99,7 +99,9 @@ final class Balancer {
     private void groom(List<Member> fit, boolean forLoad, Map<Integer, Decision> moves) {
         List<Decision.Groom> grooms = new OwnerMoves(state, fit, stragglers.costs())
                 .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? 1.05 : TOLERANCE);
-        levelling = !grooms.isEmpty() || (levelling && !groomedNanos.isEmpty());
+        // Each round of moves holds up updates, however few it has, so the last thousandth is not worth chasing.
+        int few = state.partitions() / 1024;
+        levelling = grooms.size() > few || (levelling && groomedNanos.size() > few);
         grooms.forEach(groom -> moves.put(groom.partition(), groom));
     }
 
