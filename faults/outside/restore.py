@@ -21,7 +21,8 @@ class Restore:
     def load(self):
         """Runs the command again whenever a fault interrupts it."""
         backup = self.probe.backup
-        if self.recorder.await_("a restore", lambda: self.commands.run("restore", backup)["ok"]):
+        # A backup from after a rollback holds a field that its own job lacks.
+        if self.recorder.await_("a restore", lambda: self.commands.run("restore", backup, "--ignore-unknown")["ok"]):
             self._backup = backup
 
     def finish(self):
