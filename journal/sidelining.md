@@ -49,3 +49,13 @@ sidelined nodes bounds the harm.
   three minutes at a smoothing of 0.05 an epoch, 16 times at 0.02, and never at 0.01. Heat that lasts still has partitions moved away.
 - **It does honour weights.** A node of weight 64 beside eight of weight 1 got all 18 partitions, where 16 were expected. But each small node's share was
   a quarter of a partition, so one partition would have put it at four times its share, against 1.125 for the large one. The scenario now gives two of them a whole share.
+
+## Three rules that proved too quick
+
+A change in the epoch's timing gave the simulator's scripts other draws, and two of them failed. The tests were left as they were.
+
+| what happened | now |
+| --- | --- |
+| A slow disk came back after three lucky trial writes. | They must have been quick for two stall limits. |
+| With all disks slow, one sync of 10 s passed for a hang. | A hang must also last twelve times as long as most nodes' worst sync. |
+| On real nodes, a lasting hot key drew one move a second for half a minute, after the 365 that mattered. Update p99 was near 30 ms meanwhile. | Levelling stops when under a thousandth of the partitions would move. |

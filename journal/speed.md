@@ -9,7 +9,7 @@ of it was the batch.
 All runs are on AMD EPYC virtual machines. Those marked *quiet* had a machine to themselves. The others shared it with builds and tests, and
 for an hour that made every profile look flat and every figure about twice too large. That was the costliest mistake here: measure on a quiet machine from the first run.
 
-## What was tried
+## The first release
 
 | change | evidence | result |
 | --- | --- | --- |
@@ -20,28 +20,42 @@ for an hour that made every profile look flat and every figure about twice too l
 | Short scheduler slices for the threads that requests wait for, with lineage built on a worker and a lazier balancer | A guess that preemption made the updates' tail | Quiet, three alternating pairs at 0.25x: update p99 26.2, 28.3, 27.6 ms before, and 32.5, 26.5, 27.4 after. Read p99 7.3, 8.0, 7.6 before, and 11.8, 10.1, 10.6 after. The slices went to `experiments/short-slices`; the other two stayed, with no gain shown |
 | Both gathering waits back to 2 ms, and bulk writes in steps of 256 KB, not 1 MB | The waits alone could take 10 of the 20 ms. A probe's fsync had p99 4.1 ms beside the cluster | Probe 2.2 ms. Update p99 by the second went from 22-28 ms to 20-28 on eight cores, for 0.9 more cores. On 16 cores it holds |
 
-## What stops it
+That release held a quarter of Tidewater on 16 cores, and kept up with 1x in 10.6 of them.
 
-Cores in use with 16 to choose from, so that nothing is starved:
+## From 10.6 cores to 4.6
 
-| threads | 0.25x | 1x | so, fixed | and for each 1x |
-| --- | --- | --- | --- | --- |
-| client loops | 1.82 | 3.72 | 1.2 | 2.5 |
-| protocol and journal | 2.29 | 2.47 | 2.2 | 0.2 |
-| workers | 0.82 | 2.64 | 0.2 | 2.4 |
-| bulk links, lineage and checkpoint files | 0.51 | 1.43 | 0.2 | 1.2 |
+| threads, at 1x | first release, on 16 cores | now, on 8 | how |
+| --- | --- | --- | --- |
+| client loops | 3.7 | 1.9 | Half the packets ([update-rounds.md](update-rounds.md)) |
+| protocol and journal | 2.5 | 0.9 | A third of the rounds, and appends journalled unread (the same) |
+| workers | 2.6 | 1.1 | [Records off the heap](record-layout.md), [rows changed in place](rows-in-place.md), and fewer checkpoints |
+| bulk links, lineage and checkpoint files | 1.4 | 0.6 | No compaction of dying lineage, and paced checkpoints ([early-lineage.md](early-lineage.md)) |
 
-1. **Packets.** One costs about 25 µs on these machines, not the 10 that was guessed. Eighty clients with five connections each, and 10 ms to answer
-   in, cannot send much under 80,000 packets a second however they gather. The update log's rounds are a second fixed cost of the same kind.
-2. **The engine** takes 1,300 ns an event with checkpoints, against a planned 500 and a yardstick of 320. Its profile is flat ([table-layout.md](table-layout.md)).
-3. **Five JVMs compile the same code,** which takes half a core to a core for the first minute. A cold cluster that is given its full load falls behind just then.
+Cheaper was not enough. With three cores to spare, 1x still missed its service levels, for four reasons that no profile of processor time showed:
 
-Even with free packets, 2x needs 7.6 cores for the last two rows. So the goal needs the engine at about half its cost too.
+| symptom | found by | cause |
+| --- | --- | --- |
+| Read p99 of 11 ms, and then pauses of 100 ms | Switching priorities on a running cluster, and the safepoint log | [How workers yield](threads-and-priority.md) |
+| Update p99 of 22 ms on a calm disk | Timing every task of the protocol thread | Two waits that added up, and a snapshot at commit |
+| Epochs of 320 ms, with no slack | Timing an epoch's steps | All lineage was written at the end |
+| One stall of 800 ms, a minute into every run | The disk's counters, second by second | Deleting 5 GB at once |
+
+The wrong guess that cost most was that the last one was noise from other work on the machine. It came at the same second in six runs before anyone looked.
+
+## What stops it short of 2x
+
+At 2x the requests' packets grow by a sixth, and everything else doubles. That makes about 7.5 of the 8 cores, by arithmetic.
+
+1. **The epoch's time** gives way first. It must end 420 ms after it opens, and its first round gets only the cores that requests leave: under four at 1x, and about three at 2x.
+   Two million events at 500 ns are a second of processor time.
+2. **Packets** take 1.3 cores at any high load: 400 connections, 5 ms to gather in, and 20 µs a packet. Reads have no latency left to trade for fewer.
+3. **Cache misses.** A read follows a dozen pointers, and an update about fifteen, on machines where each miss costs some 200 ns.
+4. **The disk** would take 750 MB/s of its 1,200, with the journal's fsyncs queued behind that.
 
 ## What to try next, in order
 
-1. Choose the gathering waits by load. They are short for a quarter's latency, and cost two cores at any load.
-2. Let heirs journal an append's bytes without decoding them, and check the fence by generation.
-3. Batch the client loops' system calls with io_uring.
-4. Generate row and record code for each schema.
-5. Ship an ahead-of-time cache with method profiles, for the cold start and for failover.
+1. Look up a turn's reads in a batch, as the engine does its events. Their misses are a sixth of the client loops.
+2. Run the first round on input as it arrives. It needs an order that does not wait for the manifest, so it changes R4.
+3. Compress lineage. By estimate it saves a third of its bytes, and costs what it saves in copying.
+4. Keep per-partition state in flat arrays, so that a commit's passes over 4,096 partitions stop taking 4 ms.
+5. Ship an ahead-of-time cache with method profiles. Five JVMs compile for a third of a core during their first two minutes.
