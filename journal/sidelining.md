@@ -33,7 +33,7 @@ unrelated work, at a load average of 40 to 80, so these single runs show behavio
   time was spread over its report, two rounds and its lineage. Its report and first round together were 240 to 550 ms, against under 75 for the others,
   so the rule now uses that sum, in epochs that are late. It then fired after 2.3 s.
 - **Moving seats first and partitions as they warmed up** interrupted the barrier three times, and no epoch committed for 6.3 s. Epochs were on time from 12 s after the start.
-  Now all moves in one step, once the warm-ups are done or `stall-after` has passed. [That run](../docs/failure-scenarios.md#a-slow-node) aborted one epoch.
+  Now all moves in one step, once the warm-ups are done or `stall-after` has passed. The same run then aborted one epoch, and was on time after 7.2 s.
 
 A simulated node had passed with the first rule, since its workers were slowed six hundredfold.
 
