@@ -61,7 +61,12 @@ other nodes' workers kept every core from going idle. With one worker a node, th
 processor time is their limit, not the number of workers. So three quarters of the cores get a worker, and the spare ones join for a recovery, or when work has waited 200 ms.
 
 On a crowded machine the idle class gets next to nothing, and noticing that from a worker's own times comes too late. So the pool reads `/proc/stat` three times a
-second, and uses the relief crew while normal threads leave under a fifth of its cores.
+second, and stops using the idle class while normal threads leave under a fifth of its cores.
+
+At first it went straight to the relief crew at normal priority. That inverted priorities: an idle worker with a task in hand then got a thousandth of a core, and its JVM's next
+pause waited for it. A failover of seven nodes on eight cores showed pauses of 415 and 426 ms, and in an overloaded one two healthy nodes were expelled, probably for this reason.
+Now there are three crews. Crowded cores and recoveries go to nice 10, as in the first release, and only its starvation to normal priority. In one more run the pauses were
+275 and 320 ms, and the failover no faster (4.9 s against 4.6), so the change rests more on the argument than on the figures.
 
 Generational Shenandoah on huge pages cost the same as ZGC. The parallel collector saved a tenth, with pauses of 70 ms.
 

@@ -20,9 +20,6 @@ final class Starvation {
     /** Below this, a core that yielding workers can have is rare. */
     private static final double LEAST_HEADROOM = 0.2;
 
-    /** The relief crew's own time counts against the headroom, so little of it is enough to try yielding again. */
-    private static final double LEAST_HEADROOM_IN_RELIEF = 0.1;
-
     private final LongSupplier clock;
     private final DoubleSupplier headroom;
     private final AtomicLong elapsedNanos = new AtomicLong();
@@ -44,16 +41,19 @@ final class Starvation {
         processorNanos.addAndGet(processor);
         if (elapsedNanos.addAndGet(elapsed) < SAMPLE_NANOS) return;
         long sampled = elapsedNanos.getAndSet(0);
-        if (processorNanos.getAndSet(0) * LEAST_SHARE_INVERSE < sampled)
-            reliefEndNanos = clock.getAsLong() + RELIEF_NANOS;
+        if (processorNanos.getAndSet(0) * LEAST_SHARE_INVERSE < sampled) relieve();
     }
 
-    /** Whether workers should compete as equals for now. */
+    void relieve() {
+        reliefEndNanos = clock.getAsLong() + RELIEF_NANOS;
+    }
+
+    /** Whether workers of a higher priority should take over for now. */
     boolean needsRelief() {
         long now = clock.getAsLong();
         long sampled = sampledNanos.get();
         if (now - sampled >= SAMPLE_NANOS && sampledNanos.compareAndSet(sampled, now))
-            crowded = headroom.getAsDouble() < (crowded ? LEAST_HEADROOM_IN_RELIEF : LEAST_HEADROOM);
+            crowded = headroom.getAsDouble() < LEAST_HEADROOM;
         return crowded || now - reliefEndNanos < 0;
     }
 }

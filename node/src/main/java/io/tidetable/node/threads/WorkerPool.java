@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While they keep up, only a few of them work. Some cores then stay free of workers, and Linux moves one there when a
  * busy thread takes its own; with every core taken it can wait for 100 ms, and hold up the epoch or a pause of the JVM.
- * The spare ones join for a recovery, and when work has waited long.
+ * The spare ones join when work has waited long.
  *
- * <p>A thread without privileges cannot raise its priority again, so a second crew at normal priority takes the work
- * while the first starves.
+ * <p>A thread without privileges cannot raise its priority again, so there is a crew for each priority from the chosen one
+ * up, and each takes the work while those below it starve. The idle class is for calm times, and gets no recovery.
  */
 public final class WorkerPool implements Workers {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -35,19 +35,18 @@ public final class WorkerPool implements Workers {
 
     private record Task(Runnable work, long queuedNanos) {}
 
+    /** Between them the crews have a permit for each waiting task. */
+    private record Crew(WorkerPriority priority, Semaphore permits, Starvation starvation) {}
+
     private final ProtocolThread host;
     private final int count;
     private final List<Queue<Task>> queues = Stream.<Queue<Task>>generate(ConcurrentLinkedQueue::new)
             .limit(Urgency.values().length)
             .toList();
-    /** Between them the two have a permit for each waiting task. */
-    private final Semaphore forYielding = new Semaphore(0);
-
-    private final Semaphore forRelief = new Semaphore(0);
+    private final List<Crew> crews = new ArrayList<>();
     private final Semaphore forSpares = new Semaphore(0);
     private final AtomicBoolean watching = new AtomicBoolean();
     private final int spares;
-    private final Starvation starvation;
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean stopped;
 
@@ -56,14 +55,21 @@ public final class WorkerPool implements Workers {
         this.host = host;
         this.count = count;
         spares = Math.max(0, count - steady);
-        starvation = new Starvation(System::nanoTime, priority.headroom());
-        Thread.Builder yielding = Thread.ofPlatform().name("worker-", 1).daemon();
-        Thread.Builder relief = Thread.ofPlatform().name("relief-", 1).daemon();
-        for (int i = 0; i < count; i++) {
-            Runnable turn = i < steady ? forYielding::acquireUninterruptibly : this::awaitAsSpare;
-            threads.add(yielding.unstarted(() -> work(priority, turn, this::runWatched)));
-            threads.add(relief.unstarted(
-                    () -> work(WorkerPriority.NORMAL, forRelief::acquireUninterruptibly, Runnable::run)));
+        for (WorkerPriority level : List.of(WorkerPriority.values())
+                .subList(0, priority.ordinal() + 1)
+                .reversed()) {
+            Crew crew = new Crew(level, new Semaphore(0), new Starvation(System::nanoTime, level.headroom()));
+            boolean first = crews.isEmpty();
+            crews.add(crew);
+            // A node that starts is about to compile and to load.
+            if (level == WorkerPriority.IDLE) crew.starvation.relieve();
+            Thread.Builder builder = Thread.ofPlatform()
+                    .name(first ? "worker-" : "relief-", threads.size() + 1)
+                    .daemon();
+            for (int i = 0; i < count; i++) {
+                Runnable turn = first && i >= steady ? this::awaitAsSpare : crew.permits::acquireUninterruptibly;
+                threads.add(builder.unstarted(() -> work(crew, turn)));
+            }
         }
         threads.forEach(Thread::start);
     }
@@ -76,10 +82,29 @@ public final class WorkerPool implements Workers {
     @Override
     public <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then) {
         queues.get(urgency.ordinal()).add(new Task(reporting(work, then), System.nanoTime()));
-        (starvation.needsRelief() ? forRelief : forYielding).release();
         // An epoch's round is one task for each worker, so more than that is a recovery.
-        if (urgency == Urgency.BARRIER && queues.getFirst().size() > count) callSpares();
+        if (urgency == Urgency.BARRIER && queues.getFirst().size() > count) {
+            if (crews.getFirst().priority == WorkerPriority.IDLE)
+                crews.getFirst().starvation.relieve();
+            else callSpares();
+        }
+        onDuty().permits.release();
         watchLater();
+    }
+
+    /** The lowest crew that needs no relief. It takes over what waits for those below it. */
+    private Crew onDuty() {
+        int level = 0;
+        while (level < crews.size() - 1 && crews.get(level).starvation.needsRelief()) level++;
+        Crew crew = crews.get(level);
+        for (Crew below : crews.subList(0, level)) crew.permits.release(below.permits.drainPermits());
+        if (stopped) wakeAll();
+        return crew;
+    }
+
+    private void wakeAll() {
+        crews.forEach(crew -> crew.permits.release(count));
+        forSpares.release(count);
     }
 
     private void watchLater() {
@@ -102,7 +127,7 @@ public final class WorkerPool implements Workers {
 
     /** A spare goes on for as long as it finds work waiting. */
     private void awaitAsSpare() {
-        while (!stopped && !forYielding.tryAcquire()) forSpares.acquireUninterruptibly();
+        while (!stopped && !crews.getFirst().permits.tryAcquire()) forSpares.acquireUninterruptibly();
     }
 
     @Override
@@ -126,35 +151,30 @@ public final class WorkerPool implements Workers {
         stopped = true;
         queues.forEach(Queue::clear);
         threads.forEach(Thread::interrupt);
-        forYielding.release(count);
-        forRelief.release(count);
-        forSpares.release(count);
+        wakeAll();
         return CompletableFuture.runAsync(this::join, Thread::startVirtualThread);
     }
 
-    private void work(WorkerPriority priority, Runnable awaitTurn, Consumer<Runnable> runner) {
+    private void work(Crew crew, Runnable awaitTurn) {
         try {
-            priority.applyToThisThread();
+            crew.priority.applyToThisThread();
             while (!stopped) {
                 awaitTurn.run();
                 Thread.interrupted(); // user code may have left the flag set
                 Runnable task = mostUrgent();
-                if (task != null) runner.accept(task);
+                if (task != null) runWatched(crew, task);
             }
         } catch (Throwable e) {
             host.fail(e);
-        } finally {
-            // Another worker may have moved the permits that were to end the rest.
-            if (stopped) forYielding.release();
         }
     }
 
-    private void runWatched(Runnable task) {
+    private void runWatched(Crew crew, Runnable task) {
         long start = System.nanoTime();
         long processorStart = THREADS.getCurrentThreadCpuTime();
         task.run();
-        starvation.record(System.nanoTime() - start, THREADS.getCurrentThreadCpuTime() - processorStart);
-        if (starvation.needsRelief()) forRelief.release(forYielding.drainPermits());
+        crew.starvation.record(System.nanoTime() - start, THREADS.getCurrentThreadCpuTime() - processorStart);
+        onDuty();
     }
 
     /** A pass can miss: others may take what was ahead while new work arrives behind. */

@@ -111,6 +111,15 @@ class WorkerPoolTest {
         withSpare.stop().join();
     }
 
+    @Test
+    void aNodeThatHasJustStartedDoesNotUseTheIdleClass() {
+        WorkerPool idle = new WorkerPool(host, 1, 1, WorkerPriority.IDLE);
+        CompletableFuture<String> worker = new CompletableFuture<>();
+        idle.run(Urgency.BARRIER, () -> Thread.currentThread().getName(), worker::complete);
+        assertThat(worker.join()).startsWith("relief");
+        idle.stop().join();
+    }
+
     private void occupy() {
         CompletableFuture<Void> running = new CompletableFuture<>();
         pool.run(Urgency.BACKGROUND, () -> running.complete(null) && release.join() == null, _ -> {});
