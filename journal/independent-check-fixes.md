@@ -62,3 +62,9 @@ The new jar was checked on the controller's workers, which the old one held. It 
 A virtual machine's power cut keeps direct writes, synced or not, so it could not test the store's syncs. `disk-io = buffered` can.
 After a failed sync Linux may keep the pages, marked clean, and a store that reopens would count them as a copy. Cutting the file back at the
 failure would miss one that comes after a crash, so opening syncs each file and drops its pages. The dropping is tested; a real failed sync is not.
+
+## Newcomers expelled on slow machines
+
+On two-core machines under a fault every five seconds, one unharmed node was expelled 11 times in 100 s, mostly 1.5 s after its admission. Silence was counted from
+the admission, but a newcomer first dials with TLS, takes the state and runs cold code. It now has three times as long for its first heartbeat. Starved workers in the
+idle class may have had a share ([threads-and-priority.md](threads-and-priority.md)), so a node that starts no longer uses that class.

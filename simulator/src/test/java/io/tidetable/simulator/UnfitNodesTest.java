@@ -43,6 +43,20 @@ class UnfitNodesTest extends Script {
     }
 
     @Test
+    void aNewcomerThatIsSlowToStartIsNotExpelled() {
+        node.kill();
+        within(10, () -> state.member(node.name) == null);
+        node.start();
+        within(10, () -> state.member(node.name) != null);
+        Peer newcomer = state.member(node.name).peer();
+        node.setPaused(true);
+        world.timeline.runFor(1800 * MILLI); // over the limit of silence, and under that of a stalled link
+        node.setPaused(false);
+        world.timeline.runFor(5 * SECOND);
+        assertThat(state.isMember(newcomer)).isTrue();
+    }
+
+    @Test
     void aCrawlingDiskCostsOneOutageAndReturnsOnceMended() {
         node.handicaps.diskSlowdown = 4000;
         assertStaysOut(20);

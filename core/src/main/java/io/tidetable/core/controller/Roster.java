@@ -22,6 +22,9 @@ final class Roster {
     /** A longer gap between two looks means that the controller was held up, which is not the members' fault. */
     private static final long LONGEST_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** How many more limits of silence a newcomer gets. */
+    private static final int NEWCOMER_LIMITS = 2;
+
     private static final class Contact {
         ToController.@Nullable Heartbeat heartbeat;
         long heardNanos;
@@ -71,6 +74,10 @@ final class Roster {
             // An election took place because the predecessor fell silent.
             if (first && member.peer().equals(predecessor))
                 contact.silentNanos = office.tuning().suspectAfter().toNanos() / 2;
+            // Before its first heartbeat a newcomer dials, takes the state and runs much code for the first time.
+            if (!first)
+                contact.silentNanos =
+                        -NEWCOMER_LIMITS * office.tuning().suspectAfter().toNanos();
             contacts.put(member.peer(), contact);
             changed = true;
         }
