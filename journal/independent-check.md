@@ -12,7 +12,7 @@ that faults hit them. No disk was harmed until every node's status showed three 
 ## The first round
 
 **No violation of P1 to P7 in 577 faults, 263 of them on separate machines.** Every run recovered by itself. On the machines
-that covers 934,605 events, 169,943 updates and 220,095 reads. The last commit checked is `2994dd3`, with 160 of the faults.
+that covers 934,605 events, 169,943 updates and 220,095 reads. Its last commit was `2994dd3`, with 160 of the faults.
 
 | commit | where | partitions | faults | aimed at | longest time without a commit |
 | --- | --- | --- | --- | --- | --- |
@@ -107,14 +107,59 @@ Two checks were changed after they had failed a run:
 - The words by which status names a loss had been guessed before any was seen. Status did name the partition and its machines.
 - With faults on a timetable, a drill's two minutes ran while faults still struck. They now count from the last fault.
 
+## The third round: after the last fixes
+
+A model that wrote neither the product nor the checker ran it again, from the documents alone. Every run was given all six drills, a restore
+and `bench`, with the default JVM options. The machines were seven two-core virtual ones with TLS, five of which also ran a node of the cluster
+that took the restore, and an eighth for the clients. The other runs shared one machine and kept their data in memory, so they say nothing about disks.
+
+**No violation of P1 to P7 in 490 faults, 187 of them on separate machines, with 58 power cuts.** The last commit checked is `58d7249`, with 193 of
+the faults, 102 on machines. **Four of the ten runs failed**, none by a wrong answer: three went too long without progress while faults struck, and one
+was the runner's mistake. Three machines were lost at the end of the first five runs and of the one on 7 processes, and every row served then was right.
+
+| commit | where | partitions | `bench` | faults | longest times without a commit | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `9e297c0` | 5 processes | 32 † | 0.03 | 56 | 24 s, 21 s | **failed**: no restore, by the runner's mistake |
+| `00f54dd` | the same, with the mended runner | 32 † | 0.03 | 55 | 29 s, 23 s | passed |
+| `cb8b414` | 7 namespaces, timetable B | 256 | 0.02 | 54 | 62 s, 22 s | passed |
+| `0b3a129` | 7 namespaces, timetable A | 256 | 0.02 | 47 | 38 s, 36 s | passed |
+| `cb8b414` | machines, timetable B, buffered | 256 | 0.02 | 53 | 110 s, 84 s | **failed**: `bench` gave up |
+| `00f54dd` | machines, timetable C, buffered | 32 † | 0.02 | 32 | 24 s, 23 s | passed |
+| `58d7249` | machines, timetable B, buffered | 256 | 0.02 | 53 | 137 s, 50 s | **failed**: `bench` gave up |
+| `58d7249` | machines, timetable A | 256 | 0.02 | 49 | 46 s, 44 s | passed |
+| `58d7249` | 7 processes | 64 | 0.05 | 50 | 48 s, 44 s | passed |
+| `58d7249` | 5 processes | 32 † | 0.15 | 41 | 64 s, 55 s | **failed**: a drill missed its two minutes, so no restore was tried |
+
+† Lineage in two parts was found in the nodes' files. At 0.03 and below, `chunk-size` was 64 KiB to bring that about.
+
+The runs on processes wait for a whole cluster before each fault. The timetables do not, and the times without a commit also include the
+drills that halt epochs on purpose. In namespaces a power cut is only a kill, and slow disks, full disks and clock steps are left out.
+Buffered means `disk-io = buffered`, with which a power cut drops the store's unsynced writes.
+
+| timetable | a fault every | power cuts of all; of one | partitions | kills, SIGTERM, pauses | harmed or foreign disks | others |
+| --- | --- | --- | --- | --- | --- | --- |
+| A | 5 to 18 s | 3; 7 | 6 | 16 | 12 | a retirement, a slow disk, a full disk, two clock steps |
+| B | 5 to 17 s | 4; 11 | 6 | 16 | 14 | a retirement |
+| C | 12 to 35 s | 6; 12 | 1 | 3 | 8 | |
+
+Kills of the broker make up the rest. On the machines, one of A's faults for the controller found none, and is not counted.
+C was added because most of B's later power cuts hit a cluster that had not committed since the one before.
+
+| finding | state |
+| --- | --- |
+| **Faults can come faster than slow machines recover.** Under B, no epoch committed across two or three power cuts of all and the faults between them. `bench` gives up after 120 s without progress on its input, so its rows went unchecked. Every other check held, and the cluster came back by itself. | Open. On these machines a power cut of all costs about 20 s, and B allows 15 s. |
+| In that time, slow nodes that no fault had hit were expelled again and again, often 1.5 s after their admission: one of them 11 times in 100 s (`cb8b414`). | Changed in `0b3a129` and `58d7249`. Live processes were then expelled 17 times in place of 29, four times with no fault as the cause. The times without a commit did not shrink. |
+| A backup from after a rollback holds a field that its job lacks, and `restore` refused it, as documented. The error does not name `--ignore-unknown`. | The runner passes that option since `bd69587`. No check changed. The repeat may not have met the same case, since timing decides. |
+| At 300,000 events a second, the `dice` drill did not get its 26 commits in two minutes, in which all nodes were killed three times. The last two runs shared 14 cores, at a load average of 70. Once the faults stopped the cluster caught up, and `bench` found every answer right. | Open, and not repeated on free cores. |
+| A stack trace in the log when a connection arrives just as a node exits. | Seen twice. |
+
 ## What this does not show
 
-- **The store's own fsyncs.** These power cuts drop unsynced buffered writes, which tests the control log and file metadata. They keep direct
-  writes and tear no block, and the store writes directly. Only the simulator's `write-without-fsync` mutant covers that, until a
-  run with `disk-io = buffered`.
-- **A prompt refusal under P7.** Of 373 tries through cut-off machines none was acknowledged, but most timed out in the client or found
-  the node down. Eight got 503 and eight 504, since the HTTP port tries for 5 s first.
-- The second round's checks on separate machines, or with a power cut.
+- **Torn or reordered writes.** These power cuts drop unsynced buffered writes, but keep direct ones and tear no block. So the store's own fsyncs were tested only
+  with `disk-io = buffered`, and with the default direct writes only by the simulator.
+- **A prompt refusal under P7.** No try through a cut-off machine was acknowledged, but most timed out in the client or found
+  the node down. Of the first round's 373, eight got 503 and eight 504, since the HTTP port tries for 5 s first.
+- Physical machines, and lossy links since the first round.
 - Full load and large state. The Java client is checked only through `bench`.
 - Resending dead letters, closing streams, Kafka partitions that are added or expire, a throw in a later stage, and expiry after a restore.
 - Three machines lost while writers still run.
