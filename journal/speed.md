@@ -40,7 +40,10 @@ Cheaper was not enough. With three cores to spare, 1x still missed its service l
 | Epochs of 320 ms, with no slack | Timing an epoch's steps | All lineage was written at the end |
 | One stall of 800 ms, a minute into every run | The disk's counters, second by second | Deleting 5 GB at once |
 
-The wrong guess that cost most was that the last one was noise from other work on the machine. It came at the same second in six runs before anyone looked.
+The wrong guess that cost most was that the last one was noise from other work on the machine. It came at about the same second in every run.
+
+None of this carried over in full to an older Milan. There, in runs with a short warm-up, the same build took 5.8 cores at half the load, against the baseline's 6.8, and held
+neither. Whether that is its compilers or its slower wake-ups has not been found out.
 
 ## What stops it short of 2x
 
