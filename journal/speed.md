@@ -42,6 +42,9 @@ Cheaper was not enough. With three cores to spare, 1x still missed its service l
 
 The wrong guess that cost most was that the last one was noise from other work on the machine. It came at about the same second in every run.
 
+The bot load still turns stale for about ten seconds, a minute in, in three runs of four with that warm-up. The balancer's moves were the first suspect, but had ended by then.
+Lineage compaction starts at about that time, and is the next.
+
 None of this carried over in full to an older Milan. There, in runs with a short warm-up, the same build took 5.8 cores at half the load, against the baseline's 6.8, and held
 neither. Whether that is its compilers or its slower wake-ups has not been found out.
 
