@@ -32,3 +32,8 @@ Measured against a mock server that answers at once, at twice Tidewater, with th
 
 I had taken a concurrent collector to be enough. The stalls went away once the heap stopped growing, so the likely cause is the first touch of fresh pages, which is slow in a virtual machine.
 The 5.3 ms is the floor under any figure at that rate: a tick of about 1.4 ms, and up to 2 ms in which the client gathers requests.
+
+## Climbing to the full rate
+
+A cold cluster that was given 1x at once fell seconds behind while it compiled, and with a tenth of its cores to spare it was still behind 50 s later. A warm-up of 40 s or more
+now spends a quarter at a third of the rate, and a quarter at two thirds. The measured part is unchanged, but the figures say nothing about a cold start under full load.

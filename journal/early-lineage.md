@@ -33,3 +33,6 @@ twice the time, and an update's fsync waits less behind them (p99 5 ms, from 9).
 - **Checkpoints** ran at the full bulk rate from the moment the debt passed its limit, which was just after each commit, on all nodes at once. They now start at
   an eighth of that rate, and reach all of it at three times the limit. At 1x the debt settles near 5 s, not 4, and the disk takes 430 MB/s, from 800;
   the cheaper replay has a share in that.
+
+Both kinds of waiting, for compaction and for deletion, apply only to files of 16 MiB or more. Without that limit they broke the test that holds a small store
+to 2.5 times its live bytes, and small files are cheap to copy and delete. So no test reaches either rule: they have only been seen in runs at 1x.
