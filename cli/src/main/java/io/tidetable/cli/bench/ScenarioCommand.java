@@ -44,8 +44,10 @@ public final class ScenarioCommand implements Callable<Integer> {
             description = "Keep the nodes to these cores, such as 0-7. Needs taskset.")
     Optional<String> serverCores = Optional.empty();
 
-    @Option(
-            names = "--scratch",
+    @Option(names = "--base-port", paramLabel = "PORT", description = "The first node's port. Default: a free one.")
+Optional<Integer> basePort = Optional.empty();
+
+@Option( names = "--scratch",
             paramLabel = "DIR",
             description = "Where the cluster's folder is made. Default: ${DEFAULT-VALUE}.")
     Path scratchParent = ScratchCluster.defaultParent();
@@ -77,7 +79,7 @@ public final class ScenarioCommand implements Callable<Integer> {
                 .applyTo(new PlanOptions(), "the load");
         LocalCluster.Options options = new LocalCluster.Options(
                 OptionalInt.of(nodes.orElse(scenario.nodes())),
-                OptionalInt.empty(),
+                basePort.map(OptionalInt::of).orElseGet(OptionalInt::empty),
                 Settings.over(Settings.ofFlags(command, "settings"), scenario.settings()),
                 LocalCluster.Options.DEFAULTS.timeout());
         Consumer<String> progress = OutputOptions.progress(command);

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /** A local cluster for the length of one command. Its processes and its folder go when it is closed, or on Ctrl-C. */
 final class ScratchCluster implements AutoCloseable {
     private final Path dir;
-    private final Optional<String> cores;
+    private final List<String> launcher;
     private final Thread onExit = new Thread(this::remove, "scratch-cluster-removal");
     private boolean removed;
 
@@ -23,7 +23,8 @@ final class ScratchCluster implements AutoCloseable {
     ScratchCluster(Path parent, Optional<String> cores) throws IOException {
         this.dir = Files.createTempDirectory(Files.createDirectories(parent), "tidetable-")
                 .toRealPath();
-        this.cores = cores;
+        // A JVM sizes its threads by the cores that it starts on.
+launcher = cores.map(list -> List.of("taskset", "-c", list)).orElse(List.of());
         Runtime.getRuntime().addShutdownHook(onExit);
     }
 
@@ -36,20 +37,15 @@ final class ScratchCluster implements AutoCloseable {
     }
 
     LocalCluster cluster() throws IOException {
-        return LocalCluster.open(dir);
+        return LocalCluster.open(dir, launcher);
     }
 
     /** Starts the nodes that are not running, and returns once the cluster serves. */
-    LocalCluster start(LocalCluster.Options options) throws IOException, InterruptedException {
-        LocalCluster cluster = LocalCluster.start(dir, options);
-        for (LocalNode node : cluster.nodes()) pin(node);
-        return cluster;
+    LocalCluster start(LocalCluster.Options options) throws IOException { return LocalCluster.start(dir, options, launcher);
     }
 
     /** Starts one node, and does not wait for it. */
-    void launch(String id) throws IOException, InterruptedException {
-        cluster().launch(id);
-        pin(cluster().node(id));
+    void launch(String id) throws IOException { cluster().launch(id);
     }
 
     void deleteData(Collection<String> ids) {
@@ -58,19 +54,6 @@ final class ScratchCluster implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private void pin(LocalNode node) throws IOException, InterruptedException {
-        if (cores.isEmpty()) return;
-        // It fails if one of the threads ends just then, so a failure counts only if it repeats.
-        for (int tries = 0; tries < 3; tries++) {
-            Process taskset = new ProcessBuilder("taskset", "-a", "-c", "-p", cores.get(), Long.toString(node.pid()))
-                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                    .redirectError(ProcessBuilder.Redirect.INHERIT)
-                    .start();
-            if (taskset.waitFor() == 0) return;
-        }
-        throw new IOException("cannot keep node " + node.id() + " to the cores " + cores.get());
     }
 
     @Override

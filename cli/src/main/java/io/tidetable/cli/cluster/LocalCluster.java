@@ -42,15 +42,23 @@ public final class LocalCluster implements AutoCloseable {
 
     private final ClusterFolder folder;
 
-    private LocalCluster(Path dir) throws IOException {
+    private final List<String> launcher;
+
+private LocalCluster(Path dir, List<String> launcher) throws IOException {
+this.launcher = launcher;
         folder = new ClusterFolder(dir.toRealPath());
     }
 
     /** Starts the nodes that are not running, and returns once the cluster serves. A new cluster that fails is stopped. */
     public static LocalCluster start(Path dir, Options options) throws IOException {
+return start(dir, options, List.of());
+}
+
+/** @param launcher a command that becomes each node's JVM, such as {@code taskset -c 0-7} */
+public static LocalCluster start(Path dir, Options options, List<String> launcher) throws IOException {
         ClusterPlan.check(options);
         Files.createDirectories(dir);
-        LocalCluster cluster = new LocalCluster(dir);
+        LocalCluster cluster = new LocalCluster(dir, launcher);
         try (FileChannel lock = cluster.folder.lock()) {
             boolean used = cluster.folder.isUsed();
             if (used) ClusterPlan.amend(cluster.folder, options);
@@ -67,8 +75,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** The cluster in a used folder, whether or not it runs. */
     public static LocalCluster open(Path dir) throws IOException {
+return open(dir, List.of());
+}
+
+public static LocalCluster open(Path dir, List<String> launcher) throws IOException {
         if (!new ClusterFolder(dir).isUsed()) throw new IllegalArgumentException("there is no cluster in " + dir);
-        return new LocalCluster(dir);
+        return new LocalCluster(dir, launcher);
     }
 
     public Path dir() {
@@ -162,7 +174,7 @@ public final class LocalCluster implements AutoCloseable {
         List<LocalNode> nodes = nodes();
         Settings fixed =
                 Settings.NONE.with("secrets", folder.secrets().folder()).with("nodes-per-machine", nodes.size());
-        Process process = node.spawn(Settings.over(folder.settings(), fixed));
+        Process process = node.spawn(Settings.over(folder.settings(), fixed), launcher);
         folder.save(nodes.stream()
                 .map(other -> other.equals(node) ? node.withPid(process.pid()) : other)
                 .toList());

@@ -1,4 +1,5 @@
 package io.tidetable.cli.cluster;
+import java.util.Collections;
 
 import io.tidetable.cli.Main;
 import io.tidetable.cli.node.Settings;
@@ -69,7 +70,8 @@ public record LocalNode(String id, Path dir, Address address, long pid) {
         own.write(ownSettingsFile());
     }
 
-    Process spawn(Settings shared) throws IOException {
+    /** @param launcher a command that becomes the JVM, such as {@code taskset -c 0-7}, or nothing */
+Process spawn(Settings shared, List<String> launcher) throws IOException {
         Settings own = Files.exists(ownSettingsFile()) ? Settings.read(ownSettingsFile()) : Settings.NONE;
         Settings.over(own, shared)
                 .with("id", id)
@@ -79,12 +81,9 @@ public record LocalNode(String id, Path dir, Address address, long pid) {
         // The options go in a file, since only the first few kilobytes of a command line can be read back.
         Path options = dir.resolveSibling(id + ".options");
         PrivateFiles.write(options, jvmOptions());
-        ProcessBuilder builder = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "@" + options,
-                        Main.class.getName(),
-                        "node",
-                        settingsFlag())
+        List<String> command = new ArrayList<>(launcher);
+ Collections.addAll(command, Path.of(System.getProperty("java.home"), "bin", "java").toString(), "@" + options, Main.class.getName(), "node", settingsFlag());
+ ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(Objects.requireNonNull(dir.getParent()).toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)

@@ -38,6 +38,7 @@ final class Controller {
     private final Balancer balancer;
     private final Planner planner;
     private final AdminDesk admin;
+private final Outage outage;
     private final List<Decision> activations = new ArrayList<>();
     private final List<Decision> checkpoints = new ArrayList<>();
     private ToMember.@Nullable Decided inFlight;
@@ -62,6 +63,7 @@ final class Controller {
                 office.tuning().heirSpread(),
                 Math.max(Planner.LEAST_NODES, office.config().seeds().size()));
         admin = new AdminDesk(office, this::step);
+outage = new Outage(office);
     }
 
     Office office() {
@@ -98,6 +100,7 @@ final class Controller {
     private void propose(List<Decision> decisions) {
         var proposal = new Proposal(state.version(), office.ports().host().randomLong(), decisions);
         inFlight = ToMember.Decided.of(proposal, state);
+outage.proposed(proposal);
         office.ports().controlLog().propose(Proposal.CODEC.encode(proposal));
     }
 
@@ -111,6 +114,7 @@ final class Controller {
         admissions.review();
         barrier.decided(proposal);
         admin.decided();
+outage.decided(proposal);
         if (!installed) {
             installed = true;
             LOG.info(

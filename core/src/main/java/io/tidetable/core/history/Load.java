@@ -12,7 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,16 +32,17 @@ final class Load {
     private final Keeper keeper;
     private final Replay replay;
     private final Replica replica;
-    private final Consumer<Result> done;
+    private final BiConsumer<Result, Replay.Cost> done;
     private final long head;
     private final Checkpoints recorded;
     private final Deque<List<History.Copy>> unread = new ArrayDeque<>();
     private @Nullable List<Piece> ready;
-    private boolean reading;
+    private Replay.Cost cost = Replay.Cost.NONE;
+private boolean reading;
     private boolean applying;
     private boolean broken;
 
-    Load(Context context, Keeper keeper, Replay replay, Consumer<Result> done) {
+    Load(Context context, Keeper keeper, Replay replay, BiConsumer<Result, Replay.Cost> done) {
         this.context = context;
         this.keeper = keeper;
         this.replay = replay;
@@ -65,7 +66,7 @@ final class Load {
                 if (!awaited.remove(peer)) return;
                 copies.addAll(History.copies(inventory, peer));
                 if (!inventory.isEmpty() && follow(copies)) awaited.clear();
-                else if (awaited.isEmpty()) done.accept(Result.NO_CHAIN);
+                else if (awaited.isEmpty()) done.accept(Result.NO_CHAIN, cost);
             });
         }
     }
@@ -99,7 +100,7 @@ final class Load {
             // A checkpoint that was written but never recorded saves the replay, but frees nothing until another is.
             if (head > recorded.newest()) replica.debt.add(0, 1, context.now());
         }
-        done.accept(broken ? Result.BROKEN : Result.DONE);
+        done.accept(broken ? Result.BROKEN : Result.DONE, cost);
     }
 
     private void read(List<History.Copy> batch) {
@@ -125,7 +126,8 @@ final class Load {
                         () -> replay.apply(pieces),
                         outcome -> {
                             applying = false;
-                            replica.debt.add(outcome.busyNanos(), outcome.lineageBytes(), context.now());
+                            cost = cost.plus(outcome.cost());
+replica.debt.add(outcome.cost().lineageNanos(), outcome.cost().lineageBytes(), context.now());
                             if (!outcome.divergence().isEmpty() && !replica.diverged) {
                                 replica.diverged = true;
                                 replica.divergedAfter = replica.head == 0

@@ -14,7 +14,13 @@ import java.util.Objects;
 /** Applies pieces, in the order of their chain, to a replica that nobody else is using. It runs on one worker at a time. */
 final class Replay {
     /** @param divergence where a digest first differed, or empty */
-    record Outcome(long busyNanos, long lineageBytes, String divergence) {}
+    record Outcome(Cost cost, String divergence) {}
+
+record Cost(long checkpointBytes, long checkpointNanos, long lineageBytes, long lineageNanos) {
+static final Cost NONE = new Cost(0, 0, 0, 0);
+
+Cost plus(Cost other) { return new Cost(checkpointBytes + other.checkpointBytes, checkpointNanos + other.checkpointNanos, lineageBytes + other.lineageBytes, lineageNanos + other.lineageNanos); }
+}
 
     private final Replica replica;
     private final Catalog catalog;
@@ -36,24 +42,24 @@ final class Replay {
     }
 
     Outcome apply(List<Piece> pieces) {
-        long busyNanos = 0;
-        long lineageBytes = 0;
-        String divergence = "";
-        for (Piece piece : pieces) {
-            if (piece.id().kind() == PieceId.Kind.CHECKPOINT) {
-                CheckpointWriter.restore(piece, replica, catalog);
-                continue;
-            }
-            lineageBytes += piece.bytes();
-            inputs.addAll(Lineage.inputs(piece));
-            if (!piece.id().last()) continue;
-            long start = host.nanos();
-            String differs = runAgain(piece);
-            if (divergence.isEmpty()) divergence = differs;
-            busyNanos += host.nanos() - start;
-            inputs.clear();
-        }
-        return new Outcome(busyNanos, lineageBytes, divergence);
+        Cost cost = Cost.NONE;
+String divergence = "";
+for (Piece piece : pieces) {
+long start = host.nanos();
+if (piece.id().kind() == PieceId.Kind.CHECKPOINT) {
+CheckpointWriter.restore(piece, replica, catalog);
+cost = cost.plus(new Cost(piece.bytes(), host.nanos() - start, 0, 0));
+continue;
+}
+inputs.addAll(Lineage.inputs(piece));
+if (piece.id().last()) {
+String differs = runAgain(piece);
+if (divergence.isEmpty()) divergence = differs;
+inputs.clear();
+}
+cost = cost.plus(new Cost(0, 0, piece.bytes(), host.nanos() - start));
+}
+return new Outcome(cost, divergence);
     }
 
     /** R15: returns what differs from the first run, or nothing. */

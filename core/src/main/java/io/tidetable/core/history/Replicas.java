@@ -27,14 +27,18 @@ public final class Replicas {
     /** A small partition's load is mostly waiting for the disk, so more are under way than there are workers. */
     private static final int LOADS_AHEAD = 16;
 
-    private final Context context;
+    /** @param owned whether epochs wait for it */
+private record Wanted(Replica replica, boolean owned) {}
+
+private final Context context;
     private final ClusterState state;
     private final Keeper keeper;
     private final Programs programs;
     private final Runnable changed;
     private final @Nullable Replica[] replicas;
-    private final Deque<Replica> waiting = new ArrayDeque<>();
-    private final List<Rows> departed = new ArrayList<>();
+    private final Deque<Wanted> waiting = new ArrayDeque<>();
+    private final LoadReport report = new LoadReport();
+private final List<Rows> departed = new ArrayList<>();
     private List<Replica> serving = List.of();
     private int loads;
     private long changeDueNanos = Long.MAX_VALUE;
@@ -84,8 +88,7 @@ public final class Replicas {
         if (replica == null) return;
         if (replica.head != head) {
             replica.loading = true;
-            if (owned) waiting.addFirst(replica);
-            else waiting.addLast(replica);
+            if (owned) { report.queued(context.now()); waiting.addFirst(new Wanted(replica, true)); } else { waiting.addLast(new Wanted(replica, false)); }
         } else if (owned && !replica.diverged && !replica.serving) {
             // A checkpoint may have been read at any epoch since the head, and lacks the rows that had expired by then.
             replica.readableFrom = Math.max(head, state.committed());
@@ -100,10 +103,11 @@ public final class Replicas {
 
     private void startLoads() {
         while (loads < LOADS_AHEAD + 2 * context.workers().count() && !waiting.isEmpty() && programs.ready()) {
-            Replica replica = waiting.removeFirst();
+            Wanted wanted = waiting.removeFirst();
+Replica replica = wanted.replica;
             loads++;
             var replay = new Replay(replica, state.job().catalog(), programs.all(), context.host());
-            new Load(context, keeper, replay, result -> loaded(replica, result)).start();
+            new Load(context, keeper, replay, (result, cost) -> { if (wanted.owned) report.ended(cost, context.now()); loaded(replica, result); }).start();
         }
     }
 

@@ -1,0 +1,36 @@
+package io.tidetable.core.history;
+
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds up the loads that epochs wait for, and logs them in one line when the last has ended. */
+final class LoadReport {
+    private static final Logger LOG = LoggerFactory.getLogger(LoadReport.class);
+
+    private long sinceNanos;
+    private int underWay;
+    private int partitions;
+    private Replay.Cost cost = Replay.Cost.NONE;
+
+    void queued(long now) {
+        if (underWay++ == 0) sinceNanos = now;
+    }
+
+    void ended(Replay.Cost more, long now) {
+        partitions++;
+        cost = cost.plus(more);
+        if (--underWay > 0) return;
+        if (cost.checkpointBytes() + cost.lineageBytes() > 0)
+            LOG.info(
+                    "loaded {} partitions in {} ms: {} MB of checkpoints took workers {} ms, and {} MB of lineage {} ms",
+                    partitions,
+                    TimeUnit.NANOSECONDS.toMillis(now - sinceNanos),
+                    cost.checkpointBytes() / 1_000_000,
+                    TimeUnit.NANOSECONDS.toMillis(cost.checkpointNanos()),
+                    cost.lineageBytes() / 1_000_000,
+                    TimeUnit.NANOSECONDS.toMillis(cost.lineageNanos()));
+        partitions = 0;
+        cost = Replay.Cost.NONE;
+    }
+}
