@@ -67,8 +67,8 @@ final class Roles {
         programs = new Programs(context, this::reconcile);
         keeper = new Keeper(context);
         replicas = new Replicas(context, keeper, programs, this::reconcile);
-        checkpointer = new Checkpointer(context, replicas, keeper);
-        copies = new LogCopies(context, keeper::holdsWhole);
+        checkpointer = new Checkpointer(context, lease, replicas, keeper);
+        copies = new LogCopies(context, keeper::countsAsWhole);
         logs = new OwnedLogs(context, replicas);
         groupCommit = new GroupCommit(context);
         updates = new Updates(context, lease, replicas, logs, groupCommit);

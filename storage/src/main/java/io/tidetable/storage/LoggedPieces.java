@@ -9,19 +9,18 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The piece store: a log for lineage and one for checkpoints, and parallel reads of both. */
 final class LoggedPieces implements PieceStore {
-    /** A reader's task ends at this many requests, or at a step's bytes. */
-    private static final int RUNS_PER_TASK = 8;
 
     private final Folder folder;
     private final FileJournal journal;
     private final Map<PieceId.Kind, PieceLog> logs = new EnumMap<>(PieceId.Kind.class);
+
+    private @Nullable ReadSweep gathering;
 
     LoggedPieces(Folder folder, FileJournal journal) throws IOException {
         this.folder = folder;
@@ -72,29 +71,20 @@ final class LoggedPieces implements PieceStore {
             Place place = log(id.kind()).index().find(id);
             if (place != null) places.add(place);
         }
-        int stepBytes = folder.sizes().stepBytes();
-        List<List<Run>> shares = new ArrayList<>();
-        long shareBytes = 0;
-        for (Run run : Run.merge(places, stepBytes)) {
-            if (shares.isEmpty() || shareBytes >= stepBytes || shares.getLast().size() == RUNS_PER_TASK) {
-                shares.add(new ArrayList<>());
-                shareBytes = 0;
-            }
-            shares.getLast().add(run);
-            shareBytes += run.bytes();
-        }
         for (Place place : places) place.segment().pins++;
+        sweep().add(places, found -> then.accept(collect(places, found)));
+    }
 
-        Map<Place, Piece> found = new ConcurrentHashMap<>(places.size());
-        Runnable finish = () -> folder.tasks().post(() -> then.accept(collect(places, found)));
-        var unfinished = new AtomicInteger(shares.size());
-        if (shares.isEmpty()) finish.run();
-        for (List<Run> share : shares) {
-            folder.tasks().run(folder.threads().readers(), () -> {
-                for (Run run : share) run.read(folder.buffers(), found);
-                if (unfinished.decrementAndGet() == 0) finish.run();
-            });
-        }
+    /** It starts once the protocol thread has done what it has at hand. */
+    private ReadSweep sweep() {
+        if (gathering != null) return gathering;
+        ReadSweep sweep = new ReadSweep(folder);
+        gathering = sweep;
+        folder.tasks().post(() -> {
+            gathering = null;
+            sweep.start();
+        });
+        return sweep;
     }
 
     private List<Piece> collect(List<Place> places, Map<Place, Piece> found) {

@@ -45,9 +45,10 @@ public final class ScenarioCommand implements Callable<Integer> {
     Optional<String> serverCores = Optional.empty();
 
     @Option(names = "--base-port", paramLabel = "PORT", description = "The first node's port. Default: a free one.")
-Optional<Integer> basePort = Optional.empty();
+    Optional<Integer> basePort = Optional.empty();
 
-@Option( names = "--scratch",
+    @Option(
+            names = "--scratch",
             paramLabel = "DIR",
             description = "Where the cluster's folder is made. Default: ${DEFAULT-VALUE}.")
     Path scratchParent = ScratchCluster.defaultParent();

@@ -1,7 +1,6 @@
 package io.tidetable.cli.bench;
 
 import io.tidetable.cli.cluster.LocalCluster;
-import io.tidetable.cli.cluster.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -24,7 +23,7 @@ final class ScratchCluster implements AutoCloseable {
         this.dir = Files.createTempDirectory(Files.createDirectories(parent), "tidetable-")
                 .toRealPath();
         // A JVM sizes its threads by the cores that it starts on.
-launcher = cores.map(list -> List.of("taskset", "-c", list)).orElse(List.of());
+        launcher = cores.map(list -> List.of("taskset", "-c", list)).orElse(List.of());
         Runtime.getRuntime().addShutdownHook(onExit);
     }
 
@@ -41,11 +40,13 @@ launcher = cores.map(list -> List.of("taskset", "-c", list)).orElse(List.of());
     }
 
     /** Starts the nodes that are not running, and returns once the cluster serves. */
-    LocalCluster start(LocalCluster.Options options) throws IOException { return LocalCluster.start(dir, options, launcher);
+    LocalCluster start(LocalCluster.Options options) throws IOException {
+        return LocalCluster.start(dir, options, launcher);
     }
 
     /** Starts one node, and does not wait for it. */
-    void launch(String id) throws IOException { cluster().launch(id);
+    void launch(String id) throws IOException {
+        cluster().launch(id);
     }
 
     void deleteData(Collection<String> ids) {

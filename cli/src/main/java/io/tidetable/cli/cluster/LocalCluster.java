@@ -44,18 +44,18 @@ public final class LocalCluster implements AutoCloseable {
 
     private final List<String> launcher;
 
-private LocalCluster(Path dir, List<String> launcher) throws IOException {
-this.launcher = launcher;
+    private LocalCluster(Path dir, List<String> launcher) throws IOException {
+        this.launcher = launcher;
         folder = new ClusterFolder(dir.toRealPath());
     }
 
     /** Starts the nodes that are not running, and returns once the cluster serves. A new cluster that fails is stopped. */
     public static LocalCluster start(Path dir, Options options) throws IOException {
-return start(dir, options, List.of());
-}
+        return start(dir, options, List.of());
+    }
 
-/** @param launcher a command that becomes each node's JVM, such as {@code taskset -c 0-7} */
-public static LocalCluster start(Path dir, Options options, List<String> launcher) throws IOException {
+    /** @param launcher a command that becomes each node's JVM, such as {@code taskset -c 0-7} */
+    public static LocalCluster start(Path dir, Options options, List<String> launcher) throws IOException {
         ClusterPlan.check(options);
         Files.createDirectories(dir);
         LocalCluster cluster = new LocalCluster(dir, launcher);
@@ -75,10 +75,10 @@ public static LocalCluster start(Path dir, Options options, List<String> launche
 
     /** The cluster in a used folder, whether or not it runs. */
     public static LocalCluster open(Path dir) throws IOException {
-return open(dir, List.of());
-}
+        return open(dir, List.of());
+    }
 
-public static LocalCluster open(Path dir, List<String> launcher) throws IOException {
+    public static LocalCluster open(Path dir, List<String> launcher) throws IOException {
         if (!new ClusterFolder(dir).isUsed()) throw new IllegalArgumentException("there is no cluster in " + dir);
         return new LocalCluster(dir, launcher);
     }

@@ -1,5 +1,4 @@
 package io.tidetable.cli.cluster;
-import java.util.Collections;
 
 import io.tidetable.cli.Main;
 import io.tidetable.cli.node.Settings;
@@ -14,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -71,7 +71,7 @@ public record LocalNode(String id, Path dir, Address address, long pid) {
     }
 
     /** @param launcher a command that becomes the JVM, such as {@code taskset -c 0-7}, or nothing */
-Process spawn(Settings shared, List<String> launcher) throws IOException {
+    Process spawn(Settings shared, List<String> launcher) throws IOException {
         Settings own = Files.exists(ownSettingsFile()) ? Settings.read(ownSettingsFile()) : Settings.NONE;
         Settings.over(own, shared)
                 .with("id", id)
@@ -82,8 +82,14 @@ Process spawn(Settings shared, List<String> launcher) throws IOException {
         Path options = dir.resolveSibling(id + ".options");
         PrivateFiles.write(options, jvmOptions());
         List<String> command = new ArrayList<>(launcher);
- Collections.addAll(command, Path.of(System.getProperty("java.home"), "bin", "java").toString(), "@" + options, Main.class.getName(), "node", settingsFlag());
- ProcessBuilder builder = new ProcessBuilder(command)
+        Collections.addAll(
+                command,
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@" + options,
+                Main.class.getName(),
+                "node",
+                settingsFlag());
+        ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(Objects.requireNonNull(dir.getParent()).toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)

@@ -38,7 +38,7 @@ final class Controller {
     private final Balancer balancer;
     private final Planner planner;
     private final AdminDesk admin;
-private final Outage outage;
+    private final Outage outage;
     private final List<Decision> activations = new ArrayList<>();
     private final List<Decision> checkpoints = new ArrayList<>();
     private ToMember.@Nullable Decided inFlight;
@@ -63,7 +63,7 @@ private final Outage outage;
                 office.tuning().heirSpread(),
                 Math.max(Planner.LEAST_NODES, office.config().seeds().size()));
         admin = new AdminDesk(office, this::step);
-outage = new Outage(office);
+        outage = new Outage(office);
     }
 
     Office office() {
@@ -100,7 +100,7 @@ outage = new Outage(office);
     private void propose(List<Decision> decisions) {
         var proposal = new Proposal(state.version(), office.ports().host().randomLong(), decisions);
         inFlight = ToMember.Decided.of(proposal, state);
-outage.proposed(proposal);
+        outage.proposed(proposal);
         office.ports().controlLog().propose(Proposal.CODEC.encode(proposal));
     }
 
@@ -114,7 +114,7 @@ outage.proposed(proposal);
         admissions.review();
         barrier.decided(proposal);
         admin.decided();
-outage.decided(proposal);
+        outage.decided(proposal);
         if (!installed) {
             installed = true;
             LOG.info(

@@ -2,6 +2,7 @@ package io.tidetable.core.history;
 
 import io.tidetable.core.Tuning;
 import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.Workers;
@@ -46,24 +47,28 @@ public final class Checkpointer {
     private final ClusterState state;
     private final Replicas replicas;
     private final Keeper keeper;
+    private final Lease lease;
     private final Map<Integer, Job> jobs = new LinkedHashMap<>();
     private long toldTakeover;
     private long paceNanos;
     /** The replay debt, as a multiple of its limit. */
     private double pressure;
 
-    private long settledNanos;
+    /** When epochs were last seen to be on time, with no recovery under way. */
+    private long calmNanos;
+
     private long written;
     private long writtenBytes;
 
-    public Checkpointer(Context context, Replicas replicas, Keeper keeper) {
+    public Checkpointer(Context context, Lease lease, Replicas replicas, Keeper keeper) {
         this.context = context;
         this.state = context.state();
         this.replicas = replicas;
         this.keeper = keeper;
+        this.lease = lease;
         toldTakeover = state.takeovers();
         paceNanos = context.now();
-        settledNanos = context.now();
+        calmNanos = context.now();
     }
 
     /** Call before the replicas look at a new state, since an accepted replay moves a head. */
@@ -98,12 +103,16 @@ public final class Checkpointer {
     }
 
     public void startDue() {
-        if (state.layout().settled()) settledNanos = context.now();
+        if (calm()) calmNanos = context.now();
         while (jobs.values().stream().filter(job -> !job.written).count() < MOST_WRITING) {
             Optional<Replica> due = mostDue();
             if (due.isEmpty()) return;
             start(due.get());
         }
+    }
+
+    private boolean calm() {
+        return state.layout().settled() && context.now() - lease.horizonNanos() < 2 * state.intervalNanos();
     }
 
     private Optional<Replica> mostDue() {
@@ -114,9 +123,10 @@ public final class Checkpointer {
         Tuning tuning = context.tuning();
         long now = context.now();
         boolean settled = state.layout().settled();
-        // Recovery gets the processors and the disks first, but one stuck partition must not leave the rest short of
-        // copies.
-        if (!settled && now - settledNanos < tuning.stallAfter().toNanos()) return Optional.empty();
+        // A recovery and its backlog get the processors and the disks first, but neither one stuck partition nor
+        // overload
+        // may leave the rest short of copies.
+        if (!calm() && now - calmNanos < tuning.stallAfter().toNanos()) return Optional.empty();
         long nanos = 0;
         long bytes = 0;
         Replica costliest = null;

@@ -139,8 +139,13 @@ public final class Keeper {
         return History.copies(store.inventory(partition), context.self());
     }
 
+    /** A copy that has counted all along needs no look, which a recovery has no time for: {@link #audit} watches those. */
+    public boolean countsAsWhole(int partition) {
+        return state.placement(partition).whole().contains(context.self().name()) || holdsWhole(partition);
+    }
+
     /** Whether this disk alone can rebuild the partition. */
-    public boolean holdsWhole(int partition) {
+    private boolean holdsWhole(int partition) {
         return History.chain(own(partition), state.checkpoints(partition), 0, state.head(partition), context.self())
                 .isPresent();
     }

@@ -12,7 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,51 +32,84 @@ final class Load {
     private final Keeper keeper;
     private final Replay replay;
     private final Replica replica;
-    private final BiConsumer<Result, Replay.Cost> done;
+
     private final long head;
     private final Checkpoints recorded;
+    private final List<History.Copy> copies;
+    private final boolean local;
+    private final long heldBytes;
     private final Deque<List<History.Copy>> unread = new ArrayDeque<>();
     private @Nullable List<Piece> ready;
     private Replay.Cost cost = Replay.Cost.NONE;
-private boolean reading;
+    private Consumer<Result> done = _ -> {};
+    private boolean reading;
     private boolean applying;
     private boolean broken;
 
-    Load(Context context, Keeper keeper, Replay replay, BiConsumer<Result, Replay.Cost> done) {
+    Load(Context context, Keeper keeper, Replay replay) {
         this.context = context;
         this.keeper = keeper;
         this.replay = replay;
-        this.done = done;
+
         replica = replay.replica();
         head = context.state().head(replica.partition());
         recorded = context.state().checkpoints(replica.partition());
+        copies = new ArrayList<>(keeper.own(replica.partition()));
+        local = plan();
+        heldBytes = !local
+                ? batchBytes()
+                : unread.stream()
+                        .limit(2)
+                        .flatMap(List::stream)
+                        .mapToLong(copy -> copy.held().bytes())
+                        .sum();
     }
 
-    void start() {
-        List<History.Copy> copies = new ArrayList<>(keeper.own(replica.partition()));
-        if (!follow(copies)) askOthers(copies);
+    /** About the most bytes of pieces that it holds at a time. */
+    long heldBytes() {
+        return heldBytes;
+    }
+
+    Replay.Cost cost() {
+        return cost;
+    }
+
+    void start(Consumer<Result> then) {
+        done = then;
+        if (local) context.host().execute(this::advance);
+        else askOthers();
+    }
+
+    private long batchBytes() {
+        return 4L * context.tuning().chunkBytes();
     }
 
     /** Goes on as soon as the answers so far are enough, so that a silent member costs nothing. */
-    private void askOthers(List<History.Copy> copies) {
+    private void askOthers() {
         Set<Peer> awaited = new LinkedHashSet<>();
         context.state().members().forEach(member -> awaited.add(member.peer()));
         for (Peer peer : List.copyOf(awaited)) {
             keeper.list(peer, replica.partition(), inventory -> {
                 if (!awaited.remove(peer)) return;
                 copies.addAll(History.copies(inventory, peer));
-                if (!inventory.isEmpty() && follow(copies)) awaited.clear();
-                else if (awaited.isEmpty()) done.accept(Result.NO_CHAIN, cost);
+                if (!inventory.isEmpty() && follow()) awaited.clear();
+                else if (awaited.isEmpty()) done.accept(Result.NO_CHAIN);
             });
         }
     }
 
-    private boolean follow(List<History.Copy> copies) {
+    private boolean follow() {
+        boolean found = plan();
+        if (found) context.host().execute(this::advance);
+        return found;
+    }
+
+    private boolean plan() {
         Optional<List<History.Copy>> chain = History.chain(copies, recorded, replica.head, head, context.self());
         if (chain.isEmpty()) return false;
-        long limit = 4L * context.tuning().chunkBytes();
+
         for (List<History.Copy> batch :
-                Batches.of(chain.get(), copy -> copy.held().bytes(), limit)) {
+                Batches.of(chain.get(), copy -> copy.held().bytes(), batchBytes())) {
             for (int from = 0, to = 1; to <= batch.size(); to++) {
                 if (to < batch.size()
                         && batch.get(to).holder().equals(batch.get(from).holder())) continue;
@@ -84,7 +117,6 @@ private boolean reading;
                 from = to;
             }
         }
-        context.host().execute(this::advance);
         return true;
     }
 
@@ -100,7 +132,7 @@ private boolean reading;
             // A checkpoint that was written but never recorded saves the replay, but frees nothing until another is.
             if (head > recorded.newest()) replica.debt.add(0, 1, context.now());
         }
-        done.accept(broken ? Result.BROKEN : Result.DONE, cost);
+        done.accept(broken ? Result.BROKEN : Result.DONE);
     }
 
     private void read(List<History.Copy> batch) {
@@ -127,7 +159,10 @@ private boolean reading;
                         outcome -> {
                             applying = false;
                             cost = cost.plus(outcome.cost());
-replica.debt.add(outcome.cost().lineageNanos(), outcome.cost().lineageBytes(), context.now());
+                            replica.debt.add(
+                                    outcome.cost().lineageNanos(),
+                                    outcome.cost().lineageBytes(),
+                                    context.now());
                             if (!outcome.divergence().isEmpty() && !replica.diverged) {
                                 replica.diverged = true;
                                 replica.divergedAfter = replica.head == 0

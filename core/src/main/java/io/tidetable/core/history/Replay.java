@@ -16,11 +16,17 @@ final class Replay {
     /** @param divergence where a digest first differed, or empty */
     record Outcome(Cost cost, String divergence) {}
 
-record Cost(long checkpointBytes, long checkpointNanos, long lineageBytes, long lineageNanos) {
-static final Cost NONE = new Cost(0, 0, 0, 0);
+    record Cost(long checkpointBytes, long checkpointNanos, long lineageBytes, long lineageNanos) {
+        static final Cost NONE = new Cost(0, 0, 0, 0);
 
-Cost plus(Cost other) { return new Cost(checkpointBytes + other.checkpointBytes, checkpointNanos + other.checkpointNanos, lineageBytes + other.lineageBytes, lineageNanos + other.lineageNanos); }
-}
+        Cost plus(Cost other) {
+            return new Cost(
+                    checkpointBytes + other.checkpointBytes,
+                    checkpointNanos + other.checkpointNanos,
+                    lineageBytes + other.lineageBytes,
+                    lineageNanos + other.lineageNanos);
+        }
+    }
 
     private final Replica replica;
     private final Catalog catalog;
@@ -43,23 +49,23 @@ Cost plus(Cost other) { return new Cost(checkpointBytes + other.checkpointBytes,
 
     Outcome apply(List<Piece> pieces) {
         Cost cost = Cost.NONE;
-String divergence = "";
-for (Piece piece : pieces) {
-long start = host.nanos();
-if (piece.id().kind() == PieceId.Kind.CHECKPOINT) {
-CheckpointWriter.restore(piece, replica, catalog);
-cost = cost.plus(new Cost(piece.bytes(), host.nanos() - start, 0, 0));
-continue;
-}
-inputs.addAll(Lineage.inputs(piece));
-if (piece.id().last()) {
-String differs = runAgain(piece);
-if (divergence.isEmpty()) divergence = differs;
-inputs.clear();
-}
-cost = cost.plus(new Cost(0, 0, piece.bytes(), host.nanos() - start));
-}
-return new Outcome(cost, divergence);
+        String divergence = "";
+        for (Piece piece : pieces) {
+            long start = host.nanos();
+            if (piece.id().kind() == PieceId.Kind.CHECKPOINT) {
+                CheckpointWriter.restore(piece, replica, catalog);
+                cost = cost.plus(new Cost(piece.bytes(), host.nanos() - start, 0, 0));
+                continue;
+            }
+            inputs.addAll(Lineage.inputs(piece));
+            if (piece.id().last()) {
+                String differs = runAgain(piece);
+                if (divergence.isEmpty()) divergence = differs;
+                inputs.clear();
+            }
+            cost = cost.plus(new Cost(0, 0, piece.bytes(), host.nanos() - start));
+        }
+        return new Outcome(cost, divergence);
     }
 
     /** R15: returns what differs from the first run, or nothing. */

@@ -24,13 +24,16 @@ public final class Replicas {
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
     private static final Duration RETRY = Duration.ofMillis(500);
 
-    /** A small partition's load is mostly waiting for the disk, so more are under way than there are workers. */
-    private static final int LOADS_AHEAD = 16;
+    /** Loads start in waves, so that the store can read their pieces together. They hold this many chunks' worth at most. */
+    private static final int CHUNKS_AHEAD = 64;
+
+    /** And this many more for each worker, which is two loads of a large partition. */
+    private static final int CHUNKS_PER_WORKER = 16;
 
     /** @param owned whether epochs wait for it */
-private record Wanted(Replica replica, boolean owned) {}
+    private record Wanted(Replica replica, boolean owned) {}
 
-private final Context context;
+    private final Context context;
     private final ClusterState state;
     private final Keeper keeper;
     private final Programs programs;
@@ -38,9 +41,10 @@ private final Context context;
     private final @Nullable Replica[] replicas;
     private final Deque<Wanted> waiting = new ArrayDeque<>();
     private final LoadReport report = new LoadReport();
-private final List<Rows> departed = new ArrayList<>();
+    private final List<Rows> departed = new ArrayList<>();
     private List<Replica> serving = List.of();
     private int loads;
+    private long heldBytes;
     private long changeDueNanos = Long.MAX_VALUE;
 
     /** @param changed asks for {@link #reconcile}, because a load has ended */
@@ -88,7 +92,12 @@ private final List<Rows> departed = new ArrayList<>();
         if (replica == null) return;
         if (replica.head != head) {
             replica.loading = true;
-            if (owned) { report.queued(context.now()); waiting.addFirst(new Wanted(replica, true)); } else { waiting.addLast(new Wanted(replica, false)); }
+            if (owned) {
+                report.queued(context.now());
+                waiting.addFirst(new Wanted(replica, true));
+            } else {
+                waiting.addLast(new Wanted(replica, false));
+            }
         } else if (owned && !replica.diverged && !replica.serving) {
             // A checkpoint may have been read at any epoch since the head, and lacks the rows that had expired by then.
             replica.readableFrom = Math.max(head, state.committed());
@@ -102,17 +111,26 @@ private final List<Rows> departed = new ArrayList<>();
     }
 
     private void startLoads() {
-        while (loads < LOADS_AHEAD + 2 * context.workers().count() && !waiting.isEmpty() && programs.ready()) {
-            Wanted wanted = waiting.removeFirst();
-Replica replica = wanted.replica;
-            loads++;
-            var replay = new Replay(replica, state.job().catalog(), programs.all(), context.host());
-            new Load(context, keeper, replay, (result, cost) -> { if (wanted.owned) report.ended(cost, context.now()); loaded(replica, result); }).start();
-        }
+        long room = (long) context.tuning().chunkBytes()
+                * (CHUNKS_AHEAD + CHUNKS_PER_WORKER * context.workers().count());
+        if (heldBytes > room / 2) return;
+        while (heldBytes < room && !waiting.isEmpty() && programs.ready()) start(waiting.removeFirst());
+    }
+
+    private void start(Wanted wanted) {
+        var replay = new Replay(wanted.replica, state.job().catalog(), programs.all(), context.host());
+        Load load = new Load(context, keeper, replay);
+        loads++;
+        heldBytes += load.heldBytes();
+        load.start(result -> {
+            loads--;
+            heldBytes -= load.heldBytes();
+            if (wanted.owned) report.ended(load.cost(), context.now());
+            loaded(wanted.replica, result);
+        });
     }
 
     private void loaded(Replica replica, Load.Result result) {
-        loads--;
         if (result == Load.Result.NO_CHAIN && replica.head == 0) {
             int partition = replica.partition();
             replica.problem =
