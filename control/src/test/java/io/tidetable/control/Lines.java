@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** A machine whose state is one line per record: its text, or the size and checksum of a long one. */
-final class Lines implements ControlLog.Machine {
+public final class Lines implements ControlLog.Machine {
     private final List<String> lines = new ArrayList<>();
 
     static String line(byte[] record) {

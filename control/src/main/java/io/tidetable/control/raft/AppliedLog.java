@@ -31,6 +31,7 @@ final class AppliedLog extends BaseStateMachine {
     private final Snapshots snapshots;
     private final Leadership leadership;
     private final Runnable onChange;
+    private final Runnable silence;
 
     // Only Ratis's applying thread touches these.
     private Fragments fragments = new Fragments();
@@ -42,11 +43,19 @@ final class AppliedLog extends BaseStateMachine {
     private volatile boolean paused;
     private volatile boolean stopped;
 
-    AppliedLog(View group, ControlLog.Machine machine, Snapshots snapshots, Leadership leadership, Runnable onChange) {
+    /** @param silence cuts this seat off from its peers */
+    AppliedLog(
+            View group,
+            ControlLog.Machine machine,
+            Snapshots snapshots,
+            Leadership leadership,
+            Runnable silence,
+            Runnable onChange) {
         this.group = group;
         this.machine = machine;
         this.snapshots = snapshots;
         this.leadership = leadership;
+        this.silence = silence;
         this.onChange = onChange;
     }
 
@@ -168,9 +177,12 @@ final class AppliedLog extends BaseStateMachine {
         fail(cause);
     }
 
+    /** Ratis keeps an entry that it could not write in its cache, and would acknowledge it when the leader tries again. */
     private void fail(Throwable cause) {
+        silence.run();
         if (!stopped) LOG.warn("the control log cannot be written: {}", cause.toString());
         stop();
+        onChange.run();
     }
 
     private void snapshotTaken(Snapshots.Snapshot snapshot) {

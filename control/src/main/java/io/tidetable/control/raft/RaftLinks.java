@@ -18,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -31,6 +32,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +60,6 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
     private final Snapshots snapshots;
     private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
     private final Map<RaftPeerId, Long> answeredNanos = new ConcurrentHashMap<>();
-    private final Object appendLock = new Object();
     private volatile @Nullable RaftServer server;
     private volatile @Nullable Long ledNanos;
     private volatile boolean open;
@@ -84,7 +85,11 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
         return within(ledNanos, time);
     }
 
-    byte[] handle(Kind kind, byte[] body) throws IOException {
+    /**
+     * One request at a time. Otherwise Ratis acknowledges a repeated append before the first one's fsync, and can vote for a
+     * log that lacks an entry which it has just accepted, and will acknowledge.
+     */
+    synchronized byte[] handle(Kind kind, byte[] body) throws IOException {
         MessageLite reply = switch (kind) {
             case VOTE -> {
                 var request = RequestVoteRequestProto.parseFrom(body);
@@ -103,24 +108,29 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
         return reply.toByteArray();
     }
 
-    /** One at a time, because Ratis would acknowledge a repeated append before the first one's fsync. */
     private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
-        synchronized (appendLock) {
-            AppendEntriesReplyProto reply =
-                    addressee(request.getServerRequest()).appendEntries(request);
-            if (reply.getResult() != AppendResult.NOT_LEADER) ledNanos = System.nanoTime();
-            return reply;
-        }
+        AppendEntriesReplyProto reply = addressee(request.getServerRequest()).appendEntries(request);
+        if (reply.getResult() != AppendResult.NOT_LEADER) ledNanos = System.nanoTime();
+        return reply;
     }
 
     private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException {
-        synchronized (appendLock) {
-            InstallSnapshotReplyProto reply =
-                    addressee(request.getServerRequest()).installSnapshot(request);
-            if (request.getSnapshotChunk().getDone()) snapshots.sync();
-            ledNanos = System.nanoTime();
-            return reply;
-        }
+        RaftServer addressee = addressee(request.getServerRequest());
+        RaftServer.Division division = addressee.getDivision(
+                ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()));
+        boolean outdated = request.getLeaderTerm() < division.getInfo().getCurrentTerm()
+                || request.getSnapshotChunk().getTermIndex().getIndex()
+                        <= division.getRaftLog().getLastCommittedIndex();
+        // Ratis takes the seats that come with a snapshot even when it turns the snapshot down.
+        InstallSnapshotReplyProto reply = addressee.installSnapshot(
+                outdated
+                        ? request.toBuilder()
+                                .clearLastRaftConfigurationLogEntryProto()
+                                .build()
+                        : request);
+        if (request.getSnapshotChunk().getDone()) snapshots.sync();
+        if (reply.getResult() != InstallSnapshotResult.NOT_LEADER) ledNanos = System.nanoTime();
+        return reply;
     }
 
     private RaftServer addressee(RaftRpcRequestProto request) throws IOException {

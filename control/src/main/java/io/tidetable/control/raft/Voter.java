@@ -79,7 +79,7 @@ final class Voter {
         this.leadership = shared.leadership();
         Snapshots snapshots = new Snapshots(folder);
         this.links = new RaftLinks(self, shared.dialer(), snapshots);
-        this.applied = new AppliedLog(group, shared.machines().get(), snapshots, leadership, () -> {
+        this.applied = new AppliedLog(group, shared.machines().get(), snapshots, leadership, links::close, () -> {
             roleChanged.release();
             shared.onChange().run();
         });
