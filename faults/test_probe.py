@@ -3,10 +3,9 @@ import copy
 import unittest
 
 import test_promises
-from outside.history import History
 from outside.ledger import ACCOUNTS, Account
 from outside.report import CHECKS
-from test_promises import KEYS, call, rows
+from test_promises import KEYS, call, judges, rows
 
 THROWN = "java.lang.IllegalStateException: trap b 1; at Ledger.java:66"
 MALFORMED = "topic feed, partition 0, offset 5: not JSON"
@@ -66,15 +65,7 @@ def true_record():
     })
 
 
-def violated(record):
-    history = History(record.values())
-    return {name for name, check in CHECKS.items() if any(check(history))}
-
-
-def doctored(name, **changes):
-    record = true_record()
-    record[name] = record.get(name, {}) | changes
-    return violated(record)
+violated, doctored = judges(CHECKS, true_record)
 
 
 def with_account(record, audits, name, **changes):
@@ -176,6 +167,12 @@ class DrillsTest(unittest.TestCase):
         self.assertEqual(doctored("restored", books=AT_10), {"restores"})
         self.assertEqual(doctored("restored", books=AT_11 | {"k": book(3, K11, 2)}), {"restores"})
         self.assertEqual(doctored("restored", causes=[THROWN, THROWN, MALFORMED]), {"restores"})
+
+    def test_a_restore_that_left_out_a_field_or_table_of_its_job(self):
+        restore = {"op": "command", "words": ["restore"], "ok": True}
+        self.assertEqual(doctored("new", **restore, error="tidetable: ignoring the unknown field 'by_second'"), set())
+        self.assertEqual(doctored("new", **restore, error="tidetable: ignoring the unknown field 'luck'"), {"restores"})
+        self.assertEqual(doctored("new", **restore, error="tidetable: ignoring the 3 rows of the unknown table 'recent'"), {"restores"})
 
     def test_a_lost_row_that_was_served_as_missing(self):
         self.assertEqual(doctored("survey", rows={KEYS[0]: None}), {"three lost"})

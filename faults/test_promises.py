@@ -58,15 +58,21 @@ def true_record():
     }
 
 
-def violated(record):
-    history = History(record.values())
-    return {name for name, check in CHECKS.items() if any(check(history))}
+def judges(checks, make_record):
+    """Two functions that name the checks which fail: on a given record, and on the true one with one entry changed."""
+    def violated(record):
+        history = History(record.values())
+        return {name for name, check in checks.items() if any(check(history))}
+
+    def doctored(name, **changes):
+        record = make_record()
+        record[name] = record.get(name, {}) | changes
+        return violated(record)
+
+    return violated, doctored
 
 
-def doctored(name, **changes):
-    record = true_record()
-    record[name] = record.get(name, {}) | changes
-    return violated(record)
+violated, doctored = judges(CHECKS, true_record)
 
 
 class PromisesTest(unittest.TestCase):

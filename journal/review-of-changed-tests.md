@@ -22,4 +22,5 @@ and asked of each whether it was right, and whether the test is as strict as bef
 | `ea3f76a`: with faults on a timetable, the two minutes for recovery count from their end | Right, since nothing is promised while faults outpace restarts. But it asks less: `faults/record` now passes a cluster that commits nothing until the faults end, and only prints the gap. It also gave status 120 s, from 90, to name a drill's trouble, in local runs too. No check of safety changed. | Read the longest times without a commit beside the verdict. `faults/run` still demands recovery after each fault. |
 | `749c66f`: the outside check's last fresh read has two minutes for each node, not for all; during a drill, a fault may start while status is unhealthy | The first is slightly looser. The second overlooked every problem. | `76a8dde` overlooks only those that a drill causes. |
 | `ce2cabd`, `749c66f`: lock files are not harmed; a check with nothing to judge says `not tried` | Stricter, and clearer. Such a run still passes, as it did. | |
+| `bd69587`: the fault runner restores with `--ignore-unknown` | Right, since a backup from after a rollback needs the flag, but a small weakening. Before, any field or table that a restore took for unknown failed the run. Now it would be left out, and the check compares only two of an account's six fields, and no row of `recent`. | The check fails if a restore names anything but `by_second` as left out. |
 | `ManifestTest`, `BacklogTest`, `RequestLedgerTest`, `ProgressTest`, `MeetingTest`, `PipelineTest`, `TlsTest`, `RealFolderTest`, the engine's `Packing`, `P7Majority` and four mutants follow changed signatures | As strict: no assertion was dropped or loosened. | |

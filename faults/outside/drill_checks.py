@@ -65,6 +65,11 @@ def restores(history):
             if wrong := wrong_accounts(book, rows) or rows[0] < len(book.live) and f"has {rows[0]} of {len(book.live)} entries":
                 yield f"after the restore, book {name} {wrong}"
         yield from (f"after the restore, {wrong}" for wrong in wrong_letters(history, restored["causes"]))
+    # Not every field is compared above, and only the second jar's own may be unknown to a backup's job.
+    for call in history.entries["command"]:
+        for name in re.findall(r"unknown (?:field|table) '(.*?)'", call["error"]) if call["words"][0] == "restore" else ():
+            if name != "by_second":
+                yield f"the restore left out '{name}'"
 
 
 def three_lost(history):
