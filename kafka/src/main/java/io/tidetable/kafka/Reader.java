@@ -30,10 +30,13 @@ final class Reader implements Runnable {
     private final SourceSettings settings;
     private final Map<TopicPartition, PartitionStream> streams = new LinkedHashMap<>();
     private final EventBatch batch;
+    private final Runnable requireSameTopic;
     private volatile boolean stopped;
     private volatile @Nullable String problem;
 
-    Reader(SourceSettings settings, List<PartitionStream> streams) {
+    /** @param requireSameTopic throws unless the topic's name still stands for the topic of these streams */
+    Reader(SourceSettings settings, List<PartitionStream> streams, Runnable requireSameTopic) {
+        this.requireSameTopic = requireSameTopic;
         this.settings = settings;
         this.batch = new EventBatch(settings.schema());
         for (PartitionStream stream : streams) this.streams.put(stream.partition, stream);
@@ -70,13 +73,14 @@ final class Reader implements Runnable {
     }
 
     private void consume() throws InterruptedException {
-        var consumer = new KafkaConsumer<ByteBuffer, ByteBuffer>(settings.kafkaConfig());
+        var metadata = new MetadataWatch();
+        var consumer = new KafkaConsumer<ByteBuffer, ByteBuffer>(settings.kafkaConfig(), metadata, metadata);
         try {
             consumer.assign(streams.keySet());
             // Polling needs a position for each, though none is fetched until the cluster has given the real one.
             for (TopicPartition partition : streams.keySet()) consumer.seek(partition, 0);
             while (!stopped) {
-                if (readOnce(consumer)) Thread.sleep(LINGER);
+                if (readOnce(consumer, metadata)) Thread.sleep(LINGER);
             }
         } finally {
             batch.clear();
@@ -87,7 +91,7 @@ final class Reader implements Runnable {
     }
 
     /** Whether it read records, and with them caught up everywhere. */
-    private boolean readOnce(KafkaConsumer<ByteBuffer, ByteBuffer> consumer) {
+    private boolean readOnce(KafkaConsumer<ByteBuffer, ByteBuffer> consumer, MetadataWatch metadata) {
         List<PartitionStream> ready = new ArrayList<>();
         for (PartitionStream stream : streams.values()) {
             if (stream.prepare(offset -> consumer.seek(stream.partition, offset))) {
@@ -103,6 +107,7 @@ final class Reader implements Runnable {
                     .forEach((partition, offset) -> onMissing(consumer, stream(partition), offset));
             return false;
         }
+        if (!records.nextOffsets().isEmpty() && metadata.takeUpdate()) requireSameTopic.run();
         records.nextOffsets()
                 .forEach((partition, next) -> stream(partition).send(records.records(partition), next.offset(), batch));
 

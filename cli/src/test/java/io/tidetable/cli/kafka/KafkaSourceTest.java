@@ -115,6 +115,18 @@ class KafkaSourceTest {
         });
     }
 
+    /** Waits until reading has started on this many topics of the test's name. */
+    private void awaitStarts(int count) {
+        soon().until(() -> {
+            try (Snapshot snapshot = client.snapshot()) {
+                return snapshot.streams().stream()
+                                .filter(at -> at.stream().matches("kafka:" + topic + ":[^:]+"))
+                                .count()
+                        == count;
+            }
+        });
+    }
+
     private static void awaitStale(boolean stale) {
         soon().until(() -> client.session().get("videos", "v").stale() == stale);
     }
@@ -140,11 +152,7 @@ class KafkaSourceTest {
         broker.createTopic(topic, 2);
         send(0, 1, 10);
         deploy("start", "latest");
-        soon().until(() -> {
-            try (Snapshot snapshot = client.snapshot()) {
-                return snapshot.streams().stream().anyMatch(at -> at.stream().matches("kafka:" + topic + ":[^:]+"));
-            }
-        });
+        awaitStarts(1);
         client.admin().deploy(new JobSpec(jar, List.of()));
         broker.admin()
                 .createPartitions(Map.of(topic, NewPartitions.increaseTo(3)))
@@ -160,6 +168,23 @@ class KafkaSourceTest {
                 .get();
         send(3, 1, 5);
         awaitEvents(3, LongStream.rangeClosed(1, 5));
+    }
+
+    /** A consumer follows the name, and would read the new topic's records into the old one's streams too. */
+    @Test
+    void aTopicThatIsMadeAgainIsReadOnce() throws Exception {
+        int partitions = 5;
+        broker.createTopic(topic, partitions);
+        deploy();
+        awaitStarts(1);
+        awaitStale(false);
+        broker.admin().deleteTopics(List.of(topic)).all().get();
+        broker.createTopic(topic, partitions);
+        for (int partition = 0; partition < partitions; partition++) send(partition, 1, 10);
+        awaitStarts(2);
+        for (int partition = 0; partition < partitions; partition++) send(partition, 11, 20);
+        for (int partition = 0; partition < partitions; partition++)
+            awaitEvents(partition, LongStream.rangeClosed(1, 20));
     }
 
     @Test
