@@ -76,6 +76,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         ChannelFuture connecting = new Bootstrap()
                 .group(loop)
                 .channel(channelType)
+                .resolver(HostNames.SYSTEM)
                 .option(ChannelOption.TCP_NODELAY, true)
                 .handler(new ChannelInitializer<SocketChannel>() {
                     @Override
