@@ -6,6 +6,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.unix.Errors;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.concurrent.Future;
 import io.tidetable.core.port.Lane;
@@ -144,9 +146,10 @@ final class Dial {
         if (!loop.isShuttingDown()) listener.failed(this, gone);
     }
 
-    /** Java gives timeouts and unreachable networks the same type as refusals. */
+    /** Timeouts have the same type as refusals. The system's text is in the user's language, but epoll adds the number. */
     private static boolean isRefusal(Throwable cause) {
+        String sign = Epoll.isAvailable() ? "error(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")" : "refused";
         return cause instanceof ConnectException
-                && String.valueOf(cause.getMessage()).contains("refused");
+                && String.valueOf(cause.getMessage()).contains(sign);
     }
 }
