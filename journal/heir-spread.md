@@ -1,7 +1,7 @@
 # How widely a node's heirs are spread
 
-A wide spread shares a dead node's recovery among more machines. A narrow one should put more updates into each message and fsync. The default is 12, and any
-setting under 4 acts as 4. All figures are from `00944c4`; [experiments/heir-spread](../experiments/heir-spread) has the commands.
+A wide spread shares a dead node's recovery among more machines. A narrow one should put more updates into each message and fsync. The default is 12.
+All figures are from `00944c4`; [experiments/heir-spread](../experiments/heir-spread) has the commands.
 
 ## Counted in the simulator
 

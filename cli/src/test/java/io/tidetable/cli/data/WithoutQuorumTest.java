@@ -43,6 +43,9 @@ class WithoutQuorumTest {
             try (Operator operator = Operator.of(cluster.clientOptions())) {
                 soon().untilAsserted(() -> assertThat(StatusText.of(Futures.await(operator.status())))
                         .contains("has not joined", WAITING));
+                assertThat(Duration.ofMillis(Futures.await(operator.status()).lagMillis()))
+                        .as("the lag of a node that is younger than this test")
+                        .isLessThan(Duration.ofSeconds(300));
             }
             soon().untilAsserted(() ->
                     assertThat(Run.on(cluster, "status").json().toString()).contains(WAITING));

@@ -2,7 +2,6 @@ package io.tidetable.core.controller;
 
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
-import io.tidetable.core.state.Trio;
 import io.tidetable.wire.Partitioning;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
@@ -27,7 +26,7 @@ final class Seating {
 
     Seating(ClusterState state, int spread) {
         this.state = state;
-        this.spread = Math.max(Trio.SIZE, spread);
+        this.spread = spread;
         state.members().forEach(member -> members.put(member.name(), member));
         // Hashing mixes the failure domains, which often follow the names.
         ring = members.values().stream()
@@ -95,7 +94,7 @@ final class Seating {
 
     boolean near(String owner, String heir) {
         int distance = Math.floorMod(ringIndex.getOrDefault(heir, 0) - ringIndex.getOrDefault(owner, 0), ring.size());
-        return Math.min(distance, ring.size() - distance) <= (spread + 1) / 2;
+        return distance <= (spread + 1) / 2 || ring.size() - distance <= spread / 2;
     }
 
     boolean sharesDomain(Member member, List<String> others) {

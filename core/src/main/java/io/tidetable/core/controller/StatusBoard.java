@@ -44,7 +44,7 @@ public final class StatusBoard {
                 peer -> Optional.ofNullable(heartbeats.get(peer))
                         .map(ToController.Heartbeat::load)
                         .orElse(NO_LOAD));
-        Status.Partitions partitions = partitions(state, planned, nodes);
+        Status.Partitions partitions = partitions(state, planned, nodes, office.tuning());
         long lagNanos = office.now() - roster.freshNanos();
         boolean fresh = lagNanos <= 2 * state.intervalNanos();
         List<String> problems = new ArrayList<>();
@@ -94,7 +94,8 @@ public final class StatusBoard {
     }
 
     /** What a node can say when it reaches no controller. */
-    public static Status lastKnown(ClusterState state, List<String> voters, List<String> problems, long lagNanos) {
+    public static Status lastKnown(
+            ClusterState state, Tuning tuning, List<String> voters, List<String> problems, long lagNanos) {
         var planned = new PlannedMoves(state);
         List<Status.NodeStatus> nodes = nodes(state, voters, planned, _ -> NO_LOAD);
         return new Status(
@@ -108,7 +109,7 @@ public final class StatusBoard {
                 state.jobs().isEmpty() ? 0 : state.job().number(),
                 problems,
                 List.of(),
-                partitions(state, planned, nodes),
+                partitions(state, planned, nodes, tuning),
                 nodes,
                 state.ownerPlaces(),
                 List.of(),
@@ -160,7 +161,7 @@ public final class StatusBoard {
     }
 
     private static Status.Partitions partitions(
-            ClusterState state, PlannedMoves planned, List<Status.NodeStatus> nodes) {
+            ClusterState state, PlannedMoves planned, List<Status.NodeStatus> nodes, Tuning tuning) {
         int recovering = 0;
         int shortOfCopies = 0;
         int moving = 0;
@@ -179,7 +180,7 @@ public final class StatusBoard {
                 .max()
                 .orElse(0);
         // A node's heirs replay side by side, on one core each at the least.
-        int heirs = Math.clamp(state.members().size() - 1, 1, Tuning.DEFAULTS.heirSpread());
+        int heirs = Math.clamp(state.members().size() - 1, 1, tuning.heirSpread());
         return new Status.Partitions(state.partitions(), recovering, shortOfCopies, moving, debt / heirs);
     }
 }

@@ -28,6 +28,7 @@ public final class Forwarder {
     private final Lease lease;
     private final Membership membership;
     private final Map<Long, Caller> open = new HashMap<>();
+    private final long startedNanos;
     private long nextTicket;
 
     public Forwarder(Context context, Lease lease, Membership membership) {
@@ -35,6 +36,7 @@ public final class Forwarder {
         this.state = context.state();
         this.lease = lease;
         this.membership = membership;
+        startedNanos = context.now();
     }
 
     public void forward(Request.ForController request, Caller caller) {
@@ -88,9 +90,11 @@ public final class Forwarder {
                 new ArrayList<>(List.of("node '" + context.self().name() + "' reaches no controller"));
         String control = context.ports().controlLog().problem();
         if (!control.isEmpty()) problems.add(control);
+        // Like a new controller, a node that has heard of no horizon counts from its own start.
+        long lagNanos = context.now() - Math.max(lease.freshNanos(), startedNanos);
         return new Reply.StatusReport(
                 id,
                 StatusBoard.lastKnown(
-                        state, context.ports().controlLog().voters(), problems, context.now() - lease.freshNanos()));
+                        state, context.tuning(), context.ports().controlLog().voters(), problems, lagNanos));
     }
 }

@@ -9,16 +9,19 @@ import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Proposal;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlannerTest {
     private static final int PARTITIONS = 4096;
     private static final int SPREAD = 12;
 
     private final ClusterState state = new ClusterState();
-    private final Planner planner = new Planner(state, SPREAD, 5);
+    private Planner planner = new Planner(state, SPREAD, 5);
 
     private void decide(List<? extends Decision> decisions) {
         assertThat(state.apply(new Proposal(state.version(), 0, List.copyOf(decisions))))
@@ -26,10 +29,14 @@ class PlannerTest {
     }
 
     private void found(int nodes) {
+        found(nodes, node -> "rack" + node % 6);
+    }
+
+    private void found(int nodes, IntFunction<String> domain) {
         decide(List.of(new Decision.Found(1, PARTITIONS, 500)));
         decide(IntStream.range(0, nodes)
                 .mapToObj(i -> new Decision.Admit(
-                        new Member(new Peer("n" + i, i, "n" + i), i == 0 ? 2 : 1, "rack" + i % 6, false)))
+                        new Member(new Peer("n" + i, i, "n" + i), i == 0 ? 2 : 1, domain.apply(i), false)))
                 .toList());
         decide(planner.repairs());
         decide(IntStream.range(0, PARTITIONS)
@@ -68,6 +75,16 @@ class PlannerTest {
         for (int p = 0; p < PARTITIONS; p++)
             assertThat(trio(p).stream().map(node -> state.member(node).domain()))
                     .doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5})
+    void aNarrowSpreadIsKeptExactly(int spread) {
+        planner = new Planner(state, spread, 5);
+        found(20, _ -> "");
+
+        assertThat(ownedBy("n1").stream().flatMap(p -> trio(p).stream().skip(1)).distinct())
+                .hasSize(spread);
     }
 
     @Test
