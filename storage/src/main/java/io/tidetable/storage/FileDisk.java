@@ -50,7 +50,7 @@ public final class FileDisk implements Disk {
 
     /** Makes the folder if it is missing, and keeps others out of it until closed. */
     public static FileDisk lock(Path path, DiskIo io) throws IOException {
-        Path folder = makeDurably(path.toAbsolutePath()).toRealPath();
+        Path folder = Durably.createFolder(path).toRealPath();
         var disk = new FileDisk(folder, (int) Files.getFileStore(folder).getBlockSize(), io);
         if (!LOCKED.add(folder)) throw new IOException(folder + " is already open in this process");
         try {
@@ -61,22 +61,6 @@ public final class FileDisk implements Disk {
         } catch (IOException e) {
             disk.close();
             throw e;
-        }
-    }
-
-    private static Path makeDurably(Path folder) throws IOException {
-        Path parent = folder.getParent();
-        if (parent != null && !Files.isDirectory(folder)) {
-            makeDurably(parent);
-            Files.createDirectories(folder);
-            sync(parent);
-        }
-        return folder;
-    }
-
-    private static void sync(Path folder) throws IOException {
-        try (var channel = FileChannel.open(folder)) {
-            channel.force(true);
         }
     }
 
@@ -127,7 +111,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void syncFolder() throws IOException {
-        sync(folder);
+        Durably.sync(folder);
     }
 
     @Override

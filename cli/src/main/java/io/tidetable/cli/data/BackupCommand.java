@@ -2,6 +2,7 @@ package io.tidetable.cli.data;
 
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.storage.Durably;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
@@ -36,7 +37,7 @@ public final class BackupCommand extends DataCommand {
     private BackupManifest copy(Tidetable client, Snapshot snapshot, int versionBefore) throws IOException {
         Reply.CurrentJob current = client.admin().job();
         if (current.version() != versionBefore) throw new IOException("a job was being deployed; run this again");
-        Files.setPosixFilePermissions(Files.createDirectories(folder), PosixFilePermissions.fromString("rwx------"));
+        Files.setPosixFilePermissions(Durably.createFolder(folder), PosixFilePermissions.fromString("rwx------"));
         List<BackupManifest.Offset> streams = offsets(snapshot);
         List<BackupManifest.Table> tables = new ArrayList<>();
         for (Catalog.Table table : snapshot.catalog().tables())

@@ -1,12 +1,11 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.storage.Durably;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.zip.CRC32C;
 import tools.jackson.core.JacksonException;
@@ -70,10 +69,7 @@ record BackupManifest(
     }
 
     static void writeDurably(Path file, byte[] bytes) throws IOException {
-        Files.write(file, bytes, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        try (var folder = FileChannel.open(file.toAbsolutePath().resolveSibling("."))) {
-            folder.force(true);
-        }
+        Durably.replace(file, Files.write(file.resolveSibling(file.getFileName() + ".partial"), bytes));
     }
 
     void write(Path dir) throws IOException {

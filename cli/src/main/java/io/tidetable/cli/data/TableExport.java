@@ -4,15 +4,13 @@ import io.tidetable.client.Snapshot;
 import io.tidetable.client.TidetableException;
 import io.tidetable.client.json.ExportJson;
 import io.tidetable.client.json.RowJson;
+import io.tidetable.storage.Durably;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.UnaryOperator;
@@ -32,12 +30,10 @@ final class TableExport {
         if (Files.exists(file) && !Files.isRegularFile(file)) throw new IOException(file + " is not a regular file");
         Path partial = file.resolveSibling(
                 file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
-        try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-            OutputStream out = Channels.newOutputStream(channel);
+        try (OutputStream out = Files.newOutputStream(partial, StandardOpenOption.CREATE_NEW)) {
             if (zip) out.write(zipped(new byte[0])); // so that an empty table gives valid gzip too
             long rows = write(snapshot, table, out, zip ? TableExport::zipped : UnaryOperator.identity());
-            channel.force(true);
-            Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+            Durably.replace(file, partial);
             return rows;
         } finally {
             Files.deleteIfExists(partial);

@@ -1,6 +1,7 @@
 package io.tidetable.node.security;
 
 import io.netty.util.NetUtil;
+import io.tidetable.storage.Durably;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -38,7 +39,7 @@ record Authority(Path store) {
         String name = "CN=Tidetable authority " + Long.toHexString(new SecureRandom().nextLong());
         generate(draft, AUTHORITY, name, "-ext", "bc:critical=ca:true,pathlen:0", "-ext", "ku:critical=keyCertSign");
         Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString("rw-------"));
-        Files.move(draft, store, StandardCopyOption.ATOMIC_MOVE);
+        Durably.replace(store, draft);
         Files.delete(workshop);
     }
 

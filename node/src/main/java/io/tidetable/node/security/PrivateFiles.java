@@ -1,10 +1,9 @@
 package io.tidetable.node.security;
 
+import io.tidetable.storage.Durably;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
@@ -16,14 +15,13 @@ public final class PrivateFiles {
     private PrivateFiles() {}
 
     public static void createFolder(Path folder) throws IOException {
-        Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(OWNER));
+        Durably.createFolder(folder, PosixFilePermissions.asFileAttribute(OWNER));
     }
 
     /** Readers find the old text or the new, never a part. */
     public static void write(Path file, String text) throws IOException {
         Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".draft", "");
-        Files.writeString(draft, text, StandardOpenOption.SYNC);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        Durably.replace(file, Files.writeString(draft, text));
     }
 
     /** @throws IOException if others have any access to it */
