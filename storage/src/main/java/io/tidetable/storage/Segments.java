@@ -22,8 +22,6 @@ final class Segments {
      */
     private static final int SEALS_PER_DELETION = 16;
 
-    private static final int LARGE_FILE_BYTES = 16 << 20;
-
     private final Folder folder;
     private final String prefix;
     private final PieceId.Kind kind;
@@ -85,7 +83,7 @@ final class Segments {
         for (Iterator<Segment> each = spares.iterator(); each.hasNext(); ) {
             Segment spare = each.next();
             // A larger file would be sealed with a dead tail, which no compaction could win back.
-            boolean waits = spare.diskBytes >= LARGE_FILE_BYTES && sealedSinceDeletion < SEALS_PER_DELETION;
+            boolean waits = isLarge(spare) && sealedSinceDeletion < SEALS_PER_DELETION;
             long room = waits ? 2 * liveBytes : liveBytes / 4;
             if (spare.diskBytes <= 2 * fileBytes && spareBytes + spare.diskBytes <= Math.max(2 * fileBytes, room)) {
                 spareBytes += spare.diskBytes;
@@ -115,10 +113,7 @@ final class Segments {
             if (segment.dense || segment.liveBytes == 0 || fill(segment) > 4.0 / 7) continue;
             if (emptiest == null || fill(segment) < fill(emptiest)) emptiest = segment;
         }
-        boolean waits = kind == PieceId.Kind.LINEAGE
-                && emptiest != null
-                && emptiest.emptying
-                && emptiest.diskBytes >= LARGE_FILE_BYTES;
+        boolean waits = kind == PieceId.Kind.LINEAGE && emptiest != null && emptiest.emptying && isLarge(emptiest);
         double mostGrowth = waits ? 3 : 1.75;
         return diskBytes(sealed) > sealedLiveBytes * mostGrowth + fileBytes() ? emptiest : null;
     }
@@ -131,6 +126,10 @@ final class Segments {
     private long fileBytes() {
         int most = folder.sizes().fileBytes();
         return Math.clamp(liveBytes / 8, Math.max(1, most / 16), most);
+    }
+
+    private boolean isLarge(Segment segment) {
+        return segment.diskBytes >= folder.sizes().largeFileBytes();
     }
 
     private static double fill(Segment segment) {

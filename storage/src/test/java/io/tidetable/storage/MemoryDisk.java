@@ -24,6 +24,7 @@ final class MemoryDisk implements Disk {
     private final List<Consumer<Map<String, MemoryFile>>> unsyncedChanges = new ArrayList<>();
     private long capacityBytes = Long.MAX_VALUE;
     private long changesUntilFailure = -1;
+    private long writtenBytes;
     private boolean broken;
 
     MemoryDisk(RandomGenerator random, int blockBytes) {
@@ -55,6 +56,10 @@ final class MemoryDisk implements Disk {
         changesUntilFailure = -1;
         broken = false;
         capacityBytes = Long.MAX_VALUE;
+    }
+
+    long writtenBytes() {
+        return writtenBytes;
     }
 
     long usedBytes() {
@@ -183,6 +188,7 @@ final class MemoryDisk implements Disk {
             byte[] bytes = new byte[from.remaining()];
             from.get(bytes);
             file.write(bytes, (int) offset);
+            writtenBytes += bytes.length;
         }
 
         /** One that fails loses writes, and a later one does not bring them back. */

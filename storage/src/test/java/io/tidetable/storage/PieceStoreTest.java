@@ -98,6 +98,8 @@ class PieceStoreTest {
             }
             assertThat(rig.failures).allMatch(IOException.class::isInstance).hasSizeLessThan(2);
             rig.crash();
+            Sizes old = rig.sizes;
+            rig.sizes = new Sizes(old.journalBytes(), old.fileBytes(), old.stepBytes(), 1 << rig.random.nextInt(16));
             rig.open();
 
             List<PieceId> held = rig.held(PARTITIONS);

@@ -21,16 +21,24 @@ final class Rig {
 
     final SplittableRandom random;
     final MemoryDisk disk;
-    final Sizes sizes;
     final List<Throwable> failures = new ArrayList<>();
     private final Deque<Runnable> protocol = new ArrayDeque<>();
     private final List<Runnable> io = new ArrayList<>();
+    Sizes sizes;
     Storage storage;
 
     Rig(long seed) throws IOException {
+        var draws = new SplittableRandom(seed);
+        this(
+                draws.nextLong(),
+                8 << draws.nextInt(5),
+                new Sizes(draws.nextInt(100, 3000), draws.nextInt(200, 8000), draws.nextInt(8, 1500)));
+    }
+
+    Rig(long seed, int blockBytes, Sizes sizes) throws IOException {
         random = new SplittableRandom(seed);
-        disk = new MemoryDisk(random.split(), 8 << random.nextInt(5));
-        sizes = new Sizes(random.nextInt(100, 3000), random.nextInt(200, 8000), random.nextInt(8, 1500));
+        disk = new MemoryDisk(random.split(), blockBytes);
+        this.sizes = sizes;
         open();
         storage.mark().claim(CLUSTER);
     }
