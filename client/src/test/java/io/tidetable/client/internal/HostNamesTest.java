@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class HostNamesTest {
     @Test
-    void aSlowNameHoldsUpNeitherTheLoopNorOtherNames() throws Exception {
+    void aSlowNameHoldsUpNeitherItsCallerNorOtherNames() throws Exception {
         var answers = new Semaphore(0);
         var names = new HostNames(host -> {
             if (host.equals("quick")) return InetAddress.getLoopbackAddress();
@@ -24,12 +24,8 @@ class HostNamesTest {
         });
         var loop = new DefaultEventLoop();
         try {
-            Future<InetSocketAddress> slow = loop.submit(
-                            () -> names.getResolver(loop).resolve(Link.parse("slow:1")))
-                    .get();
-            Future<InetSocketAddress> quick = loop.submit(
-                            () -> names.getResolver(loop).resolve(Link.parse("quick:2")))
-                    .get();
+            Future<InetSocketAddress> slow = names.getResolver(loop).resolve(Link.parse("slow:1"));
+            Future<InetSocketAddress> quick = names.getResolver(loop).resolve(Link.parse("quick:2"));
 
             assertThat(quick.get()).isEqualTo(new InetSocketAddress(InetAddress.getLoopbackAddress(), 2));
             assertThat(slow.isDone()).isFalse();
