@@ -24,7 +24,7 @@ class Commands:
         self._running.add(process)
         try:
             output, error = process.communicate(timeout=limit)
-            call.update(ok=process.returncode == 0, answer=json.loads(output or "{}"), error=error[-2000:])
+            call.update(ok=process.returncode == 0, answer=json.loads(output or "{}"), error=error)
         except subprocess.TimeoutExpired:
             process.kill()
             process.communicate()
