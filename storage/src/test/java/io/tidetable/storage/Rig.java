@@ -28,16 +28,21 @@ final class Rig {
     Storage storage;
 
     Rig(long seed) throws IOException {
-        var draws = new SplittableRandom(seed);
+        var random = new SplittableRandom(seed);
         this(
-                draws.nextLong(),
-                8 << draws.nextInt(5),
-                new Sizes(draws.nextInt(100, 3000), draws.nextInt(200, 8000), draws.nextInt(8, 1500)));
+                random,
+                new MemoryDisk(random.split(), 8 << random.nextInt(5)),
+                new Sizes(random.nextInt(100, 3000), random.nextInt(200, 8000), random.nextInt(8, 1500)));
     }
 
     Rig(long seed, int blockBytes, Sizes sizes) throws IOException {
-        random = new SplittableRandom(seed);
-        disk = new MemoryDisk(random.split(), blockBytes);
+        var random = new SplittableRandom(seed);
+        this(random, new MemoryDisk(random.split(), blockBytes), sizes);
+    }
+
+    private Rig(SplittableRandom random, MemoryDisk disk, Sizes sizes) throws IOException {
+        this.random = random;
+        this.disk = disk;
         this.sizes = sizes;
         open();
         storage.mark().claim(CLUSTER);
