@@ -45,7 +45,7 @@ class WithoutQuorumTest {
                         .contains("has not joined", WAITING));
                 assertThat(Duration.ofMillis(Futures.await(operator.status()).lagMillis()))
                         .as("the lag of a node that is younger than this test")
-                        .isLessThan(Duration.ofSeconds(300));
+                        .isLessThan(Duration.ofMinutes(5));
             }
             soon().untilAsserted(() ->
                     assertThat(Run.on(cluster, "status").json().toString()).contains(WAITING));
