@@ -1,6 +1,6 @@
 package io.tidetable.client;
 
-import io.tidetable.client.json.RowJson;
+import io.tidetable.client.json.JsonText;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.PackedReader;
 import java.util.ArrayList;
@@ -58,8 +58,9 @@ public record Row(Schema schema, byte[] packed) {
         return type.cast(value);
     }
 
+    /** The row as a JSON object. */
     @Override
     public String toString() {
-        return RowJson.toText(this);
+        return new JsonText(256).row(this).toString();
     }
 }

@@ -4,7 +4,6 @@ import io.tidetable.client.Row;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.UnknownNameException;
-import io.tidetable.client.json.RowJson;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
@@ -56,7 +55,7 @@ record DeadLetter(String key, long timeMillis, String stage, String source, Stri
                 .put("stage", stage)
                 .put("cause", cause);
         try {
-            return json.putRawValue("record", new RawValue(RowJson.toText(new Row(client.source(source), record))));
+            return json.putRawValue("record", new RawValue(new Row(client.source(source), record).toString()));
         } catch (MalformedException | UnknownNameException e) {
             return json.put("record_base64", record);
         }

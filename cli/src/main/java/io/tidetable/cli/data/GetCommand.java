@@ -5,7 +5,6 @@ import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
-import io.tidetable.client.json.RowJson;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -42,7 +41,7 @@ public final class GetCommand extends DataCommand {
         for (int i = 0; i < keys.size(); i++) {
             Row row = result.rows().get(i);
             text.append('\n').append(printable(keys.get(i) + "  " + (row == null ? "(no row)" : row)));
-            rows.addRawValue(new RawValue(row == null ? "null" : RowJson.toText(row)));
+            rows.addRawValue(new RawValue(String.valueOf(row)));
         }
         report(text.toString(), json.put("session", session.token()));
     }

@@ -3,8 +3,8 @@ package io.tidetable.cli.data;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.TidetableException;
 import io.tidetable.client.json.ExportJson;
-import io.tidetable.client.json.RowJson;
 import io.tidetable.storage.Durably;
+import io.tidetable.client.json.JsonText;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
-import tools.jackson.core.JsonGenerator;
 
 /** Writes a snapshot's table as JSON Lines. Each page is formatted, and zipped, on the thread that fetched it. */
 final class TableExport {
@@ -53,17 +52,11 @@ final class TableExport {
         LongAdder rows = new LongAdder();
         try (Progress progress = Progress.ofRecords(table, Progress.UNKNOWN)) {
             snapshot.scan(table, THREADS, page -> {
-                ByteArrayOutputStream text = new ByteArrayOutputStream(4 * page.bytes().length);
-                int[] count = {0};
-                try (JsonGenerator json = RowJson.generator(text)) {
-                    page.forEach((key, row) -> {
-                        ExportJson.write(json, key, snapshot.epoch(), row);
-                        count[0]++;
-                    });
-                }
-                append(out, finish.apply(text.toByteArray()));
-                rows.add(count[0]);
-                progress.add(count[0]);
+                JsonText text = new JsonText(4 * page.bytes().length);
+                int count = ExportJson.write(text, page, snapshot.epoch());
+                append(out, finish.apply(text.toBytes()));
+                rows.add(count);
+                progress.add(count);
             });
         }
         return rows.sum();

@@ -7,6 +7,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import java.nio.CharBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -51,10 +52,33 @@ public final class EventJson {
      * @throws RefusedException naming the cause; the batch is then unchanged
      */
     public void add(byte[] json, int from, int to, EventBatch batch) {
+        if (!PlainJson.addEvent(json, from, to, batch, in -> readFields(in, batch.source(), 0)))
+            parse(json, from, to, batch);
+    }
+
+    /** As {@link #add}, by Jackson alone. */
+    void parse(byte[] json, int from, int to, EventBatch batch) {
         Json.addEvent(json, from, to, batch, in -> readFields(in, batch.source(), 0, batch));
     }
 
-    /** Reads the rest of an object whose fields are those of {@code names}, which stand {@code shift} later in the batch. */
+    /** Reads an object whose fields are those of {@code names}, which stand {@code shift} later in the batch. */
+    void readFields(PlainJson in, Schema names, int shift) {
+        List<Catalog.Field> fields = names.fields();
+        int next = 0;
+        for (boolean more = in.firstMember(); more; more = in.nextMember()) {
+            int number = next < fields.size() && in.nameIs(fields.get(next).name()) ? next : names.find(in.name());
+            if (number >= 0) {
+                in.readValue(number + shift);
+                next = number + 1;
+            } else {
+                if (ignored == null) throw PlainJson.giveUp();
+                ignored.accept(in.name());
+                in.skipValue();
+            }
+        }
+    }
+
+    /** The same, for an object that the parser has entered. */
     void readFields(JsonParser in, Schema names, int shift, EventBatch batch) {
         for (String name; (name = in.nextName()) != null; ) {
             in.nextToken();
@@ -65,7 +89,7 @@ public final class EventJson {
         }
     }
 
-    private static void readValue(JsonParser in, int number, EventBatch batch) {
+    static EventBatch readValue(JsonParser in, int number, EventBatch batch) {
         Catalog.Field field = batch.source().fields().get(number);
         switch (in.currentToken()) {
             case VALUE_STRING -> {
@@ -90,6 +114,7 @@ public final class EventJson {
             case VALUE_NULL -> {}
             default -> throw Values.wrongType(field, "an object");
         }
+        return batch;
     }
 
     /** Data frames write 1500.0 once a column has a gap. With an exponent, or past what a double holds, digits may be lost. */
@@ -104,19 +129,12 @@ public final class EventJson {
         int count = 0;
         for (JsonToken token; (token = in.nextToken()) != JsonToken.END_ARRAY; count++) {
             if (count == floats.length) throw Values.wrongType(field, "a longer list");
-            if (token == JsonToken.VALUE_NUMBER_FLOAT && isZero(in)) continue;
+
             floats[count] = token.isNumeric() ? in.getFloatValue() : (float) nonFinite(in, field);
             if (token.isNumeric() && Float.isInfinite(floats[count]))
                 throw Values.wrongType(field, "a list with " + in.getString());
         }
         return count == floats.length ? floats : Arrays.copyOf(floats, count);
-    }
-
-    /** Vectors are mostly zeros, and parsing a float is slow. */
-    private static boolean isZero(JsonParser in) {
-        int at = in.getStringOffset();
-        char[] text = in.getStringCharacters();
-        return in.getStringLength() == 3 && text[at] == '0' && text[at + 2] == '0';
     }
 
     private static double nonFinite(JsonParser in, Catalog.Field field) {

@@ -2,14 +2,13 @@ package io.tidetable.client.json;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
-import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
+import io.tidetable.client.RowPage;
 import io.tidetable.client.Schema;
 import io.tidetable.client.UnknownNameException;
-import java.nio.charset.StandardCharsets;
+import io.tidetable.wire.PackedReader;
 import java.util.Arrays;
 import java.util.List;
-import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonToken;
 
 /**
@@ -31,18 +30,51 @@ public final class ExportJson {
         this.fields = fields;
     }
 
-    public static void write(JsonGenerator out, byte[] key, long epoch, Row row) {
-        out.writeStartObject();
-        String text = new String(key, StandardCharsets.UTF_8);
-        if (Arrays.equals(key, text.getBytes(StandardCharsets.UTF_8))) out.writeStringProperty(KEY, text);
-        else out.writeBinaryProperty(BINARY_KEY, key);
-        out.writeNumberProperty(EPOCH, epoch).writeName(ROW);
-        RowJson.write(out, row);
-        out.writeEndObject().writeRaw('\n');
+    /** Writes a line for each of the page's rows, and returns their number. */
+    public static int write(JsonText out, RowPage page, long epoch) {
+        byte[] bytes = page.bytes();
+
+        int rows = 0;
+        for (PackedReader in = new PackedReader(bytes, 0, bytes.length); in.hasMore(); rows++) {
+            int keyBytes = in.length();
+            int key = in.skip(keyBytes);
+            out.raw("{");
+            if (Json.isUtf8(bytes, key, keyBytes)) out.name(KEY).string(bytes, key, keyBytes);
+            else out.name(BINARY_KEY).base64(Arrays.copyOfRange(bytes, key, key + keyBytes));
+            int row = in.skip(in.length());
+            out.name(EPOCH)
+                    .number(epoch)
+                    .name(ROW)
+                    .row(page.table(), bytes, row, in.position())
+                    .raw("}\n");
+        }
+        return rows;
     }
 
     /** @throws RefusedException naming the cause; the batch is then unchanged */
     public void add(byte[] json, int from, int to, EventBatch batch) {
+        if (!PlainJson.addEvent(json, from, to, batch, in -> readAsWritten(in, batch))) parse(json, from, to, batch);
+    }
+
+    private void readAsWritten(PlainJson in, EventBatch batch) {
+        PlainJson.require(in.firstMember() && in.nameIs(KEY));
+        setKey(RowKey.of(table.name(), in.readString()), batch);
+        PlainJson.require(in.nextMember());
+        if (in.nameIs(EPOCH)) {
+            in.skipValue();
+            PlainJson.require(in.nextMember());
+        }
+        PlainJson.require(in.nameIs(ROW));
+        fields.readFields(in, table, 1);
+        PlainJson.require(!in.nextMember());
+    }
+
+    private static void setKey(RowKey row, EventBatch batch) {
+        batch.setBytes(0, row.key(), 0, row.key().length);
+    }
+
+    /** As {@link #add}, by Jackson alone. */
+    void parse(byte[] json, int from, int to, EventBatch batch) {
         Json.addEvent(json, from, to, batch, in -> {
             boolean hasKey = false;
             boolean hasRow = false;
@@ -55,7 +87,7 @@ public final class ExportJson {
                         RowKey row = name.equals(KEY)
                                 ? RowKey.of(table.name(), in.getString())
                                 : new RowKey(table.name(), in.getBinaryValue());
-                        batch.setBytes(0, row.key(), 0, row.key().length);
+                        setKey(row, batch);
                         hasKey = true;
                     }
                     case ROW -> {

@@ -1,5 +1,7 @@
 package io.tidetable.client.json;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import java.nio.charset.StandardCharsets;
@@ -12,19 +14,17 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 
-/** What this package's readers and writers share. */
+/** What this package's readers share. */
 final class Json {
     static final JsonFactory FACTORY = JsonFactory.builder()
             .streamReadConstraints(
                     StreamReadConstraints.builder().maxNestingDepth(64).build())
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
-            .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
-            .rootValueSeparator("")
+
             // There is a parser for each record, and threads would fight over a shared pool of buffers.
             .recyclerPool(JsonRecyclerPools.threadLocalPool())
             .build();
@@ -41,6 +41,10 @@ final class Json {
         int markEnd = Math.min(from + BYTE_ORDER_MARK.length, to);
         int start = Arrays.equals(bytes, from, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length) ? markEnd : from;
         return FACTORY.createParser(ObjectReadContext.empty(), bytes, start, to - start);
+    }
+
+    static boolean isUtf8(byte[] bytes, int from, int length) {
+        return ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), from, length, StandardCharsets.UTF_8);
     }
 
     static void expectObject(@Nullable JsonToken token, String what) {

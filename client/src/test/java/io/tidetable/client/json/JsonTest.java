@@ -90,7 +90,7 @@ class JsonTest {
         Row row = Row.of(TABLE, List.of(count, Double.longBitsToDouble(scoreBits), true, "\"😀\n", sketch, new float[] {
             Float.intBitsToFloat(floatBits), -0f
         }));
-        byte[] text = RowJson.toText(row).getBytes(UTF_8);
+        byte[] text = row.toString().getBytes(UTF_8);
         EventBatch batch = new EventBatch(TABLE);
         EventJson.strict().add(text, 0, text.length, batch);
         Row back = new Row(TABLE, Arrays.copyOfRange(batch.toBytes(), 1, batch.sizeBytes()));

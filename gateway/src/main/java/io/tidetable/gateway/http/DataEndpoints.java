@@ -1,13 +1,12 @@
 package io.tidetable.gateway.http;
 
 import io.tidetable.client.EventBatch;
-import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.EventJson;
-import io.tidetable.client.json.RowJson;
+import io.tidetable.client.json.JsonText;
 import io.tidetable.client.json.UpdateJson;
 import io.tidetable.gateway.serve.Clients;
 import io.tidetable.gateway.serve.Failure;
@@ -23,11 +22,11 @@ record DataEndpoints(HeavyWork work) {
                 .getAsync(key)
                 .thenCompose(read -> work.format(
                         Collections.singletonList(read.row()),
-                        () -> Response.json(read.row() == null ? 404 : 200, out -> {
-                            out.writeNumberProperty("epoch", read.epoch());
-                            out.writeBooleanProperty("stale", read.stale());
-                            RowJson.write(out.writeName("row"), read.row());
-                        })));
+                        () -> Response.json(
+                                read.row() == null ? 404 : 200,
+                                out -> atEpoch(out, read.epoch(), read.stale())
+                                        .name("row")
+                                        .row(read.row()))));
     }
 
     CompletableFuture<Response> read(Tidetable client, Exchange request) {
@@ -37,11 +36,12 @@ record DataEndpoints(HeavyWork work) {
                 .thenCompose(read -> work.format(
                         read.rows(),
                         () -> Response.json(200, out -> {
-                            out.writeNumberProperty("epoch", read.epoch());
-                            out.writeBooleanProperty("stale", read.stale());
-                            out.writeArrayPropertyStart("rows");
-                            for (Row row : read.rows()) RowJson.write(out, row);
-                            out.writeEndArray();
+                            atEpoch(out, read.epoch(), read.stale())
+                                    .name("rows")
+                                    .raw("[");
+                            for (int i = 0; i < read.rows().size(); i++)
+                                out.raw(i == 0 ? "" : ",").row(read.rows().get(i));
+                            out.raw("]");
                         })));
     }
 
@@ -51,8 +51,8 @@ record DataEndpoints(HeavyWork work) {
         return work.runIf(request.hasLargeBody(), () -> UpdateJson.parse(key, request.takeBody()))
                 .thenCompose(update -> session.updateAsync(update.withKey(identity)))
                 .thenApply(saved -> Response.json(200, out -> {
-                    out.writeNumberProperty("stamp", saved.stamp());
-                    out.writeNumberProperty("position", saved.position());
+                    out.name("stamp").number(saved.stamp());
+                    out.name("position").number(saved.position());
                 }));
     }
 
@@ -65,10 +65,14 @@ record DataEndpoints(HeavyWork work) {
                 .thenApply(committed -> {
                     session.advanceTo(committed.epoch());
                     return Response.json(200, out -> {
-                        out.writeNumberProperty("epoch", committed.epoch());
-                        out.writeNumberProperty("next_offset", committed.nextOffset());
+                        out.name("epoch").number(committed.epoch());
+                        out.name("next_offset").number(committed.nextOffset());
                     });
                 });
+    }
+
+    private static JsonText atEpoch(JsonText out, long epoch, boolean stale) {
+        return out.name("epoch").number(epoch).name("stale").raw(Boolean.toString(stale));
     }
 
     private static EventBatch pack(Schema source, byte[] lines) {

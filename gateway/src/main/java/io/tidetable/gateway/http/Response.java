@@ -12,11 +12,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import io.tidetable.client.ConflictException;
-import io.tidetable.client.json.RowJson;
+import io.tidetable.client.json.JsonText;
 import io.tidetable.gateway.serve.Failure;
-import java.io.ByteArrayOutputStream;
 import java.util.function.Consumer;
-import tools.jackson.core.JsonGenerator;
 
 /** The status and body of an answer. */
 record Response(int status, CharSequence type, byte[] body, boolean isFailure) {
@@ -31,16 +29,16 @@ record Response(int status, CharSequence type, byte[] body, boolean isFailure) {
     }
 
     /** A JSON object with these properties. */
-    static Response json(int status, Consumer<JsonGenerator> properties) {
+    static Response json(int status, Consumer<JsonText> properties) {
         return new Response(status, HttpHeaderValues.APPLICATION_JSON, object(properties), false);
     }
 
     static Response of(Failure failure) {
         byte[] body = object(out -> {
-            out.writeStringProperty("error", failure.kind().code());
-            out.writeStringProperty("message", failure.message());
+            out.name("error").string(failure.kind().code());
+            out.name("message").string(failure.message());
             if (failure.getCause() instanceof ConflictException conflict)
-                out.writeNumberProperty("next_offset", conflict.nextOffset());
+                out.name("next_offset").number(conflict.nextOffset());
         });
         return new Response(failure.kind().status(), HttpHeaderValues.APPLICATION_JSON, body, true);
     }
@@ -64,14 +62,9 @@ record Response(int status, CharSequence type, byte[] body, boolean isFailure) {
         return message;
     }
 
-    private static byte[] object(Consumer<JsonGenerator> properties) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream(512);
-        try (JsonGenerator out = RowJson.generator(bytes)) {
-            out.writeStartObject();
-            properties.accept(out);
-            out.writeEndObject();
-            out.writeRaw('\n');
-        }
-        return bytes.toByteArray();
+    private static byte[] object(Consumer<JsonText> properties) {
+        JsonText out = new JsonText(512).raw("{");
+        properties.accept(out);
+        return out.raw("}\n").toBytes();
     }
 }

@@ -45,13 +45,13 @@ record StatusEndpoints(HeavyWork work, NodeView node) {
     }
 
     Response health() {
-        return Response.json(200, out -> out.writeBooleanProperty("alive", true));
+        return Response.json(200, out -> out.name("alive").raw("true"));
     }
 
     Response readiness() {
         if (!node.ready().getAsBoolean())
             throw Failure.Kind.UNAVAILABLE.because("this node does not serve now; /v1/status says why");
-        return Response.json(200, out -> out.writeBooleanProperty("ready", true));
+        return Response.json(200, out -> out.name("ready").raw("true"));
     }
 
     CompletableFuture<Response> page(Route.Page page) {

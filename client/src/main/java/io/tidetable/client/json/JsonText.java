@@ -1,0 +1,157 @@
+package io.tidetable.client.json;
+
+import io.tidetable.client.Row;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Values;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.core.io.NumberOutput;
+
+/**
+ * A growing buffer of JSON, into which rows go straight from their packed form. Bytes are Base64, and numbers that JSON
+ * lacks are the strings "NaN" and "Infinity".
+ */
+public final class JsonText {
+    private static final int NUMBER_BYTES = NumberOutput.MAX_DOUBLE_BYTES;
+
+    private byte[] bytes;
+    private int size;
+
+    public JsonText(int expectedBytes) {
+        bytes = new byte[expectedBytes];
+    }
+
+    /** Adds ASCII as it is. */
+    @SuppressWarnings("deprecation") // It takes each character's low byte, which is right for ASCII.
+    public JsonText raw(String ascii) {
+        reserve(ascii.length());
+        ascii.getBytes(0, ascii.length(), bytes, size);
+        size += ascii.length();
+        return this;
+    }
+
+    /** Starts a member of the open object. The name must need no escapes, which is so for a field's. */
+    public JsonText name(String name) {
+        if (bytes[size - 1] != '{') put(',');
+        put('"');
+        raw(name).put('"');
+        put(':');
+        return this;
+    }
+
+    public JsonText number(long value) {
+        reserve(NUMBER_BYTES);
+        size = NumberOutput.outputLong(value, bytes, size);
+        return this;
+    }
+
+    public JsonText row(@Nullable Row row) {
+        return row == null ? raw("null") : row(row.schema(), row.packed(), 0, row.packed().length);
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    @Override
+    public String toString() {
+        return new String(bytes, 0, size, StandardCharsets.UTF_8);
+    }
+
+    JsonText row(Schema table, byte[] packed, int from, int to) {
+        PackedReader in = new PackedReader(packed, from, to);
+        List<Catalog.Field> fields = table.fields();
+        put('{');
+        for (int i = 0; i < fields.size(); i++) name(fields.get(i).name()).value(fields.get(i), packed, in);
+        put('}');
+        return this;
+    }
+
+    JsonText string(byte[] utf8, int from, int length) {
+        for (int i = from; i < from + length; i++) {
+            if (isPlain(utf8[i])) continue;
+            byte[] escaped =
+                    JsonStringEncoder.getInstance().quoteAsUTF8(new String(utf8, from, length, StandardCharsets.UTF_8));
+            return quoted(escaped, 0, escaped.length);
+        }
+        return quoted(utf8, from, length);
+    }
+
+    JsonText base64(byte[] value) {
+        byte[] encoded = Base64.getEncoder().encode(value);
+        return quoted(encoded, 0, encoded.length);
+    }
+
+    private void value(Catalog.Field field, byte[] packed, PackedReader in) {
+        switch (field.type()) {
+            case INTEGER -> number(in.hasMore() ? Packed.unzigzag(in.varint()) : 0);
+            case STRING -> {
+                int length = in.hasMore() ? in.length() : 0;
+                string(packed, in.skip(length), length);
+            }
+            case BOOLEAN -> raw(Values.read(field, packed, in).toString());
+            case CHOICE -> string((String) Values.read(field, packed, in));
+            case BYTES -> base64((byte[]) Values.read(field, packed, in));
+            case DOUBLE -> real((Double) Values.read(field, packed, in));
+            case FLOATS -> floats((float[]) Values.read(field, packed, in));
+        }
+    }
+
+    private void real(double value) {
+        reserve(NUMBER_BYTES);
+        if (Double.isFinite(value)) size = NumberOutput.outputDouble(value, bytes, size);
+        else string(Double.toString(value));
+    }
+
+    private void floats(float[] values) {
+        put('[');
+        for (int i = 0; i < values.length; i++) {
+            reserve(1 + NUMBER_BYTES);
+            if (i > 0) bytes[size++] = ',';
+            // Vectors are mostly zeros, and formatting a float is slow.
+            if (Float.floatToRawIntBits(values[i]) == 0) {
+                bytes[size] = '0';
+                bytes[size + 1] = '.';
+                bytes[size + 2] = '0';
+                size += 3;
+            } else if (Float.isFinite(values[i])) size = NumberOutput.outputFloat(values[i], bytes, size);
+            else string(Float.toString(values[i]));
+        }
+        put(']');
+    }
+
+    /** Half a surrogate pair, which a message may quote, becomes a question mark. */
+    public JsonText string(String text) {
+        byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+        return string(utf8, 0, utf8.length);
+    }
+
+    private JsonText quoted(byte[] source, int from, int length) {
+        reserve(length + 2);
+        bytes[size++] = '"';
+        System.arraycopy(source, from, bytes, size, length);
+        size += length;
+        bytes[size++] = '"';
+        return this;
+    }
+
+    private static boolean isPlain(byte character) {
+        return character >= ' ' && character != '"' && character != '\\';
+    }
+
+    private void put(char ascii) {
+        reserve(1);
+        bytes[size++] = (byte) ascii;
+    }
+
+    private void reserve(int more) {
+        if (bytes.length - size < more) bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));
+    }
+}

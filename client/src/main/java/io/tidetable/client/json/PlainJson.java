@@ -1,0 +1,284 @@
+package io.tidetable.client.json;
+
+import io.netty.util.AsciiString;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.RefusedException;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.io.NumberInput;
+
+/**
+ * A cursor that packs one record of JSON as programs usually write it, straight from its bytes. A Jackson parser for
+ * each record costs several times as much. Jackson still reads any rare kind of value, and a record that fails here is
+ * left to Jackson as a whole, so it alone decides what is an error.
+ */
+final class PlainJson {
+    /** Fewer digits than can overflow a long. */
+    private static final int PLAIN_DIGITS = 18;
+
+    private static final int PLAIN_NUMBER_BYTES = 32;
+
+    /** Of a name or a number. Jackson's own limits are higher. */
+    private static final int LONGEST_TOKEN = 512;
+
+    private static final class NotPlain extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        NotPlain() {
+            super(null, null, false, false);
+        }
+    }
+
+    private final byte[] text;
+    private final int end;
+    private final EventBatch batch;
+    private int at;
+    private int nameFrom;
+    private int nameTo;
+
+    private PlainJson(byte[] text, int from, int end, EventBatch batch) {
+        this.text = text;
+        this.at = from;
+        this.end = end;
+        this.batch = batch;
+    }
+
+    /** Makes one event of the object that the reader takes, or returns false and leaves the batch as it was. */
+    static boolean addEvent(byte[] json, int from, int to, EventBatch batch, Consumer<PlainJson> reader) {
+        PlainJson in = new PlainJson(json, from, to, batch);
+        try {
+            reader.accept(in);
+            in.peek();
+            require(in.at == to);
+            batch.endEvent();
+            return true;
+        } catch (NotPlain | RefusedException | JacksonException e) {
+            batch.discardEvent();
+            return false;
+        }
+    }
+
+    static RuntimeException giveUp() {
+        return new NotPlain();
+    }
+
+    static void require(boolean plain) {
+        if (!plain) throw giveUp();
+    }
+
+    /** Enters an object. Unless that is empty, the cursor is then at the value of its first member. */
+    boolean firstMember() {
+        require(take('{'));
+        return !take('}') && readName();
+    }
+
+    /** Goes to the value of the next member, or leaves the object. */
+    boolean nextMember() {
+        if (take(',')) return readName();
+        require(take('}'));
+        return false;
+    }
+
+    boolean nameIs(String name) {
+        if (name.length() != nameTo - nameFrom) return false;
+        for (int i = 0; i < name.length(); i++) {
+            if (name.charAt(i) != text[nameFrom + i]) return false;
+        }
+        return true;
+    }
+
+    String name() {
+        return new String(text, nameFrom, nameTo - nameFrom, StandardCharsets.UTF_8);
+    }
+
+    void readValue(int number) {
+        Catalog.Field field = batch.source().fields().get(number);
+        byte first = peek();
+        int from = at;
+        boolean read = switch (field.type()) {
+            case STRING, CHOICE, BYTES -> first == '"' && readText(number, field.type());
+            case INTEGER -> readInteger(number);
+            case BOOLEAN -> readBoolean(number);
+            case DOUBLE -> readDouble(number);
+            case FLOATS -> take('[') && readFloats(number, field.size());
+        };
+        if (read) return;
+        at = from;
+        if (!takeWord("null")) delegate(in -> EventJson.readValue(in, number, batch));
+    }
+
+    String readString() {
+        require(peek() == '"');
+        int from = at;
+        if (skipString()) return new String(text, from + 1, at - from - 2, StandardCharsets.UTF_8);
+        at = from;
+        return delegate(JsonParser::getString);
+    }
+
+    void skipValue() {
+        byte first = peek();
+        int from = at;
+        if (first == '"' ? skipString() : skipNumber() || takeWord("null") || takeWord("true") || takeWord("false"))
+            return;
+        at = from;
+        delegate(in -> first == '"' ? in.getString() : in.skipChildren());
+    }
+
+    /** Has Jackson read the value at the cursor. */
+    private <T> T delegate(Function<JsonParser, T> reader) {
+        int from = at;
+        boolean number = skipNumber();
+        require(number || (from < end && (text[from] == '"' || text[from] == '[' || text[from] == '{')));
+        try (JsonParser in = Json.parser(text, from, number ? at : end)) {
+            in.nextToken();
+            T value = reader.apply(in);
+            if (!number) at = from + (int) in.currentLocation().getByteOffset();
+            return value;
+        }
+    }
+
+    private boolean readName() {
+        require(peek() == '"');
+        nameFrom = at + 1;
+        require(skipString());
+        nameTo = at - 1;
+        require(nameTo - nameFrom <= LONGEST_TOKEN && take(':'));
+        return true;
+    }
+
+    private boolean readText(int number, FieldType type) {
+        int from = at + 1;
+        if (!skipString()) return false;
+        if (type == FieldType.STRING) batch.setBytes(number, text, from, at - 1 - from);
+        else batch.setString(number, new AsciiString(text, from, at - 1 - from, false));
+        return true;
+    }
+
+    private boolean readInteger(int number) {
+        boolean negative = take('-');
+        int from = at;
+        long value = 0;
+        for (; isDigit(); at++) value = value * 10 + (text[at] - '0');
+        int digits = at - from;
+        if (digits == 0 || digits > PLAIN_DIGITS || (digits > 1 && text[from] == '0') || continuesNumber())
+            return false;
+        batch.setLong(number, negative ? -value : value);
+        return true;
+    }
+
+    private boolean readBoolean(int number) {
+        boolean value = takeWord("true");
+        if (!value && !takeWord("false")) return false;
+        batch.setBoolean(number, value);
+        return true;
+    }
+
+    private boolean readDouble(int number) {
+        char[] digits = new char[PLAIN_NUMBER_BYTES];
+        int length = copyDecimal(digits);
+        double value = length == 0 ? Double.NaN : NumberInput.parseDouble(digits, 0, length, true);
+        if (Double.isFinite(value)) batch.setDouble(number, value);
+        return Double.isFinite(value);
+    }
+
+    private boolean readFloats(int number, int size) {
+        float[] floats = new float[size];
+        char[] digits = new char[PLAIN_NUMBER_BYTES];
+        for (int i = 0; i < size; i++) {
+            // Vectors are mostly zeros, and parsing a float is slow.
+            if (i < size - 1 && takeWord("0.0,")) continue;
+            int length = copyDecimal(digits);
+            if (length == 0 || !take(i < size - 1 ? ',' : ']')) return false;
+            floats[i] = NumberInput.parseFloat(digits, 0, length, true);
+            if (Float.isInfinite(floats[i])) return false;
+        }
+        batch.setFloats(number, floats);
+        return true;
+    }
+
+    /** Returns the number's length, or 0. Jackson reads "-0" as an integer, which has no sign. */
+    private int copyDecimal(char[] digits) {
+        peek();
+        int from = at;
+        if (!skipNumber() || at - from > digits.length) return 0;
+        if (at - from == 2 && text[from] == '-' && text[from + 1] == '0') from++;
+        for (int i = from; i < at; i++) digits[i - from] = (char) text[i];
+        return at - from;
+    }
+
+    /** Steps over a string that is UTF-8 and has no escapes. */
+    private boolean skipString() {
+        int from = at + 1;
+        int to = from;
+        boolean ascii = true;
+        for (byte next; to < end && (next = text[to]) != '"'; to++) {
+            if (next >= ' ' && next != '\\') continue;
+            if (next >= 0) return false;
+            ascii = false;
+        }
+        at = to + 1;
+        return to < end && (ascii || Json.isUtf8(text, from, to - from));
+    }
+
+    /** Whether a number starts here. One that is malformed ends the reading. */
+    private boolean skipNumber() {
+        int from = at;
+        if (!takeByte('-') && !isDigit()) return false;
+        if (!takeByte('0')) skipDigits();
+        if (takeByte('.')) skipDigits();
+        if (takeByte('e') || takeByte('E')) {
+            if (!takeByte('-')) takeByte('+');
+            skipDigits();
+        }
+        require(at - from <= LONGEST_TOKEN);
+        return true;
+    }
+
+    private void skipDigits() {
+        require(isDigit());
+        while (isDigit()) at++;
+    }
+
+    private boolean isDigit() {
+        return at < end && text[at] >= '0' && text[at] <= '9';
+    }
+
+    private boolean continuesNumber() {
+        return at < end && (text[at] == '.' || text[at] == 'e' || text[at] == 'E');
+    }
+
+    private boolean takeWord(String word) {
+        if (end - at < word.length()) return false;
+        for (int i = 0; i < word.length(); i++) {
+            if (text[at + i] != word.charAt(i)) return false;
+        }
+        at += word.length();
+        return true;
+    }
+
+    private boolean take(char wanted) {
+        if (peek() != wanted) return false;
+        at++;
+        return true;
+    }
+
+    private boolean takeByte(char wanted) {
+        if (at == end || text[at] != wanted) return false;
+        at++;
+        return true;
+    }
+
+    /** Steps over white space, and returns the byte after it, or 0 at the end. */
+    private byte peek() {
+        for (; at < end; at++) {
+            byte next = text[at];
+            if (next > ' ' || (next != ' ' && next != '\t' && next != '\r' && next != '\n')) return next;
+        }
+        return 0;
+    }
+}
