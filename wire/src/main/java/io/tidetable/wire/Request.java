@@ -89,7 +89,10 @@ public sealed interface Request {
     /** Page 0, 1, 2 ... of a partition at the scan's epoch, asked of its owner one after another. Answered by {@link Reply.Page}. */
     record Scan(long id, long scan, int table, int partition, int page) implements Request {}
 
-    /** Answered by {@link Reply.Streams} with every stream's position at the scan's epoch. */
+    /** Answered by {@link Reply.Streams} with some streams' positions at the scan's epoch, or with none after the last. */
+    record ScanStreams(long id, long scan, int first) implements Request {}
+
+    /** What earlier clients send instead. Its answer holds every stream, so it may not fit a frame. */
     record ListStreams(long id, long scan) implements Request {}
 
     /** Requests that any node passes on to the controller. */

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -106,13 +107,16 @@ public final class RestoreCommand extends DataCommand {
             throws IOException {
         if (table.rows() == 0) return;
         Remarks remarks = new Remarks(this::remark, false);
-        if (ignoreUnknown && client.map().catalog().tableIndex(table.name()) < 0) {
+        if (client.map().catalog().tableIndex(table.name()) < 0) {
+            if (!ignoreUnknown) throw onlyInBackup("table '" + table.name() + "'");
             remark("ignoring the " + table.rows() + " rows of the unknown table '" + table.name() + "'");
             return;
         }
-        var lines = new ExportJson(
-                client.table(table.name()),
-                ignoreUnknown ? EventJson.ignoringUnknown(remarks::unknownField) : EventJson.strict());
+        Consumer<String> unknownField = name -> {
+            if (!ignoreUnknown) throw onlyInBackup("field '" + printable(name) + "' of table '" + table.name() + "'");
+            remarks.unknownField(name);
+        };
+        var lines = new ExportJson(client.table(table.name()), EventJson.ignoringUnknown(unknownField));
         JsonLinesReader.LineFormat letters = (text, from, to, batch) -> {
             byte[] letter = sources.redirect(text, from, to);
             lines.add(letter, 0, letter.length, batch);
@@ -137,6 +141,12 @@ public final class RestoreCommand extends DataCommand {
                         0,
                         offset.nextOffset(),
                         new EventBatch(client.source(sources.name(offset.source())))));
+    }
+
+    private static IllegalStateException onlyInBackup(String what) {
+        return new IllegalStateException(
+                "the backup has a " + what
+                        + ", which only an earlier job had. Nothing was sent. To leave it out, run this again with --ignore-unknown.");
     }
 
     private static IllegalStateException notEmpty(String why) {

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.cluster.LocalCluster;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Limits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -202,6 +205,50 @@ class DataCommandsTest {
             assertThat(Run.on(second, "ingest", events).json().get("applied").asInt())
                     .isZero();
             assertThat(rows(second)).hasSizeGreaterThan(500).isEqualTo(rows(cluster));
+        }
+    }
+
+    @Test
+    void aBackupHoldsMoreStreamsThanOneFrameCouldName() throws IOException {
+        int streams = Limits.FRAME_BYTES / Limits.STREAM_NAME_BYTES + 1;
+        Path backup = folder.resolve("many-streams");
+        try (var own = LocalCluster.start(
+                        folder.resolve("third"),
+                        LocalCluster.Options.DEFAULTS.with("partitions", 16).with("job", jar));
+                Tidetable client = own.connect()) {
+            var nothing = new EventBatch(client.source("payments"));
+            List<String> names = IntStream.range(0, streams)
+                    .mapToObj(i -> ("%0" + Limits.STREAM_NAME_BYTES + "d").formatted(i))
+                    .toList();
+            DataCommand.inGroups(names, 10_000, name -> client.send(name, 0, 1, nothing));
+
+            Run.on(own, "backup", backup).json();
+
+            assertThat(BackupManifest.read(backup).streams().stream()
+                            .map(BackupManifest.Offset::stream)
+                            .sorted()
+                            .toList())
+                    .isEqualTo(names);
+        }
+    }
+
+    @Test
+    void aRestoreOfWhatOnlyEarlierJobsHadNamesTheFlagThatLeavesItOut() throws IOException {
+        Path backup = folder.resolve("of-two-jobs");
+        Path row = file("{\"key\": \"old\", \"row\": {\"likes\": 1}}");
+        var options = LocalCluster.Options.DEFAULTS.with("partitions", 16);
+        try (var tidewater = LocalCluster.start(folder.resolve("fourth"), options)) {
+            Run.on(tidewater, "import", "videos", row).json();
+            Run.on(tidewater, "job", "deploy", jar).json();
+            Run.on(tidewater, "update", "totals", "new", "--add", "sum=1").json();
+            Run.on(tidewater, "backup", backup).json();
+        }
+        try (var ledger = LocalCluster.start(folder.resolve("fifth"), options.with("job", jar))) {
+            assertThat(Run.on(ledger, "restore", backup).error()).contains("table 'videos'", "--ignore-unknown");
+
+            assertThat(Run.on(ledger, "restore", backup, "--ignore-unknown").err())
+                    .contains("'videos'");
+            assertThat(rows(ledger)).hasSize(1);
         }
     }
 

@@ -11,6 +11,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -117,8 +118,12 @@ final class PinnedSnapshot implements Snapshot {
 
     @Override
     public List<Reply.StreamOffset> streams() {
-        return Futures.await(ask(topology.owner(0), Reply.Streams.class, id -> new Request.ListStreams(id, scan)))
-                .streams();
+        List<Reply.StreamOffset> all = new ArrayList<>();
+        while (true) {
+            int first = all.size();
+            var page = ask(topology.owner(0), Reply.Streams.class, id -> new Request.ScanStreams(id, scan, first));
+            if (!all.addAll(Futures.await(page).streams())) return all;
+        }
     }
 
     /** Waits a moment for the releases, which a client closed straight afterwards would not send. Leases end anyway. */

@@ -81,6 +81,7 @@ public final class FrontDoor {
                 yield () -> scans.page(scan, caller);
             }
             case Request.Pin pin -> () -> scans.pin(pin, caller);
+            case Request.ScanStreams page -> () -> scans.scanStreams(page, caller);
             case Request.ListStreams list -> () -> scans.listStreams(list, caller);
             case Request.Sync sync -> () -> reads.sync(sync, caller);
             case Request.GetEpoch get -> () -> caller.reply(epoch(get));

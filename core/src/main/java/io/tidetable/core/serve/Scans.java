@@ -5,6 +5,7 @@ import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -99,8 +100,19 @@ public final class Scans {
     }
 
     void listStreams(Request.ListStreams request, Caller caller) {
-        Scan scan = scans.get(request.scan());
-        caller.reply(scan == null ? ended(request.id()) : new Reply.Streams(request.id(), scan.streams));
+        caller.reply(streams(request.id(), request.scan(), 0, Integer.MAX_VALUE));
+    }
+
+    void scanStreams(Request.ScanStreams request, Caller caller) {
+        int most = Math.ceilDiv(context.tuning().chunkBytes(), Limits.STREAM_NAME_BYTES);
+        caller.reply(streams(request.id(), request.scan(), request.first(), most));
+    }
+
+    private Reply streams(long id, long scanId, int first, int most) {
+        Scan scan = scans.get(scanId);
+        if (scan == null) return ended(id);
+        int from = Math.clamp(first, 0, scan.streams.size());
+        return new Reply.Streams(id, scan.streams.subList(from, from + Math.min(most, scan.streams.size() - from)));
     }
 
     void page(Request.Scan request, Caller caller) {

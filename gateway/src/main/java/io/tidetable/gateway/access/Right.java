@@ -16,8 +16,12 @@ public enum Right {
     public static Optional<Right> neededFor(Request request) {
         return switch (request) {
             case Request.Hello _, Request.GetMap _, Request.GetEpoch _, Request.Sync _ -> Optional.empty();
-            case Request.Read _, Request.Pin _, Request.Scan _, Request.ListStreams _, Request.GetStatus _ ->
-                Optional.of(READ);
+            case Request.Read _,
+                    Request.Pin _,
+                    Request.Scan _,
+                    Request.ScanStreams _,
+                    Request.ListStreams _,
+                    Request.GetStatus _ -> Optional.of(READ);
             case Request.Update _ -> Optional.of(UPDATE);
             case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
             case Request.Admin _ -> Optional.of(ADMIN);

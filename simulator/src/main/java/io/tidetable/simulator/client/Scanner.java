@@ -75,12 +75,17 @@ public final class Scanner {
             clients.history.scans.add(new History.Scan(epoch, rows, deadLetters, offsets));
             for (Server owner : owners) connections.call(owner, id -> new Request.Pin(id, scan, epoch, 0), _ -> {});
         };
-        ask(owners.getFirst(), id -> new Request.ListStreams(id, scan), Reply.Streams.class, streams -> {
-            streams.streams().forEach(stream -> offsets.put(stream.stream(), stream.nextOffset()));
-            done.run();
-        });
+        readStreams(owners.getFirst(), 0, done);
         for (int partition = 0; partition < clients.world.setup.partitions(); partition++)
             readPage(partition, Ledger.DEAD_LETTERS, 0, done);
+    }
+
+    private void readStreams(Server server, int first, Runnable done) {
+        ask(server, id -> new Request.ScanStreams(id, scan, first), Reply.Streams.class, page -> {
+            page.streams().forEach(stream -> offsets.put(stream.stream(), stream.nextOffset()));
+            if (page.streams().isEmpty()) done.run();
+            else readStreams(server, first + page.streams().size(), done);
+        });
     }
 
     private void readPage(int partition, int table, int number, Runnable done) {
