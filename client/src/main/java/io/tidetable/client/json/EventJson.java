@@ -129,7 +129,6 @@ public final class EventJson {
         int count = 0;
         for (JsonToken token; (token = in.nextToken()) != JsonToken.END_ARRAY; count++) {
             if (count == floats.length) throw Values.wrongType(field, "a longer list");
-
             floats[count] = token.isNumeric() ? in.getFloatValue() : (float) nonFinite(in, field);
             if (token.isNumeric() && Float.isInfinite(floats[count]))
                 throw Values.wrongType(field, "a list with " + in.getString());

@@ -33,7 +33,6 @@ public final class ExportJson {
     /** Writes a line for each of the page's rows, and returns their number. */
     public static int write(JsonText out, RowPage page, long epoch) {
         byte[] bytes = page.bytes();
-
         int rows = 0;
         for (PackedReader in = new PackedReader(bytes, 0, bytes.length); in.hasMore(); rows++) {
             int keyBytes = in.length();

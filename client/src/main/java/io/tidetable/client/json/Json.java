@@ -19,15 +19,8 @@ import tools.jackson.core.util.JsonRecyclerPools;
 
 /** What this package's readers share. */
 final class Json {
-    static final JsonFactory FACTORY = JsonFactory.builder()
-            .streamReadConstraints(
-                    StreamReadConstraints.builder().maxNestingDepth(64).build())
-            .disable(JsonFactory.Feature.CHARSET_DETECTION)
-            .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
-
-            // There is a parser for each record, and threads would fight over a shared pool of buffers.
-            .recyclerPool(JsonRecyclerPools.threadLocalPool())
-            .build();
+    static final int NESTING = 64;
+    static final JsonFactory FACTORY = factory(NESTING);
 
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
@@ -36,6 +29,17 @@ final class Json {
             ": enable `.*| \\((not recognized as one|start marker|for \\w+ starting at).*";
 
     private Json() {}
+
+    static JsonFactory factory(int nesting) {
+        return JsonFactory.builder()
+                .streamReadConstraints(
+                        StreamReadConstraints.builder().maxNestingDepth(nesting).build())
+                .disable(JsonFactory.Feature.CHARSET_DETECTION)
+                .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+                // There is a parser for each record, and threads would fight over a shared pool of buffers.
+                .recyclerPool(JsonRecyclerPools.threadLocalPool())
+                .build();
+    }
 
     static JsonParser parser(byte[] bytes, int from, int to) {
         int markEnd = Math.min(from + BYTE_ORDER_MARK.length, to);

@@ -10,7 +10,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.io.NumberInput;
+import tools.jackson.core.json.JsonFactory;
 
 /**
  * A cursor that packs one record of JSON as programs usually write it, straight from its bytes. A Jackson parser for
@@ -25,6 +27,9 @@ final class PlainJson {
 
     /** Of a name or a number. Jackson's own limits are higher. */
     private static final int LONGEST_TOKEN = 512;
+
+    /** A value may already stand two objects deep. */
+    private static final JsonFactory VALUES = Json.factory(Json.NESTING - 2);
 
     private static final class NotPlain extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -134,7 +139,7 @@ final class PlainJson {
         int from = at;
         boolean number = skipNumber();
         require(number || (from < end && (text[from] == '"' || text[from] == '[' || text[from] == '{')));
-        try (JsonParser in = Json.parser(text, from, number ? at : end)) {
+        try (JsonParser in = VALUES.createParser(ObjectReadContext.empty(), text, from, (number ? at : end) - from)) {
             in.nextToken();
             T value = reader.apply(in);
             if (!number) at = from + (int) in.currentLocation().getByteOffset();

@@ -43,11 +43,15 @@ class PlainJsonTest {
             "\"\" \"ann\" \"é😀\" \"a\\n\\\"\" \"\\u00e9\" \"\\ud800\" \"far-too-long\" \"NaN\" \"AQI=\" \"AQI\"");
     private static final List<String> OTHERS = words(
             "null true false nul truex 01 1. .5 +1 - 1e [] [1] [1,2,3] [0.0,0.0,] [\"NaN\",1] [null,1]",
-            "{} {\"a\":[1,{\"b\":\"}\"}]} [[1]] \"view\" \"like\" \"\\x\"");
+            "{} {\"a\":[1,{\"b\":\"}\"}]} [[1]] \"view\" \"like\" \"\\x\"",
+            nested(Json.NESTING - 2),
+            nested(Json.NESTING - 1),
+            nested(Json.NESTING),
+            "9".repeat(1001));
     private static final List<String> NAMES = words("count score banned name sketch model type extra é co\\u0075nt");
     private static final byte[] NOISE = "{}[]\",:\\ \t\n\0-.e0é\uFEFF".getBytes(UTF_8);
 
-    private final Random random = new Random(1);
+    private final Random random = new Random(Long.getLong("seed", 1));
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -105,7 +109,9 @@ class PlainJsonTest {
     /** Damages some, and puts each between bytes that are not to be read. */
     private byte[] padded(String json) {
         byte[] text = ("7" + json + "}").getBytes(UTF_8);
-        if (random.nextInt(3) == 0) text[random.nextInt(text.length)] = NOISE[random.nextInt(NOISE.length)];
+        while (random.nextInt(3) == 0)
+            text[random.nextInt(text.length)] =
+                    random.nextBoolean() ? NOISE[random.nextInt(NOISE.length)] : (byte) random.nextInt();
         return text;
     }
 
@@ -125,6 +131,10 @@ class PlainJsonTest {
 
     private <T> T pick(List<T> choices) {
         return choices.get(random.nextInt(choices.size()));
+    }
+
+    private static String nested(int depth) {
+        return "[".repeat(depth) + "]".repeat(depth);
     }
 
     private static List<String> words(String... lines) {
