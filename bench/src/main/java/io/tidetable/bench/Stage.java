@@ -1,8 +1,10 @@
 package io.tidetable.bench;
 
 import io.tidetable.bench.drive.Run;
+import io.tidetable.bench.load.Target;
 import io.tidetable.bench.load.Workload;
 import io.tidetable.bench.measure.Report;
+import io.tidetable.client.Row;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Status;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link Script} can do while the load runs. Its seconds count from the end of the warm-up. */
 public final class Stage {
@@ -52,6 +55,11 @@ public final class Stage {
     public void note(String text) {
         notes.add(new Report.Note(second(), text));
         progress.accept(String.format(Locale.ROOT, "%7.1f s  >>> %s", second(), text));
+    }
+
+    /** Has a read that the script made compared with the model. */
+    public void check(Target target, long epoch, @Nullable Row row) {
+        run.sample(target, epoch, row);
     }
 
     public Status awaitStatus(String what, Duration limit, Predicate<Status> condition) throws InterruptedException {

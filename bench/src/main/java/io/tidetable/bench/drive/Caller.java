@@ -76,7 +76,7 @@ abstract class Caller {
     }
 
     final void sample(Target target, ReadResult result) {
-        run.samples.add(Rows.sample(target, result.epoch(), result.row()));
+        run.sample(target, result.epoch(), result.row());
     }
 
     static RowKey rowKey(Target target) {

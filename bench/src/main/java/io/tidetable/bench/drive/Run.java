@@ -3,9 +3,11 @@ package io.tidetable.bench.drive;
 import io.tidetable.bench.check.Evidence;
 import io.tidetable.bench.check.Findings;
 import io.tidetable.bench.load.Plan;
+import io.tidetable.bench.load.Target;
 import io.tidetable.bench.load.Workload;
 import io.tidetable.bench.measure.EpochWatch;
 import io.tidetable.bench.measure.Meter;
+import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
@@ -73,6 +75,11 @@ public final class Run {
     /** From now on, requests for all other partitions are also timed apart, to show that a fault stays in its place. */
     public void setStruck(BitSet struckPartitions) {
         struck = struckPartitions;
+    }
+
+    /** Keeps a read's answer for the check. */
+    public void sample(Target target, long epoch, @Nullable Row row) {
+        samples.add(Rows.sample(target, epoch, row));
     }
 
     boolean isElsewhere(RowKey row) {

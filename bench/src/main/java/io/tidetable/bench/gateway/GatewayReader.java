@@ -14,11 +14,17 @@ final class GatewayReader extends ByteToMessageDecoder {
     /** Takes each read's outcome, on the connection's thread. */
     interface Outcomes {
         void settled(long number, boolean served);
+
+        void sampled(long number, Dialect.Sample sample);
     }
+
+    /** A prime, so that every connection has its share. */
+    static final int SAMPLE_ONE_IN = 101;
 
     private final Dialect dialect;
     private final int stride;
     private final Outcomes outcomes;
+    private boolean awaitsGreeting;
     private long nextToSend;
     private long nextToSettle;
 
@@ -31,11 +37,25 @@ final class GatewayReader extends ByteToMessageDecoder {
         nextToSettle = first;
     }
 
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        dialect.greeting().ifPresent(greeting -> {
+            awaitsGreeting = true;
+            var _ = context.writeAndFlush(ByteBufUtil.writeAscii(context.alloc(), greeting));
+        });
+    }
+
+    /** The reads that are then left unanswered count as failed. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        var _ = context.close();
+    }
+
     void sendBefore(long end, LongFunction<Target> targets, Channel channel) {
         if (nextToSend >= end || !channel.isWritable()) return;
         ByteBuf requests = channel.alloc().ioBuffer();
         for (; nextToSend < end; nextToSend += stride)
-            ByteBufUtil.writeAscii(requests, dialect.request(targets.apply(nextToSend)));
+            ByteBufUtil.writeAscii(requests, dialect.request(targets.apply(nextToSend), isSampled(nextToSend)));
         var _ = channel.writeAndFlush(requests);
     }
 
@@ -51,7 +71,19 @@ final class GatewayReader extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
         int end = dialect.endOfReply(in, in.readerIndex());
-        if (end >= 0) settle(dialect.isFreshRow(in.readSlice(end - in.readerIndex())));
+        if (end < 0) return;
+        ByteBuf reply = in.readSlice(end - in.readerIndex());
+        if (awaitsGreeting) {
+            awaitsGreeting = false;
+            return;
+        }
+        boolean sampled = isSampled(nextToSettle);
+        if (sampled) dialect.sample(reply).ifPresent(sample -> outcomes.sampled(nextToSettle, sample));
+        settle(dialect.isFreshRow(reply, sampled));
+    }
+
+    private static boolean isSampled(long number) {
+        return number % SAMPLE_ONE_IN == 0;
     }
 
     private void settle(boolean served) {

@@ -27,6 +27,9 @@ final class Spool implements AutoCloseable {
     /** The size at which a batch is full. */
     static final int BATCH_BYTES = 256 << 10;
 
+    /** Two of a node's shares of an epoch, so that the next is there while one runs. */
+    private static final int EVENT_STREAM_BYTES = 100 << 20;
+
     private static final int ROW_STREAMS = 4;
     private static final int ROW_STREAM_BYTES = 32 << 20;
 
@@ -68,7 +71,12 @@ final class Spool implements AutoCloseable {
 
     /** Sends the records from that one on, as one stream with the same offsets, and returns once all are committed. */
     void sendEvents(Tidetable client, String stream, long from, long committed) throws IOException {
-        send(client, List.of(ProducerOptions.of(source.name()).withStream(stream, from)), committed);
+        send(
+                client,
+                List.of(ProducerOptions.of(source.name())
+                        .withStream(stream, from)
+                        .withPendingBytes(EVENT_STREAM_BYTES)),
+                committed);
     }
 
     /**

@@ -12,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -215,7 +216,7 @@ class DataCommandsTest {
         try (var own = LocalCluster.start(
                         folder.resolve("third"),
                         LocalCluster.Options.DEFAULTS.with("partitions", 16).with("job", jar));
-                Tidetable client = own.connect()) {
+                Tidetable client = Tidetable.connect(own.clientOptions().withTimeout(Duration.ofMinutes(2)))) {
             var nothing = new EventBatch(client.source("payments"));
             List<String> names = IntStream.range(0, streams)
                     .mapToObj(i -> ("%0" + Limits.STREAM_NAME_BYTES + "d").formatted(i))
