@@ -24,6 +24,7 @@ public final class Gateway implements AutoCloseable {
     private final Budgets budgets = new Budgets();
     private final HeavyWork work;
     private final Clients clients;
+    private final Listener listener;
     private final InetSocketAddress httpAddress;
     private final InetSocketAddress respAddress;
 
@@ -39,7 +40,7 @@ public final class Gateway implements AutoCloseable {
                 .withGather(Duration.ZERO);
         clients =
                 new Clients(config.tls().map(tls -> plain.withTls(tls.client())).orElse(plain), config.sockets());
-        Listener listener = new Listener(
+        listener = new Listener(
                 loops,
                 config.round(),
                 config.sockets(),
@@ -75,6 +76,7 @@ public final class Gateway implements AutoCloseable {
 
     @Override
     public void close() {
+        listener.stopAccepting();
         clients.close();
         loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
         work.close();

@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The port that clients and peers share. It outlives incarnations, and sorts connections by their first bytes. */
@@ -37,7 +38,7 @@ public final class Doorway implements AutoCloseable {
     private final PeerTrust trust;
     private final Semaphore strangers = new Semaphore(MAX_STRANGERS);
     private volatile Optional<Rooms> rooms = Optional.empty();
-    private int port;
+    private Optional<Channel> listening = Optional.empty();
 
     private Doorway(PeerTrust trust, int threads) {
         this.trust = trust;
@@ -60,7 +61,7 @@ public final class Doorway implements AutoCloseable {
                 .bind(address)
                 .awaitUninterruptibly();
         if (bound.isSuccess()) {
-            doorway.port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
+            doorway.listening = Optional.of(bound.channel());
             return doorway;
         }
         doorway.close();
@@ -69,7 +70,7 @@ public final class Doorway implements AutoCloseable {
     }
 
     int port() {
-        return port;
+        return ((InetSocketAddress) listening.orElseThrow().localAddress()).getPort();
     }
 
     /** Between incarnations, clients are hung up on, and peers learn that the one they knew is gone. */
@@ -79,6 +80,8 @@ public final class Doorway implements AutoCloseable {
 
     @Override
     public void close() {
+        // First, or a late connection could be handed to a loop that has ended, for which Netty logs a stack trace.
+        listening.ifPresent(port -> port.close().awaitUninterruptibly(2, TimeUnit.SECONDS));
         Transport.stop(loops);
     }
 

@@ -164,7 +164,7 @@ public final class GatewayLoad implements GatewayReader.Outcomes {
                 windows.stream().mapToDouble(window -> millis(window, 99)).max().orElseThrow(),
                 millis(all, 99.9),
                 failed.sum(),
- millis(ofServed, 99),
+                millis(ofServed, 99),
                 samples.sum());
     }
 

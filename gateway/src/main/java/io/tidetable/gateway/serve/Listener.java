@@ -14,14 +14,18 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** Opens the gateway's ports, which share its threads and its budgets. */
 public final class Listener {
@@ -34,6 +38,7 @@ public final class Listener {
     private final Optional<SslContext> tls;
     private final MeterRegistry registry;
     private final Budgets budgets;
+    private final ChannelGroup ports = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final Map<EventLoop, Rounds> rounds = new ConcurrentHashMap<>();
 
     public Listener(
@@ -55,7 +60,7 @@ public final class Listener {
         gauge("unread.bytes", "Memory held by replies that clients are not reading", budgets.unread());
     }
 
-    /** Returns the address that was bound. The port closes with the threads. */
+    /** Returns the address that was bound. */
     public InetSocketAddress listen(InetSocketAddress address, Protocol protocol) throws IOException {
         Budget connections = new Budget(GatewayLimits.CONNECTIONS);
         gauge("connections", "Open connections", connections, "protocol", protocol.name());
@@ -85,7 +90,13 @@ public final class Listener {
                     "cannot listen for " + protocol.name() + " on " + address + ": "
                             + bound.cause().getMessage(),
                     bound.cause());
+        ports.add(bound.channel());
         return (InetSocketAddress) bound.channel().localAddress();
+    }
+
+    /** Call it before the threads end, or Netty logs a stack trace for a connection that it can hand to none. */
+    public void stopAccepting() {
+        ports.close().awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
 
     private void serve(Channel channel, Protocol protocol, RequestMeters meters) {
