@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Three scripted nodes on real sockets, and two partitions. They answer hellos and maps, and leave the rest to a test. */
 public final class FakeCluster implements AutoCloseable {
@@ -80,7 +81,7 @@ public final class FakeCluster implements AutoCloseable {
         }
 
         Request.Read read() {
-            return (Request.Read) request;
+            return request instanceof Request.ReadCopy copy ? copy.read() : (Request.Read) request;
         }
 
         Request.Update update() {
@@ -129,11 +130,13 @@ public final class FakeCluster implements AutoCloseable {
     }
 
     static RowKey keyIn(int partition) {
+        return keysIn(partition).findFirst().orElseThrow();
+    }
+
+    static Stream<RowKey> keysIn(int partition) {
         return IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> RowKey.of("t", "k" + i))
-                .filter(row -> Partitioning.of(1, row.key(), 2) == partition)
-                .findFirst()
-                .orElseThrow();
+                .filter(row -> Partitioning.of(1, row.key(), 2) == partition);
     }
 
     ClientOptions options() {

@@ -12,11 +12,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -46,6 +48,23 @@ class ReadTest {
         assertThat(leastEpoch(elsewhere, A)).isEqualTo(12);
         assertThat(leastEpoch(session, B)).isEqualTo(12);
         assertThat(leastEpoch(client.session(), A)).isZero();
+    }
+
+    @Test
+    void aHotRowIsReadFromACopyWithTheSessionsEpochAndThenFromItsOwnerIfThatIsRefused() {
+        List<Long> epochsOfCopies = new CopyOnWriteArrayList<>();
+        cluster.script = got -> {
+            if (got.request() instanceof Request.ReadCopy) {
+                epochsOfCopies.add(got.read().epoch());
+                got.refuse(Refusal.NOT_OWNER);
+            } else got.row(10, count(got.node()));
+        };
+        session.get(B);
+
+        var reads = Stream.generate(() -> session.getAsync(B)).limit(100).toList();
+
+        assertThat(reads).allMatch(read -> await(read).row().getLong("count") == 1);
+        assertThat(epochsOfCopies).isNotEmpty().containsOnly(10L);
     }
 
     @Test
@@ -148,7 +167,10 @@ class ReadTest {
     void staleAnswersSendTheClientToLookForANewOwner() {
         cluster.move(2, 1);
         cluster.script = got -> got.reply(id -> new Reply.Row(id, 10, got.node() == 0, 1, true, count(got.node())));
-        while (session.get(A).stale()) assertThat(Thread.interrupted()).isFalse();
+        // A row that is read over and over would be asked of another node anyway.
+        var rows = FakeCluster.keysIn(0).skip(1).iterator();
+        while (session.get(rows.next()).stale())
+            assertThat(Thread.interrupted()).isFalse();
         assertThat(session.get(A).row().getLong("count")).isEqualTo(2);
     }
 

@@ -18,12 +18,14 @@ import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToKeeper;
+import io.tidetable.core.message.ToLoans;
 import io.tidetable.core.message.ToLog;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.message.ToWitness;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.serve.FrontDoor;
+import io.tidetable.core.serve.Loans;
 import io.tidetable.core.serve.Reads;
 import io.tidetable.core.serve.Scans;
 import io.tidetable.core.state.ClusterState;
@@ -53,6 +55,7 @@ final class Roles {
     private final SourcePlanner sources;
     private final Runner runner;
     private final Reads reads;
+    private final Loans loans;
     private final Scans scans;
     private final FrontDoor frontDoor;
     private long beats;
@@ -77,7 +80,8 @@ final class Roles {
         runner = new Runner(context, programs, replicas, updates, keeper, this::reconcile);
         reads = new Reads(context, lease, replicas);
         scans = new Scans(context, reads);
-        frontDoor = new FrontDoor(context, reads, scans, updates, intake);
+        loans = new Loans(context, reads);
+        frontDoor = new FrontDoor(context, reads, loans, scans, updates, intake);
 
         context.every(HEARTBEAT, this::beat);
     }
@@ -120,6 +124,16 @@ final class Roles {
         updates.reconcile();
         checkpointer.startDue();
         keeper.audit();
+        prepareOneLink();
+    }
+
+    /** Any member may become the controller, an heir or a hot row's owner, and then has no time for everybody's handshakes. */
+    private void prepareOneLink() {
+        var members = context.state().members();
+        members.stream()
+                .skip(Math.floorMod(context.self().incarnation() + beats, Math.max(1, members.size())))
+                .findFirst()
+                .ifPresent(member -> context.ports().links().prepare(member.peer()));
     }
 
     /** Heartbeats and their leases are most of what a large cluster's controller handles. Every lease rests on the voters'. */
@@ -174,6 +188,8 @@ final class Roles {
             case ToLog.Started started -> logs.started(from, started);
             case ToKeeper message -> keeper.receive(from, message);
             case ToWitness message -> intake.receive(from, message);
+            case ToLoans.Borrow borrow -> frontDoor.handle(borrow.read(), loans.borrower(from));
+            case ToLoans.Lent lent -> loans.lent(lent.reply());
             case ToController _, ToMember _ ->
                 throw new IllegalArgumentException("not for a role: " + envelope.message());
         }

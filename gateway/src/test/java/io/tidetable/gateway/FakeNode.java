@@ -136,6 +136,7 @@ public final class FakeNode implements AutoCloseable {
             case Request.GetMap _ ->
                 new Reply.ClusterMap(
                         id, CLUSTER, 1, epoch, 500, List.of(new Reply.Endpoint("n0", address())), List.of(0), CATALOG);
+            case Request.ReadCopy copy -> answer(copy.read());
             case Request.Read read -> {
                 ByteArrayOutputStream packed = new ByteArrayOutputStream();
                 byte[][] row = rows.get(new RowKey("viewers", read.key()));

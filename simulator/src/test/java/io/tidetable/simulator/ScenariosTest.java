@@ -75,6 +75,26 @@ class ScenariosTest extends Script {
     }
 
     @Test
+    void aNewControllerExpelsNobodyWhileMembersAreStillReachingIt() {
+        serve();
+        var members = List.copyOf(state.members());
+        long delay = 0;
+        for (Server server : world.servers) {
+            if (server.equals(leader())) continue;
+            server.handicaps.laneDelayNanos[Lane.PROMPT.ordinal()] = delay;
+            delay += 600 * MILLI;
+        }
+
+        world.timeline.runFor(10 * MILLI);
+        world.control.confuse();
+        world.timeline.runFor(200 * MILLI);
+        for (Server server : world.servers) server.handicaps.laneDelayNanos[Lane.PROMPT.ordinal()] = 0;
+        world.timeline.runFor(3 * SECOND);
+
+        assertThat(state.members()).containsExactlyElementsOf(members);
+    }
+
+    @Test
     void aControllerThatIsHeldUpAndCutOffGrantsNoLeaseForOldHeartbeats() {
         work();
         Server leader = leader();

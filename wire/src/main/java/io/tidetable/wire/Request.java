@@ -24,6 +24,14 @@ public sealed interface Request {
     record Read(long id, long cluster, int table, byte[] key, long epoch, boolean exact, int waitMillis)
             implements Request {}
 
+    /** A read of a hot row that any node answers, from a copy that it borrows from the owner once an epoch. */
+    record ReadCopy(Read read) implements Request {
+        @Override
+        public long id() {
+            return read.id();
+        }
+    }
+
     /**
      * Answered by {@link Reply.Saved}.
      *

@@ -28,6 +28,7 @@ final class Dispatcher {
     private final Links links;
     private final ClusterView view;
     private final Outbox outbox;
+    private final HotRows hotRows = new HotRows();
     private final MapFetcher maps = new MapFetcher(this);
     private final AtomicInteger callsUnderWay = new AtomicInteger();
     private List<Call<?>> parked = new ArrayList<>();
@@ -37,9 +38,9 @@ final class Dispatcher {
     Dispatcher(ClientOptions options, ClientOptions.Network network) {
         this.options = options;
         loop = network.loops().next();
-        Packets packets = new Packets(loop);
-        links = new Links(options, loop, packets, network.channelType());
         view = new ClusterView(options.addresses());
+        Packets packets = new Packets(loop, () -> view.topology().addresses().size());
+        links = new Links(options, loop, packets, network.channelType());
         outbox = new Outbox(loop, packets, options.gather());
     }
 
@@ -124,6 +125,10 @@ final class Dispatcher {
 
     Links links() {
         return links;
+    }
+
+    HotRows hotRows() {
+        return hotRows;
     }
 
     ClusterView view() {

@@ -5,13 +5,17 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /** Decides when the requests written to a client's links leave: at the end of the loop's turn, unless they are held. Event loop only. */
 final class Packets {
     /** The steps in a gathering period. */
     static final int STEPS = 5;
 
-    /** One link's recent requests for each step. */
+    /** A link is swamped if it gets this many times its share of the requests. */
+    private static final int SWAMPED_SHARES = 4;
+
+    /** Recent requests for each step, of one link or of all. */
     static final class Rate {
         private static final double KEPT_PER_STEP = 15.0 / 16;
 
@@ -26,25 +30,36 @@ final class Packets {
             perStep += 1 - KEPT_PER_STEP;
             return companyLikely;
         }
+
+        /** Whether its node has a hot key. Call just after both have counted a request. */
+        boolean swamped(Rate all, int nodes) {
+            return perStep * nodes > SWAMPED_SHARES * all.perStep;
+        }
     }
 
     private record Unsent(Link link, long heldAtStep) {}
 
     private final EventLoop loop;
+    private final IntSupplier nodes;
+    private final Rate all = new Rate();
     private final Deque<Unsent> unsent = new ArrayDeque<>();
+    private final Deque<Unsent> swamped = new ArrayDeque<>();
     private final List<Link> lonely = new ArrayList<>();
     private long step;
     private boolean holding;
     private boolean sendQueued;
 
-    Packets(EventLoop loop) {
+    Packets(EventLoop loop, IntSupplier nodes) {
         this.loop = loop;
+        this.nodes = nodes;
     }
 
     /** @param first whether the link had nothing unsent before */
     void written(Link link, boolean first) {
         boolean alone = holding && !link.rate().count(step);
+        if (holding) all.count(step);
         if (first && alone) lonely.add(link);
+        else if (first && holding && link.rate().swamped(all, nodes.getAsInt())) swamped.add(new Unsent(link, step));
         else if (first) unsent.add(new Unsent(link, step));
         if (holding || sendQueued) return;
         sendQueued = true;
@@ -67,9 +82,14 @@ final class Packets {
         }
     }
 
-    /** Sends each link's requests whose oldest has been held for that many steps. */
+    /** Sends each link's requests whose oldest has been held for that many steps. A swamped link gets a whole period or none. */
     void sendHeldFor(int steps) {
-        while (!unsent.isEmpty() && step - unsent.getFirst().heldAtStep >= steps)
-            unsent.removeFirst().link.flush();
+        send(unsent, steps);
+        send(swamped, steps == 0 ? 0 : STEPS - 1);
+    }
+
+    private void send(Deque<Unsent> held, int steps) {
+        while (!held.isEmpty() && step - held.getFirst().heldAtStep >= steps)
+            held.removeFirst().link.flush();
     }
 }

@@ -21,6 +21,7 @@ class ReadCall extends RowCall<ReadResult> {
     private int table;
     private long waitNanos;
     private boolean expectsWait;
+    private boolean ofCopy;
 
     ReadCall(Dispatcher dispatcher, RowKey row, long epoch, boolean exact) {
         super(dispatcher, row);
@@ -40,19 +41,34 @@ class ReadCall extends RowCall<ReadResult> {
         table = schema.number();
         waitNanos = Math.min(remainingNanos(now), WAIT_INTERVALS * topology.intervalNanos());
         expectsWait = epoch > dispatcher.view().epoch();
-        return owner(topology, schema);
+        String owner = owner(topology, schema);
+        // A retry goes to the owner, so hot rows depend on no more nodes than others.
+        ofCopy = !exact
+                && failures() == 0
+                && dispatcher.hotRows().count(row, topology.addresses().size(), now)
+                && !isHome(owner);
+        return ofCopy ? ownerOf(dispatcher.hotRows().borrowersPartition(topology.partitions()), topology) : owner;
+    }
+
+    private boolean isHome(String node) {
+        HomeNode home = dispatcher.options().home();
+        return home != null && home.address().equals(node);
     }
 
     @Override
     final @Nullable Reply askHome(String node) {
         HomeNode home = dispatcher.options().home();
-        return home == null || expectsWait || !home.address().equals(node)
+        return home == null || expectsWait || ofCopy || !isHome(node)
                 ? null
-                : home.reads().answer(request(0));
+                : home.reads().answer(read(0));
     }
 
     @Override
-    public final Request.Read request(long id) {
+    public final Request request(long id) {
+        return ofCopy ? new Request.ReadCopy(read(id)) : read(id);
+    }
+
+    private Request.Read read(long id) {
         long cluster = dispatcher.view().topology().cluster();
         return new Request.Read(
                 id, cluster, table, row.key(), epoch, exact, (int) TimeUnit.NANOSECONDS.toMillis(waitNanos));

@@ -14,8 +14,12 @@ abstract class RowCall<T> extends Call<T> {
     }
 
     final String owner(Topology topology, Schema table) {
-        partition = topology.partitionOf(table, row);
-        return topology.owner(partition);
+        return ownerOf(topology.partitionOf(table, row), topology);
+    }
+
+    final String ownerOf(int asked, Topology topology) {
+        partition = asked;
+        return topology.owner(asked);
     }
 
     @Override

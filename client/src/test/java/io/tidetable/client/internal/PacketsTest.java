@@ -18,4 +18,15 @@ class PacketsTest {
     void aLinkWithARequestInEveryTenthStepNeverDoes() {
         for (int step = 0; step < 1000; step += 10) assertThat(rate.count(step)).isFalse();
     }
+
+    @Test
+    void aThirdOfAllRequestsSwampsOneOfNinetyNodesButNotOneOfFive() {
+        Packets.Rate all = new Packets.Rate();
+        for (int step = 0; step < 100; step++) {
+            rate.count(step);
+            for (int i = 0; i < 3; i++) all.count(step);
+        }
+        assertThat(rate.swamped(all, 90)).isTrue();
+        assertThat(rate.swamped(all, 5)).isFalse();
+    }
 }

@@ -96,12 +96,21 @@ final class Roster {
 
     void heard(Peer from, ToController.Heartbeat heartbeat) {
         Contact contact = Objects.requireNonNull(contacts.get(from));
-        if (contact.heartbeat == null) heardFrom++;
+        if (contact.heartbeat == null) heardFirst();
         contact.heartbeat = heartbeat;
         contact.heardNanos = office.now();
         contact.silentNanos = 0;
         alive(from.name());
         grant(from, contact, majorityHeardNanos());
+    }
+
+    /** A large cluster takes seconds to reach a new controller. While members are still arriving, the rest may be behind them. */
+    private void heardFirst() {
+        heardFrom++;
+        contacts.forEach((peer, contact) -> {
+            if (contact.heartbeat == null && !peer.equals(predecessor))
+                contact.silentNanos = Math.min(contact.silentNanos, 0);
+        });
     }
 
     /** P7: what is heard just after a hold-up may have been waiting since its start, and shows no later contact. */

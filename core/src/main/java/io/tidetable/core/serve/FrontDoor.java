@@ -23,13 +23,15 @@ import java.util.List;
 public final class FrontDoor {
     private final Context context;
     private final Reads reads;
+    private final Loans loans;
     private final Scans scans;
     private final Updates updates;
     private final Intake intake;
 
-    public FrontDoor(Context context, Reads reads, Scans scans, Updates updates, Intake intake) {
+    public FrontDoor(Context context, Reads reads, Loans loans, Scans scans, Updates updates, Intake intake) {
         this.context = context;
         this.reads = reads;
+        this.loans = loans;
         this.scans = scans;
         this.updates = updates;
         this.intake = intake;
@@ -39,6 +41,7 @@ public final class FrontDoor {
         View view = reads.view();
         long cluster = switch (request) {
             case Request.Read read -> read.cluster();
+            case Request.ReadCopy(Request.Read read) -> read.cluster();
             case Request.Update update -> update.cluster();
             case Request.Produce produce -> produce.cluster();
             default -> 0;
@@ -54,6 +57,9 @@ public final class FrontDoor {
             if (request instanceof Request.Read read) {
                 RowUpdate.checkKey(view.catalog(), read.table(), read.key());
                 reads.read(read, caller);
+            } else if (request instanceof Request.ReadCopy(Request.Read read)) {
+                RowUpdate.checkKey(view.catalog(), read.table(), read.key());
+                loans.read(read, caller);
             } else if (request instanceof Request.Update update) {
                 updates.submit(check(update, view, caller));
             } else {
@@ -86,7 +92,7 @@ public final class FrontDoor {
             case Request.Sync sync -> () -> reads.sync(sync, caller);
             case Request.GetEpoch get -> () -> caller.reply(epoch(get));
             case Request.GetMap get -> () -> caller.reply(map(get.id()));
-            case Request.Hello _, Request.Read _, Request.Update _, Request.ForController _ ->
+            case Request.Hello _, Request.Read _, Request.ReadCopy _, Request.Update _, Request.ForController _ ->
                 throw new MalformedException("unexpected " + request.getClass().getSimpleName());
         };
     }

@@ -17,6 +17,7 @@ public enum Right {
         return switch (request) {
             case Request.Hello _, Request.GetMap _, Request.GetEpoch _, Request.Sync _ -> Optional.empty();
             case Request.Read _,
+                    Request.ReadCopy _,
                     Request.Pin _,
                     Request.Scan _,
                     Request.ScanStreams _,

@@ -87,7 +87,7 @@ public final class ClientPort implements AutoCloseable {
     }
 
     private Greeting greet(Request.Hello hello, Channel channel, boolean encrypted, boolean room) {
-        if (hello.wireVersion() != Limits.WIRE_VERSION)
+        if (hello.wireVersion() < Limits.OLDEST_WIRE_VERSION || hello.wireVersion() > Limits.WIRE_VERSION)
             return new Greeting.TurnedAway(
                     Refusal.INVALID,
                     "this node speaks wire version " + Limits.WIRE_VERSION + ", not " + hello.wireVersion());

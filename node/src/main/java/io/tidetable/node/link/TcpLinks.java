@@ -77,11 +77,17 @@ public final class TcpLinks implements Links, AutoCloseable {
     }
 
     @Override
+    public void prepare(Peer peer) {
+        if (peer.incarnation() == self.incarnation() || forgotten.contains(peer.incarnation())) return;
+        if (!target(peer).lanes.containsKey(Lane.PROMPT))
+            outbound(peer, Lane.PROMPT).open();
+    }
+
+    @Override
     public boolean gone(Peer peer) {
-        if (peer.incarnation() == self.incarnation() || forgotten.contains(peer.incarnation())) return false;
-        Target target = target(peer);
-        if (!target.lanes.containsKey(Lane.PROMPT)) outbound(peer, Lane.PROMPT).open();
-        return target.gone.get();
+        prepare(peer);
+        Target target = targets.get(peer.incarnation());
+        return target != null && target.gone.get();
     }
 
     @Override

@@ -147,7 +147,9 @@ final class Connections {
                 throw new Violation("Wire", "a second or stray answer to " + Show.of(request) + ": " + Show.of(reply));
             answered = true;
             world.trace.note(Arrays.hashCode(Reply.CODEC.encode(reply)), () -> server + " > client " + Show.of(reply));
-            for (Invariant invariant : clients.invariants) invariant.answered(server, request, reply);
+            // A copy is held to the same promises as the row.
+            Request asked = request instanceof Request.ReadCopy copy ? copy.read() : request;
+            for (Invariant invariant : clients.invariants) invariant.answered(server, asked, reply);
             if (!clients.mishap()) clients.later(latency(), () -> finish(reply));
         }
 

@@ -79,11 +79,16 @@ final class Session {
     }
 
     private void read(Ledger.Key key, long epoch, boolean exact, LongConsumer then) {
-        Server server = unruly && dice.chance(0.1) ? clients.anyServer() : connections.ownerOf(key);
+        boolean ofCopy = !exact && dice.chance(0.2);
+        Server server = ofCopy || (unruly && dice.chance(0.1)) ? clients.anyServer() : connections.ownerOf(key);
         int waitMillis = 3 * clients.world.setup.intervalMillis();
         connections.call(
                 server,
-                id -> new Request.Read(id, connections.cluster(), key.table(), key.bytes(), epoch, exact, waitMillis),
+                id -> {
+                    var read = new Request.Read(
+                            id, connections.cluster(), key.table(), key.bytes(), epoch, exact, waitMillis);
+                    return ofCopy ? new Request.ReadCopy(read) : read;
+                },
                 answer -> {
                     if (!(answer.reply() instanceof Reply.Row row)) {
                         connections.refresh();

@@ -1,0 +1,95 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToLoans;
+import io.tidetable.core.port.Lane;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LoansTest extends Script {
+    private int borrowed;
+
+    @BeforeEach
+    void writeTheRow() {
+        serve();
+        commit(0);
+        world.watch(new Watcher() {
+            @Override
+            public void sent(Server from, Server to, Message message) {
+                if (message instanceof ToLoans.Borrow) borrowed++;
+            }
+        });
+    }
+
+    @Test
+    void aRowIsBorrowedOnceForEachEpochAndEqualsTheOwners() {
+        for (int round = 1; round <= 3; round++) {
+            long epoch = commit(round);
+            List<List<Reply>> together = Stream.generate(() -> ask(borrower(), copyAt(epoch)))
+                    .limit(10)
+                    .toList();
+            Reply later = answer(borrower(), copyAt(epoch));
+            Reply cached = ask(borrower(), copyAt(epoch)).getFirst();
+
+            assertThat(Stream.concat(together.stream().map(List::getFirst), Stream.of(later, cached)))
+                    .allSatisfy(
+                            copy -> assertThat(copy).usingRecursiveComparison().isEqualTo(read(ACCOUNT, epoch)));
+            assertThat(borrowed).isEqualTo(round);
+        }
+    }
+
+    @Test
+    void aSessionThatIsAheadOfTheBorrowerGetsNoOlderCopy() {
+        long epoch = state.committed();
+        answer(borrower(), copyAt(0));
+        List<Reply> ahead = ask(borrower(), copyAt(epoch + 1));
+        assertThat(ahead).isEmpty();
+
+        commit(1);
+
+        assertThat(((Reply.Row) ahead.getFirst()).epoch()).isGreaterThan(epoch);
+    }
+
+    @Test
+    void aBorrowerThatHearsNothingFromTheOwnerSendsTheReaderThere() {
+        owner(partition(ACCOUNT)).handicaps.laneDelayNanos[Lane.PROMPT.ordinal()] = 10 * SECOND;
+
+        assertThat(((Reply.Refused) answer(borrower(), copyAt(0))).reason()).isEqualTo(Refusal.NOT_OWNER);
+    }
+
+    @Test
+    void aBorrowerThatIsCutOffFromTheControllerMarksItsCopiesStale() {
+        Server borrower = borrower();
+        world.network.cut(leader(), borrower);
+        world.timeline.runFor(11 * SECOND / 10);
+
+        assertThat(((Reply.Row) answer(borrower, copyAt(0))).stale()).isTrue();
+    }
+
+    private long commit(long offset) {
+        long epoch = ((Reply.Committed) answer(leader(), move(offset))).epoch();
+        world.timeline.runFor(SECOND / 20);
+        return epoch;
+    }
+
+    private Server borrower() {
+        return world.servers.stream()
+                .filter(server -> !server.equals(leader()) && !server.equals(owner(partition(ACCOUNT))))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Request copyAt(long leastEpoch) {
+        return new Request.ReadCopy(new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), leastEpoch, false, 1000));
+    }
+}
