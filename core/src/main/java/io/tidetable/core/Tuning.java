@@ -15,10 +15,10 @@ import java.time.Duration;
  * @param pendingUpdateBytes uncommitted updates that one node holds before it refuses more
  * @param readableEpochs committed epochs that stay readable
  * @param replayDebt processor time to replay one node, above which it checkpoints
- * @param checkpointAge the oldest that a partition's lineage may get
+ * @param checkpointAge the age of a partition's lineage, above which it is checkpointed
  * @param lineageBytes lineage of one node's own partitions, above which it checkpoints
  * @param chunkBytes the size of a checkpoint's parts and a scan's pages
- * @param bulkBytesPerSecond the pace of one node's repairs, and the most for its checkpoints
+ * @param bulkBytesPerSecond the most for one node's repairs and checkpoints
  * @param heirSpread over how many nodes one node's heirs are spread
  * @param balance whether the controller moves partitions for load and for slow nodes
  */

@@ -58,11 +58,21 @@ abstract class Script {
 
     /** Asks a node directly, so the checks of the promises do not see it. */
     List<Reply> ask(Server server, Request request) {
+        return ask(server, request, false);
+    }
+
+    /** @param hangsUp whether the node is told that the connection has closed */
+    List<Reply> ask(Server server, Request request, boolean hangsUp) {
         List<Reply> replies = new ArrayList<>();
         Objects.requireNonNull(server.incarnation()).node().handle(request, new Caller() {
             @Override
             public void reply(Reply reply) {
                 replies.add(reply);
+            }
+
+            @Override
+            public boolean gone() {
+                return hangsUp;
             }
 
             @Override

@@ -2,8 +2,10 @@ package io.tidetable.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.ByteArrayOutputStream;
@@ -22,6 +24,19 @@ class StreamsTest extends Script {
     @AfterEach
     void end() {
         trial.close();
+    }
+
+    @Test
+    void aBatchIsRoutedAgainAfterAnAbortOnlyIfItsProducerIsStillConnected() {
+        Server other = follower();
+        List<Reply> deserted = ask(leader(), move(0), true);
+        List<Reply> awaited = ask(other, move(0), false);
+
+        untilSent(ToRunner.Opening.class, world.control::confuse);
+        within(10, () -> !deserted.isEmpty() && !awaited.isEmpty());
+
+        assertThat(deserted).singleElement().isInstanceOf(Reply.Unknown.class);
+        assertThat(awaited).singleElement().isInstanceOf(Reply.Committed.class);
     }
 
     @Test

@@ -113,7 +113,7 @@ final class Barrier {
     void reported(Peer from, ToController.Report report) {
         if (phase != Phase.GATHERING || report.tick() != tick) return;
         reports.put(from, report);
-        stragglers.reported(from, office.now() - tickNanos);
+        stragglers.reported(from, report, office.now() - tickNanos);
         if (reports.size() != state.members().size() / 2 + 1) return;
         closingNanos = office.now() + state.intervalNanos() / GRACE_DIVISOR;
         office.after(state.intervalNanos() / GRACE_DIVISOR, wake);

@@ -23,6 +23,7 @@ final class Stragglers {
 
     private final Office office;
     private final Map<Peer, Long> reportNanos = new HashMap<>();
+    private final Map<Peer, Long> eventsRead = new HashMap<>();
     private final Map<Peer, Long> firstRoundNanos = new LinkedHashMap<>();
     private final Map<Peer, Integer> lateness = new HashMap<>();
     private final Sidelines sidelines;
@@ -35,11 +36,15 @@ final class Stragglers {
 
     void ticked() {
         reportNanos.clear();
+        eventsRead.clear();
         firstRoundNanos.clear();
     }
 
-    void reported(Peer member, long nanos) {
+    void reported(Peer member, ToController.Report report, long nanos) {
         reportNanos.put(member, nanos);
+        eventsRead.put(
+                member,
+                report.ranges().stream().mapToLong(ToController.Range::events).sum());
     }
 
     void ran(Peer owner, long nanos) {
@@ -60,8 +65,9 @@ final class Stragglers {
             recordsOf.put(
                     owner,
                     report.touched().stream()
-                            .mapToLong(ToController.Touched::records)
-                            .sum());
+                                    .mapToLong(ToController.Touched::records)
+                                    .sum()
+                            + eventsRead.getOrDefault(owner, 0L));
         });
         lateness.keySet().retainAll(firstRoundNanos.keySet());
         // These two steps wait for no other owner, so their times show who is slow.
@@ -76,13 +82,17 @@ final class Stragglers {
                 + median(prepared.values().stream()
                         .map(ToController.Prepared::updates)
                         .toList());
+        // Copying makes its senders and receivers late, and taking one of them out would start more of it.
+        boolean copying = IntStream.range(0, state.partitions())
+                .anyMatch(partition -> !state.placement(partition).fullyCopied());
+        long lateNanos = copying ? 2 * state.intervalNanos() : state.intervalNanos() / 3;
         ownNanos.forEach((owner, nanos) -> {
             // A copy of a hot task is as slow as the original, so more records excuse more time. So do more updates: a
             // key that draws them draws reads too, which workers yield to.
             double excuse = Math.max(1, recordsOf.getOrDefault(owner, 0L) / usualRecords);
             excuse =
                     Math.max(excuse, Objects.requireNonNull(prepared.get(owner)).updates() / usualUpdates);
-            boolean late = lateEpoch && nanos > state.intervalNanos() / 3 && nanos > 3 * excuse * usualNanos;
+            boolean late = lateEpoch && nanos > lateNanos && nanos > 3 * excuse * usualNanos;
             int history = (lateness.getOrDefault(owner, 0) << 1 | (late ? 1 : 0)) & WINDOW;
             lateness.put(owner, history);
             if (Integer.bitCount(history) >= STRIKES) sidelines.late(owner.name());

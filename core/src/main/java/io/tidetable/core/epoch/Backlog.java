@@ -98,6 +98,11 @@ final class Backlog {
         takeAll();
     }
 
+    /** Whether its producer has hung up, as one does that turns to another node. */
+    boolean deserted() {
+        return waiting.stream().allMatch(Submission::deserted);
+    }
+
     /** Leaves its batches to be sent elsewhere. An attempt that has been reported may still commit. */
     void abandon(String why) {
         waiting.forEach(submission ->

@@ -138,6 +138,11 @@ public final class Intake {
             generation = state.generation();
             streams.forEach((id, stream) -> stream.follow(state.stream(id), rewind, witness::remember));
             if (state.spares(context.self().name())) streams.values().forEach(stream -> stream.abandon(SIDELINED));
+            // In an outage producers go from node to node. Routing all that they left behind would prolong it.
+            if (rewind)
+                streams.values().stream()
+                        .filter(Backlog::deserted)
+                        .forEach(stream -> stream.abandon("the producer hung up"));
             sealed.removeIf(attempt -> attempt.over);
             if (rewind) tick = null;
             witness.reconcile();

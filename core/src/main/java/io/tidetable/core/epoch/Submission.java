@@ -86,6 +86,10 @@ final class Submission {
         return !differs && checkedTo < Math.min(to(), committed);
     }
 
+    boolean deserted() {
+        return caller.gone();
+    }
+
     void reply(Reply reply) {
         caller.reply(reply);
     }

@@ -24,7 +24,12 @@ import java.util.concurrent.TimeUnit;
 public final class Checkpointer {
     private static final int MOST_WRITING = 4;
     private static final double FULL_PACE_PRESSURE = 3;
-    private static final double LEAST_PACE = 1.0 / 8;
+    private static final double LEAST_PACE = 1.0 / 32;
+    private static final double LEAST_REPAIR_PACE = 1.0 / 8;
+    /** A repair goes at the pace that would end it in this time. In a large cluster each node's share is small. */
+    private static final double REPAIR_SECONDS = 10;
+    /** A part is sent in one burst, which requests wait behind. So a slower pace has smaller parts, down to this share. */
+    private static final double LEAST_CHUNK = 1.0 / 8;
 
     private static final class Job {
         final Replica replica;
@@ -129,6 +134,7 @@ public final class Checkpointer {
         if (!calm() && now - calmNanos < tuning.stallAfter().toNanos()) return Optional.empty();
         long nanos = 0;
         long bytes = 0;
+        long oldestNanos = 0;
         Replica costliest = null;
         Replica largest = null;
         Replica aged = null;
@@ -137,6 +143,7 @@ public final class Checkpointer {
             Placement placement = state.placement(partition);
             nanos += replica.debt.nanos();
             bytes += replica.debt.bytes();
+            oldestNanos = Math.max(oldestNanos, replica.debt.ageNanos(now));
             if (replica.head == 0 || replica.head > state.committed() || jobs.containsKey(partition)) continue;
             if (!placement.fullyCopied() && state.settled(partition)) return Optional.of(replica);
             if (!settled) continue;
@@ -153,6 +160,9 @@ public final class Checkpointer {
         }
         pressure = Math.max(
                 (double) nanos / Math.max(1, tuning.replayDebt().toNanos()), (double) bytes / tuning.lineageBytes());
+        pressure = Math.max(
+                pressure,
+                (double) oldestNanos / Math.max(1, tuning.checkpointAge().toNanos()));
         if (nanos > tuning.replayDebt().toNanos()) return Optional.ofNullable(costliest);
         return Optional.ofNullable(bytes > tuning.lineageBytes() ? largest : aged);
     }
@@ -185,7 +195,8 @@ public final class Checkpointer {
 
     private void writeNext(Job job) {
         if (!current(job)) return;
-        int chunkBytes = context.tuning().chunkBytes();
+        double pace = pace(job);
+        int chunkBytes = (int) Math.ceil(context.tuning().chunkBytes() * Math.clamp(2 * pace, LEAST_CHUNK, 1));
         context.workers().run(Workers.Urgency.BACKGROUND, () -> job.writer.next(chunkBytes), next -> {
             if (!current(job)) return;
             Piece piece = next.orElseThrow(() -> new IllegalStateException("a pinned epoch was freed"));
@@ -193,7 +204,8 @@ public final class Checkpointer {
             writtenBytes += piece.bytes();
             long now = context.now();
             long sendAt = Math.max(paceNanos, now);
-            paceNanos = sendAt + (long) (1e9 * piece.bytes() / bytesPerSecond(job));
+            paceNanos = sendAt
+                    + (long) (1e9 * piece.bytes() / (pace * context.tuning().bulkBytesPerSecond()));
             context.host().after(sendAt - now, () -> {
                 if (current(job))
                     keeper.replicate(
@@ -204,11 +216,24 @@ public final class Checkpointer {
 
     /**
      * Updates wait for the disk behind a checkpoint, and a later checkpoint covers more lineage for the same bytes. So only
-     * a repair, or a debt far over its limit, gets the full pace.
+     * a large repair, or a debt far over its limit, gets the full pace. The result is a share of that.
      */
-    private double bytesPerSecond(Job job) {
-        double haste = job.urgent ? 1 : Math.clamp((pressure - 1) / (FULL_PACE_PRESSURE - 1), 0, 1);
-        return context.tuning().bulkBytesPerSecond() * Math.max(LEAST_PACE, haste * haste);
+    private double pace(Job job) {
+        if (job.replica.diverged) return 1;
+        double haste = Math.clamp((pressure - 1) / (FULL_PACE_PRESSURE - 1), 0, 1);
+        double forDebt = Math.max(LEAST_PACE, haste * haste);
+        if (!job.urgent) return forDebt;
+        double forRepair = unrepairedBytes() / REPAIR_SECONDS / context.tuning().bulkBytesPerSecond();
+        return Math.clamp(Math.max(forRepair, forDebt), LEAST_REPAIR_PACE, 1);
+    }
+
+    private double unrepairedBytes() {
+        long unrepaired = replicas.serving().stream()
+                .filter(replica -> !state.placement(replica.partition()).fullyCopied())
+                .count();
+        return (double) context.ports().engine().memoryBytes()
+                * unrepaired
+                / Math.max(1, replicas.serving().size());
     }
 
     private void stored(Job job, boolean last) {

@@ -8,4 +8,9 @@ public interface Caller {
     void reply(Reply reply);
 
     String account();
+
+    /** Whether the connection has closed. Any thread. */
+    default boolean gone() {
+        return false;
+    }
 }

@@ -67,6 +67,11 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     @Override
+    public boolean gone() {
+        return !channel.isActive();
+    }
+
+    @Override
     public boolean isKnown() {
         return account != null;
     }
