@@ -32,7 +32,7 @@ final class HotRows {
             readsInWindow = 1;
         }
         int hash = row.hashCode();
-        int slot = hash * 0x9E3779B9 >>> Integer.SIZE - SLOT_BITS;
+        int slot = (hash * 0x9E3779B9) >>> (Integer.SIZE - SLOT_BITS);
         int count = counts[slot] >> Math.min(window - countedInWindow[slot], Integer.SIZE - 1);
         countedInWindow[slot] = window;
         // Other rows of the slot wear its count down before one of them takes it.
