@@ -56,6 +56,7 @@ public final class Server {
     public void run() throws IOException {
         SecretsFolder secrets = config.secrets().checked();
         Optional<Tls> tls = config.isSecured() ? Optional.of(Tls.load(secrets)) : Optional.empty();
+        if (tls.isPresent()) secrets.checkCertifies(config.advertised().host());
         PeerTrust trust = new PeerTrust(secrets.clusterSecret(), tls);
         var own = new SourcesAccount(secrets.clusterSecret());
         Accounts accounts = own.addTo(Accounts.load(secrets.accounts(), tls.isEmpty()));

@@ -236,7 +236,9 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         var unused = channel.writeAndFlush(full);
     }
 
+    /** By its first cause: a failed handshake's own message says nothing of the certificate. */
     private static String describe(Throwable cause) {
+        if (cause.getCause() != null) return describe(cause.getCause());
         return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     }
 }

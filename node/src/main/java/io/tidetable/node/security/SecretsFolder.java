@@ -62,6 +62,17 @@ public record SecretsFolder(Path folder) {
         return this;
     }
 
+    /**
+     * Other nodes check no host name, so such a node would join, and get partitions that no Java client could reach.
+     *
+     * @throws IOException if the nodes' certificate lacks the host
+     */
+    public void checkCertifies(String host) throws IOException {
+        if (!CertifiedHosts.read(certificate()).cover(host))
+            throw new IOException(certificate() + " is not valid for " + host
+                    + ", so clients would refuse this node: run 'tidetable secrets certify' with all hosts");
+    }
+
     public ClusterSecret clusterSecret() throws IOException {
         String text = Files.readString(clusterSecretFile()).strip();
         if (!text.matches("[0-9a-f]{" + 2 * ClusterSecret.BYTES + "}"))

@@ -1,0 +1,24 @@
+package io.tidetable.node.security;
+
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecretsFolderTest {
+    @Test
+    void aHostThatTheCertificateLacksIsNamed(@TempDir Path folder) throws Exception {
+        SecretsFolder secrets = new SecretsFolder(folder.resolve("secrets"));
+        secrets.create(List.of("*.db.example.com", "solo", "10.0.0.5", "fd00::5"));
+
+        for (String host : List.of("a.db.example.com", "Solo", "10.0.0.5", "fd00:0::5", "127.0.0.1", "localhost"))
+            assertThatNoException().isThrownBy(() -> secrets.checkCertifies(host));
+        for (String host : List.of("db.example.com", "a.b.db.example.com", "solo.example.com", "10.0.0.6"))
+            assertThatIOException()
+                    .isThrownBy(() -> secrets.checkCertifies(host))
+                    .withMessageContainingAll(host, "secrets certify");
+    }
+}
