@@ -41,6 +41,12 @@
       <artifactId>slf4j-simple</artifactId>
     </dependency>
     <dependency>
+      <!-- For the Maven repository in the release archive. -->
+      <groupId>io.tidetable</groupId>
+      <artifactId>tidetable-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <!-- Only for the order of the build: a job is never on a node's class path. -->
       <groupId>io.tidetable</groupId>
       <artifactId>tidetable-tidewater</artifactId>
@@ -97,6 +103,22 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <!-- What a job or a service builds against, for users who have only the release archive. -->
+            <id>user-artifacts</id>
+            <phase>verify</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeGroupIds>io.tidetable</includeGroupIds>
+              <includeArtifactIds>tidetable-api,tidetable-wire,tidetable-client,tidetable-core,tidetable-engine,tidetable-testkit</includeArtifactIds>
+              <useRepositoryLayout>true</useRepositoryLayout>
+              <copyPom>true</copyPom>
+              <addParentPoms>true</addParentPoms>
+              <outputDirectory>${project.build.directory}/maven</outputDirectory>
             </configuration>
           </execution>
         </executions>

@@ -19,6 +19,10 @@
         <include>journal/**</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/maven</directory>
+      <outputDirectory>maven</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>
