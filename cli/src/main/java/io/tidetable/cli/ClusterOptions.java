@@ -1,6 +1,7 @@
 package io.tidetable.cli;
 
 import io.tidetable.cli.cluster.ClusterFolder;
+import io.tidetable.cli.node.Units;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Credentials;
 import io.tidetable.client.Tidetable;
@@ -42,8 +43,12 @@ public final class ClusterOptions {
             description = "Use TLS, and trust this PEM certificate authority. Default: $$TIDETABLE_CA.")
     private @Nullable Path authority;
 
-    @Option(names = "--timeout", paramLabel = "SECONDS", description = "The deadline of each request. Default: 10.")
-    private double timeoutSeconds = 10;
+    @Option(
+            names = "--timeout",
+            paramLabel = "TIME",
+            converter = Units.Seconds.class,
+            description = "The deadline of each request. Default: 10s.")
+    private Duration timeout = Duration.ofSeconds(10);
 
     @Option(names = "--json", description = "Print only JSON on standard output.")
     private boolean json;
@@ -54,10 +59,9 @@ public final class ClusterOptions {
 
     public ClientOptions clientOptions() throws IOException {
         if ((dir == null) == connect.isEmpty()) throw usage("give either --dir DIR or --connect HOST:PORT,...");
-        if (!(timeoutSeconds > 0 && timeoutSeconds <= 86_400))
-            throw usage("--timeout takes more than 0 seconds, and at most a day");
-        ClientOptions options = (dir != null ? new ClusterFolder(dir).clientOptions() : ClientOptions.of(connect))
-                .withTimeout(Duration.ofMillis((long) (timeoutSeconds * 1000)));
+        if (timeout.compareTo(Duration.ofDays(1)) > 0) throw usage("--timeout takes at most a day");
+        ClientOptions options =
+                (dir != null ? new ClusterFolder(dir).clientOptions() : ClientOptions.of(connect)).withTimeout(timeout);
         if (credentials != null) options = options.withCredentials(Credentials.read(credentials));
         return authority != null ? options.withTrustedAuthority(authority) : options;
     }

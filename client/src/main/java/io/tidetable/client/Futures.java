@@ -12,6 +12,7 @@ public final class Futures {
         try {
             return future.join();
         } catch (CompletionException e) {
+            if (cause(e) instanceof TidetableException failure) throw failure.seenFromHere();
             throw cause(e) instanceof RuntimeException failure ? failure : e;
         }
     }

@@ -29,7 +29,12 @@ public record ProducerOptions(
 
     /** A random name such as {@code KIND-2027-01-31-…}. The date lets an operator close old streams by prefix. */
     public static String newStreamName(String kind) {
-        return kind + "-" + LocalDate.now(ZoneOffset.UTC) + "-" + UUID.randomUUID();
+        return todaysPrefix(kind) + UUID.randomUUID();
+    }
+
+    /** How every {@link #newStreamName} of this kind starts today. */
+    public static String todaysPrefix(String kind) {
+        return kind + "-" + LocalDate.now(ZoneOffset.UTC) + "-";
     }
 
     public ProducerOptions withStream(String name, long offset) {

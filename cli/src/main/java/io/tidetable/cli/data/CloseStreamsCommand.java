@@ -2,6 +2,7 @@ package io.tidetable.cli.data;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
+import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
@@ -18,7 +19,9 @@ import picocli.CommandLine.Parameters;
             "So that no event is applied twice, every stream whose name starts so is refused from then on. This cannot be undone."
         })
 public final class CloseStreamsCommand extends DataCommand {
-    @Parameters(paramLabel = "PREFIX", description = "For example producer-2027-01.")
+    private static final List<String> DATED_KINDS = List.of("producer", "stdin", "import");
+
+    @Parameters(paramLabel = "PREFIX", description = "For example producer-2026-12.")
     private String prefix = "";
 
     @Option(names = "--source", paramLabel = "NAME", description = "Only this source's streams. Default: those of all.")
@@ -31,6 +34,10 @@ public final class CloseStreamsCommand extends DataCommand {
     void run(Tidetable client) {
         if (prefix.isEmpty() || !forGood || prefix.endsWith(Request.Produce.ANY_ENDING))
             throw new IllegalArgumentException("give the first characters of the names, with no *, and --for-good");
+        for (String kind : DATED_KINDS)
+            if (ProducerOptions.todaysPrefix(kind).startsWith(prefix))
+                throw new IllegalArgumentException("'" + printable(prefix) + "' covers the names that new " + kind
+                        + " streams get today, which would all be refused: close an earlier month or day");
         List<String> sources = sourceName != null
                 ? List.of(sourceName)
                 : client.map().catalog().sources().stream()

@@ -64,6 +64,8 @@ final class CsvEvents {
                 if (isBlank(row, 0) || row.getStartingLineNumber() == header.line()) continue;
                 if (row.getStartingLineNumber() < header.line())
                     remarks.say("ignoring line " + row.getStartingLineNumber() + ", which is above the header");
+                else if (header.isRepeatedBy(row))
+                    remarks.say("ignoring line " + row.getStartingLineNumber() + ", which repeats the header");
                 else add(row);
             }
         } catch (CsvParseException e) {

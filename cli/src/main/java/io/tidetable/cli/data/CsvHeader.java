@@ -2,6 +2,7 @@ package io.tidetable.cli.data;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
@@ -56,6 +57,23 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
     /** Whether cells are set off by spaces, which are then no part of their text. */
     boolean spaced() {
         return names.size() > 1 && names.stream().skip(1).allMatch(name -> name.startsWith(" ") || name.isEmpty());
+    }
+
+    /**
+     * Whether a later row is this header again, as where files were joined. A lone column's could be a value.
+     *
+     * @throws RefusedException if it has the same names in another order, so that the rows after it would be misread
+     */
+    boolean isRepeatedBy(CsvRecord row) {
+        if (names.size() < 2 || row.getFieldCount() != names.size() || !names.contains(row.getField(1))) return false;
+        List<String> cells = new ArrayList<>(row.getFields());
+        // After a byte-order mark, the library takes quotes for text.
+        cells.set(0, cells.getFirst().replaceFirst("^\uFEFF\"?(.*?)\"?$", "$1"));
+        if (cells.equals(names)) return true;
+        if (!cells.containsAll(names)) return false;
+        throw Lines.atLine(
+                row.getStartingLineNumber(),
+                RefusedException.invalid("it is a header with the columns in another order; send such files apart"));
     }
 
     List<Catalog.Field> missing(Schema source) {

@@ -32,7 +32,7 @@ final class StatusText {
         add(
                 "Cluster %s is %s",
                 status.cluster(),
-                status.healthy() ? "healthy" : status.serving() ? "serving, but NOT HEALTHY" : "NOT SERVING");
+                status.healthy() ? "healthy" : status.serving() ? "serving, but NOT HEALTHY" : "NOT FULLY SERVING");
         problems(status);
         add(
                 "Epoch       %d, lag %,d ms (interval %d ms), job version %d",

@@ -1,6 +1,7 @@
 package io.tidetable.cli.node;
 
 import io.tidetable.wire.Limits;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -9,7 +10,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Reads settings whose values carry a unit. All of them are above zero, unless their name says otherwise. */
-final class Units {
+public final class Units {
     private static final Pattern AMOUNT = Pattern.compile("(\\d{1,12}(?:\\.\\d{1,9})?) ?([A-Za-z]+)");
     private static final Map<String, Double> NANOS =
             Map.of("us", 1e3, "ms", 1e6, "s", 1e9, "m", 60e9, "min", 60e9, "h", 3600e9);
@@ -30,6 +31,14 @@ final class Units {
         @Override
         public Duration convert(String text) {
             return Duration.ofNanos(amount(text, NANOS, "a time such as 500ms, 2s or 10min"));
+        }
+    }
+
+    /** A time, in which a bare number counts seconds. */
+    public static final class Seconds implements ITypeConverter<Duration> {
+        @Override
+        public Duration convert(String text) {
+            return new Time().convert(text.matches("[\\d.]+") ? new BigDecimal(text).toPlainString() + "s" : text);
         }
     }
 

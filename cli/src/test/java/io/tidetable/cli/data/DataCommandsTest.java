@@ -94,6 +94,13 @@ class DataCommandsTest {
     }
 
     @Test
+    void theNamesThatNewStreamsGetCannotBeClosed() {
+        for (String prefix : new String[] {"p", "stdin-", "import-2"})
+            assertThat(run("close-streams", prefix, "--for-good").error()).contains("get today");
+        run("close-streams", "producer-2001-01", "--for-good").json();
+    }
+
+    @Test
     void aBadLineFarIntoAFileChangesNothingUnlessItIsToBeSkipped() throws IOException {
         Path file = file(payment("bad", 1).repeat(70_000) + "{\"user\": 3}\n" + payment("bad", 1));
         assertThat(run("ingest", file).error()).contains("line 70001: field 'user' takes a string");
@@ -113,7 +120,12 @@ class DataCommandsTest {
                 Arguments.of(
                         "c3",
                         zipped("Payments in May\nuser, amountCents, note\nc3, 12, \"é; ok\"\n"),
-                        "ignoring line 1"));
+                        "ignoring line 1"),
+                Arguments.of(
+                        "c4",
+                        "\uFEFF\"user\",note,amount_cents\nc4,x,5\n\uFEFF\"user\",note,amount_cents\nc4,é; ok,7\n"
+                                .getBytes(UTF_8),
+                        "ignoring line 3, which repeats the header"));
     }
 
     @ParameterizedTest
@@ -133,6 +145,7 @@ class DataCommandsTest {
                 Arguments.of("user,note\ndamaged,\"a\"b\n".getBytes(UTF_8), "line 2"),
                 Arguments.of("user,note\ndamaged,café\n".getBytes(ISO_8859_1), "line 2: field 'note' is not UTF-8"),
                 Arguments.of("user,amount_cents\ndamaged,1.500\n".getBytes(UTF_8), "not '1.500'"),
+                Arguments.of("user,note\ndamaged,a\nnote,user\nb,damaged\n".getBytes(UTF_8), "line 3: it is a header"),
                 Arguments.of("user,User\na,b\n".getBytes(UTF_8), "2 columns for field 'user'"),
                 Arguments.of("damaged,12\n".getBytes(UTF_8), "neither JSON Lines nor CSV"),
                 Arguments.of(Arrays.copyOf(gzip, gzip.length - 3), "cut short"));
