@@ -117,7 +117,6 @@
               <includeArtifactIds>tidetable-api,tidetable-wire,tidetable-client,tidetable-core,tidetable-engine,tidetable-testkit</includeArtifactIds>
               <useRepositoryLayout>true</useRepositoryLayout>
               <copyPom>true</copyPom>
-              <addParentPoms>true</addParentPoms>
               <outputDirectory>${project.build.directory}/maven</outputDirectory>
             </configuration>
           </execution>

@@ -24,6 +24,13 @@
       <outputDirectory>maven</outputDirectory>
     </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>../pom.xml</source>
+      <outputDirectory>maven/io/tidetable/tidetable-parent/${project.version}</outputDirectory>
+      <destName>tidetable-parent-${project.version}.pom</destName>
+    </file>
+  </files>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
