@@ -62,6 +62,11 @@ public final class Stage {
         run.sample(target, epoch, row);
     }
 
+    /** Shows the text, and leaves it out of the report. */
+    public void show(String text) {
+        progress.accept(text);
+    }
+
     public Status awaitStatus(String what, Duration limit, Predicate<Status> condition) throws InterruptedException {
         return Patience.awaitStatus(client, what, limit, condition);
     }

@@ -6,8 +6,8 @@ import java.time.Duration;
  * Limits and timings. None of them decides what is right, so the simulator draws them from its seed.
  *
  * @param suspectAfter silence after which the controller expels a node
- * @param stallAfter how long a link or disk may make no progress, or a disk stay slow, before a node is set aside; also how
- *     long repairs give way to a recovery
+ * @param stallAfter how long a link or disk may make no progress, or a disk stay slow, before a node is set aside;
+ *     repairs give way to a recovery for four times as long
  * @param updateLinger the time between two group commits of a busy stream of updates
  * @param rangeBytes input gathered for one read task
  * @param epochBytes input that one node offers to one epoch

@@ -4,16 +4,19 @@ import io.tidetable.bench.Stage;
 import io.tidetable.cli.cluster.LocalNode;
 import io.tidetable.wire.Status;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** What scenarios do to a cluster, each noting what it did and when the cluster had got over it. */
 final class Faults {
     private static final Duration LIMIT = Duration.ofMinutes(5);
+    private static final Pattern RECOVERY_LOG = Pattern.compile(" - (expelling|loaded|recovered:) ");
 
     /** Runs for 5 ms in every 50, until its input closes. It then leaves the process running. */
     private static final String DUTY_CYCLE = """
@@ -57,9 +60,13 @@ final class Faults {
         deleted.join();
     }
 
-    static void awaitCopies(Stage stage) throws InterruptedException {
+    /** Then shows what the nodes have logged about where the recovery's time went. */
+    static void awaitCopies(Stage stage, ScratchCluster scratch) throws IOException, InterruptedException {
         stage.awaitStatus("three copies", LIMIT, Faults::isWhole);
         stage.note("three copies exist again");
+        for (LocalNode node : scratch.cluster().nodes())
+            for (String line : Files.readAllLines(node.log()))
+                if (RECOVERY_LOG.matcher(line).find()) stage.show(node.id() + ": " + line);
     }
 
     static void slowTenfold(Stage stage, LocalNode node, double untilSecond) throws IOException, InterruptedException {

@@ -91,7 +91,7 @@ final class Scenarios {
         return Scenario.of(name, summary).onNodes(7).withFaults().acting((stage, scratch) -> {
             stage.sleepUntil(FAULT_SECOND);
             Faults.destroy(stage, scratch, victims.apply(Faults.status(stage)));
-            Faults.awaitCopies(stage);
+            Faults.awaitCopies(stage, scratch);
         });
     }
 

@@ -7,6 +7,7 @@ import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.cli.cluster.LocalNode;
 import io.tidetable.cli.node.Settings;
 import io.tidetable.client.Tidetable;
+import io.tidetable.core.Tuning;
 import io.tidetable.wire.Status;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,17 +35,19 @@ final class WideNode {
             .withLoad("warmup", 600 - AFTERMATH_SECONDS)
             .withLoad("seconds", 2 * AFTERMATH_SECONDS)
             .withSetting("partitions", PARTITIONS)
+            .withSetting("heir-spread", HELD)
             .withSetting("param", "N=1024")
             .withSetting("memory-limit", "16GiB")
-            .withSetting("lineage-size", "512MiB")
-            .withSetting("checkpoint-age", "20s")
+            .withSetting("lineage-size", "2GiB")
+            .withSetting("bulk-rate", "1GiB/s")
+            .withSetting("checkpoint-age", "10s")
             .arranged(WideNode::arrange)
             .acting((stage, scratch) -> {
                 stage.sleepUntil(Math.max(stage.seconds() - AFTERMATH_SECONDS, stage.seconds() / 2));
                 String id = scratch.cluster().nodes().getLast().id();
                 stage.note(describe(Faults.status(stage), id));
                 Faults.destroy(stage, scratch, List.of(id));
-                Faults.awaitCopies(stage);
+                Faults.awaitCopies(stage, scratch);
             });
 
     private WideNode() {}
@@ -54,14 +57,19 @@ final class WideNode {
         LocalCluster cluster = scratch.cluster();
         LocalNode heavy = cluster.nodes().getLast();
         // A node whose share is under one partition owns none, so two of the others get a whole share.
-        for (LocalNode light : cluster.nodes().subList(0, PARTITIONS - HELD)) reweigh(scratch, light, 4.5);
+        List<LocalNode> holders = cluster.nodes().subList(0, PARTITIONS - HELD);
+        for (LocalNode holder : holders) reweigh(scratch, holder, 4.5);
         reweigh(scratch, heavy, 4 * HELD);
         awaitHolding(cluster, heavy, _ -> true);
         bench.preload();
         long loaded = System.nanoTime();
         awaitHolding(cluster, heavy, load -> load.oldestCheckpointMillis() < (System.nanoTime() - loaded) / 1_000_000);
         cluster.stop();
+        // The heirs are alike, and must inherit alike. Without the balancer those two keep their partitions.
+        for (LocalNode holder : holders) holder.configure(Settings.NONE);
         scratch.start(LocalCluster.Options.DEFAULTS
+                .with("balance", false)
+                .with("bulk-rate", Tuning.DEFAULTS.bulkBytesPerSecond() + "B/s")
                 .with("checkpoint-age", "1h")
                 .with("replay-debt", "1h")
                 .with("lineage-size", "16GiB"));

@@ -45,7 +45,7 @@ class RecoveryUnderLoadTest {
                         String other = Faults.ordinaryNodes(status, 1).getFirst();
                         Faults.destroy(stage, scratch, List.of(status.controller(), other));
                         cluster.revive();
-                        Faults.awaitCopies(stage);
+                        Faults.awaitCopies(stage, scratch);
                         cluster.stop();
                         cluster.revive();
                     });

@@ -27,6 +27,9 @@ final class Balancer {
     /** Ownership starts to move when two nodes' loads are this far apart, and goes on until they are level. */
     private static final double TOLERANCE = 1.25;
 
+    /** Moves cost epochs time, so new ones wait while those are short of it, but for no more than this many intervals. */
+    private static final int PATIENCE_INTERVALS = 8;
+
     private record SeatsSeen(long generation, List<Member> fit) {}
 
     private final Office office;
@@ -34,14 +37,17 @@ final class Balancer {
     private final Roster roster;
     private final Stragglers stragglers;
     private final PlannedMoves planned;
+    private final Standby standby;
     private final Rescue rescue;
     private final Map<Integer, Long> groomedNanos = new HashMap<>();
     private @Nullable SeatsSeen level;
     private boolean levelling;
     private long lookedNanos;
     private long rescuedNanos;
+    private long roomNanos;
 
-    Balancer(Office office, Roster roster, Stragglers stragglers, PlannedMoves planned) {
+    Balancer(Office office, Roster roster, Stragglers stragglers, PlannedMoves planned, Standby standby) {
+        this.standby = standby;
         this.office = office;
         this.state = office.state();
         this.roster = roster;
@@ -50,6 +56,7 @@ final class Balancer {
         rescue = new Rescue(office);
         lookedNanos = office.now();
         rescuedNanos = lookedNanos;
+        roomNanos = lookedNanos;
     }
 
     /** What it returns must be proposed at once. Only a rescue is worth aborting an epoch for. */
@@ -73,8 +80,11 @@ final class Balancer {
         if (waiting || (partial && !routine)) moves.clear();
         if (rescuing && !waiting) rescue.plan(moves);
         if (fit.size() >= Trio.SIZE) {
-            if (routine && !waiting) moveSeats(fit, moves);
-            groom(fit, routine && office.tuning().balance(), moves);
+            boolean room =
+                    routine && (!stragglers.pressed() || now - roomNanos > PATIENCE_INTERVALS * state.intervalNanos());
+            if (room) roomNanos = now;
+            if (room && !waiting) moveSeats(fit, moves);
+            groom(fit, room && office.tuning().balance() && !standby.active(), moves);
         }
         moves.values().forEach(this::note);
         return List.copyOf(moves.values());
@@ -101,7 +111,7 @@ final class Balancer {
                 .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? 1.05 : TOLERANCE);
         // Each round of moves holds up updates, however few it has, so the last thousandth is not worth chasing.
         int few = state.partitions() / 1024;
-        levelling = grooms.size() > few || (levelling && groomedNanos.size() > few);
+        if (forLoad) levelling = grooms.size() > few || (levelling && groomedNanos.size() > few);
         grooms.forEach(groom -> moves.put(groom.partition(), groom));
     }
 
@@ -128,7 +138,7 @@ final class Balancer {
         groomedNanos.keySet().removeIf(partition -> !state.placement(partition).hasSuccessor());
         for (int partition = 0; partition < state.partitions(); partition++) {
             Placement placement = state.placement(partition);
-            if (!placement.hasSuccessor()) continue;
+            if (!placement.hasSuccessor() || standby.holds(partition)) continue;
             Set<Integer> ready = warm.get(placement.successor());
             long since = groomedNanos.computeIfAbsent(partition, _ -> office.now());
             if (ready != null && ready.contains(partition)) {

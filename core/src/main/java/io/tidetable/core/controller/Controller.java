@@ -36,6 +36,7 @@ final class Controller {
     private final PlannedMoves planned;
     private final Barrier barrier;
     private final Balancer balancer;
+    private final Standby standby;
     private final Planner planner;
     private final AdminDesk admin;
     private final Outage outage;
@@ -55,9 +56,10 @@ final class Controller {
         sidelines = new Sidelines(office, roster);
         admissions = new Admissions(office, roster, sidelines);
         planned = new PlannedMoves(state);
-        Stragglers stragglers = new Stragglers(office, sidelines);
+        standby = new Standby(office, roster);
+        Stragglers stragglers = new Stragglers(office, sidelines, standby);
         barrier = new Barrier(office, roster, stragglers, this::step);
-        balancer = new Balancer(office, roster, stragglers, planned);
+        balancer = new Balancer(office, roster, stragglers, planned, standby);
         planner = new Planner(
                 state,
                 office.tuning().heirSpread(),
@@ -198,6 +200,7 @@ final class Controller {
         List<Decision> decisions = new ArrayList<>();
         barrier.commit().ifPresent(decisions::add);
         if (decisions.isEmpty()) decisions.addAll(repairs());
+        if (decisions.isEmpty()) decisions.addAll(standby.changes());
         if (decisions.isEmpty()) decisions.addAll(balancer.moves(barrier.betweenEpochs()));
         // Checkpoints ride with the next commit, so that they cost no round of their own while epochs run.
         if (!decisions.isEmpty() || barrier.idle()) {

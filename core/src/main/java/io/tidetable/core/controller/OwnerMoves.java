@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Chooses heirs to warm up: for every partition of an unfit owner, and to level the load of the rest. */
+/** Chooses heirs to warm up: for all partitions of a sidelined owner, and a few at a time to drain or to level the rest. */
 final class OwnerMoves {
     private final ClusterState state;
     private final double[] costs;
@@ -46,6 +46,8 @@ final class OwnerMoves {
                 .filter(p -> state.placement(p).hasSuccessor() && !busy.contains(p))
                 .count();
         int budget = Math.max(2, costs.length / 64) - warming;
+        // A node that is being stopped does not wait long.
+        int drainBudget = Math.max(16, costs.length / 32) - warming;
         for (int partition = 0; partition < costs.length; partition++) {
             Placement placement = state.placement(partition);
             if (busy.contains(partition) || placement.hasSuccessor()) continue;
@@ -58,7 +60,7 @@ final class OwnerMoves {
             if (weights.containsKey(owner)) {
                 if (budget <= 0 || load(owner, 0) <= tolerance * load(heir.get(), cost)) continue;
                 budget--;
-            }
+            } else if (!state.sidelined().contains(owner) && drainBudget-- <= 0) continue;
             loads.merge(owner, -cost, Double::sum);
             loads.merge(heir.get(), cost, Double::sum);
             grooms.add(new Decision.Groom(partition, heir.get()));

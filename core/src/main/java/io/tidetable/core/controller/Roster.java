@@ -25,6 +25,9 @@ final class Roster {
     /** How many more limits of silence a newcomer gets. */
     private static final int NEWCOMER_LIMITS = 2;
 
+    /** A member has fallen silent after this part of the limit. Heartbeats come at least once in a quarter of it. */
+    private static final int SILENT_DIVISOR = 3;
+
     private static final class Contact {
         ToController.@Nullable Heartbeat heartbeat;
         long heardNanos;
@@ -45,6 +48,7 @@ final class Roster {
     private final Map<Peer, Contact> contacts = new LinkedHashMap<>();
     private final Map<String, Long> signOfLife = new HashMap<>();
     private final Peer predecessor;
+    private List<Peer> fallenSilent = List.of();
     private long lookedNanos;
     private long heldUpSinceNanos = Long.MAX_VALUE;
     private long horizonNanos;
@@ -92,6 +96,19 @@ final class Roster {
         heldUpSinceNanos = now - lookedNanos > LONGEST_LOOK_NANOS ? lookedNanos : Long.MAX_VALUE;
         lookedNanos = now;
         contacts.values().forEach(contact -> contact.silentNanos += elapsed);
+        // A predecessor that has only handed over its office is about to be heard.
+        if (office.sinceNanos() < LONGEST_LOOK_NANOS) return;
+        long limit = office.tuning().suspectAfter().toNanos() / SILENT_DIVISOR;
+        fallenSilent = contacts.entrySet().stream()
+                .filter(entry -> entry.getValue().silentNanos > limit)
+                .map(Map.Entry::getKey)
+                .filter(peer -> !peer.equals(office.self()))
+                .toList();
+    }
+
+    /** The members that had missed several heartbeats at the last look. */
+    List<Peer> fallenSilent() {
+        return fallenSilent;
     }
 
     void heard(Peer from, ToController.Heartbeat heartbeat) {

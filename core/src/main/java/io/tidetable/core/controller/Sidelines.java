@@ -64,8 +64,12 @@ final class Sidelines {
         sidelinedNanos = Lease.never(office.now());
     }
 
+    boolean maySidelineLate() {
+        return office.tuning().balance() && canSpareOne();
+    }
+
     void late(String node) {
-        if (office.tuning().balance() && canSpareOne()) sideline(node, lateProbation, "its tasks are late");
+        sideline(node, lateProbation, "its tasks are late");
     }
 
     void diskFailed(String node) {

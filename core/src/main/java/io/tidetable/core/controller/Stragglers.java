@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
@@ -13,10 +14,15 @@ import java.util.stream.IntStream;
 
 /** Tells a slow machine from a busy one, and keeps a running mean of each partition's records. */
 final class Stragglers {
-    /** Late in three of the last five epochs. */
-    private static final int WINDOW = 0b11111;
+    /** An owner's lateness in the last ten epochs is kept, as one bit each. */
+    private static final int WINDOW = (1 << 10) - 1;
 
-    private static final int STRIKES = 3;
+    /** Shadows cost little, so they start early. */
+    private static final int STRIKES_FOR_SHADOWS = 3;
+
+    /** A compiler or a collector makes a node late for a few epochs, and sidelining moves all its partitions twice. */
+    private static final int STRIKES_FOR_SIDELINING = 7;
+
     private static final int FEW_UPDATES = 50;
     /** Heat that moves on within seconds is gone before a partition could follow it, so only lasting heat counts. */
     private static final double SMOOTHING = 0.01;
@@ -27,11 +33,15 @@ final class Stragglers {
     private final Map<Peer, Long> firstRoundNanos = new LinkedHashMap<>();
     private final Map<Peer, Integer> lateness = new HashMap<>();
     private final Sidelines sidelines;
+    private final Standby standby;
+    private long lateEpochNanos;
     private double[] records = {};
 
-    Stragglers(Office office, Sidelines sidelines) {
+    Stragglers(Office office, Sidelines sidelines, Standby standby) {
+        this.standby = standby;
         this.sidelines = sidelines;
         this.office = office;
+        lateEpochNanos = Lease.never(office.now());
     }
 
     void ticked() {
@@ -77,6 +87,7 @@ final class Stragglers {
 
         long usualNanos = median(ownNanos.values());
         boolean lateEpoch = epochNanos > state.intervalNanos() * 7 / 10;
+        if (lateEpoch) lateEpochNanos = office.now();
         double usualRecords = Math.max(1, median(recordsOf.values()));
         double usualUpdates = FEW_UPDATES
                 + median(prepared.values().stream()
@@ -95,8 +106,15 @@ final class Stragglers {
             boolean late = lateEpoch && nanos > lateNanos && nanos > 3 * excuse * usualNanos;
             int history = (lateness.getOrDefault(owner, 0) << 1 | (late ? 1 : 0)) & WINDOW;
             lateness.put(owner, history);
-            if (Integer.bitCount(history) >= STRIKES) sidelines.late(owner.name());
+            if (!late || !sidelines.maySidelineLate()) return;
+            if (Integer.bitCount(history) >= STRIKES_FOR_SIDELINING) sidelines.late(owner.name());
+            else if (Integer.bitCount(history) >= STRIKES_FOR_SHADOWS) standby.shadow(owner);
         });
+    }
+
+    /** Whether one of the last few epochs was late. */
+    boolean pressed() {
+        return office.now() - lateEpochNanos < 2 * office.state().intervalNanos();
     }
 
     private static long median(Collection<Long> values) {

@@ -27,9 +27,12 @@ public final class Checkpointer {
     private static final double LEAST_PACE = 1.0 / 32;
     private static final double LEAST_REPAIR_PACE = 1.0 / 8;
     /** A repair goes at the pace that would end it in this time. In a large cluster each node's share is small. */
-    private static final double REPAIR_SECONDS = 10;
+    private static final double REPAIR_SECONDS = 20;
     /** A part is sent in one burst, which requests wait behind. So a slower pace has smaller parts, down to this share. */
     private static final double LEAST_CHUNK = 1.0 / 8;
+
+    /** A recovery and its backlog go first for this many stall limits. Then a stuck partition or overload holds nothing back. */
+    private static final int GIVE_WAY_STALLS = 4;
 
     private static final class Job {
         final Replica replica;
@@ -128,10 +131,7 @@ public final class Checkpointer {
         Tuning tuning = context.tuning();
         long now = context.now();
         boolean settled = state.layout().settled();
-        // A recovery and its backlog get the processors and the disks first, but neither one stuck partition nor
-        // overload
-        // may leave the rest short of copies.
-        if (!calm() && now - calmNanos < tuning.stallAfter().toNanos()) return Optional.empty();
+        if (!calm() && now - calmNanos < GIVE_WAY_STALLS * tuning.stallAfter().toNanos()) return Optional.empty();
         long nanos = 0;
         long bytes = 0;
         long oldestNanos = 0;
@@ -264,6 +264,10 @@ public final class Checkpointer {
             rows += replica.rows.rowCount();
             debtNanos += replica.debt.nanos();
             oldestNanos = Math.max(oldestNanos, replica.debt.ageNanos(now));
+        }
+        for (Job job : jobs.values()) {
+            debtNanos += job.covered.nanos();
+            if (job.covered.bytes() > 0) oldestNanos = Math.max(oldestNanos, now - job.covered.sinceNanos());
         }
         return new Status.NodeLoad(
                 rows,

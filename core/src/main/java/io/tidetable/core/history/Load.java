@@ -24,7 +24,7 @@ final class Load {
         DONE,
         /** Nobody holds a chain to the head. The replica is untouched. */
         NO_CHAIN,
-        /** A piece was lost on the way. The replica is half made. */
+        /** A piece was lost on the way, or the partition is no longer wanted here. The replica is half made. */
         BROKEN
     }
 
@@ -121,6 +121,7 @@ final class Load {
     }
 
     private void advance() {
+        broken |= !context.state().placement(replica.partition()).loadedOn(context.self());
         if (ready != null && !applying && !broken) {
             apply(ready);
             ready = null;

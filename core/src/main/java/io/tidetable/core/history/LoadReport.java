@@ -4,24 +4,26 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Adds up the loads that epochs wait for, and logs them in one line when the last has ended. */
+/** Adds up loads that overlap. When the last has ended it logs them in one line, if epochs waited for any. */
 final class LoadReport {
     private static final Logger LOG = LoggerFactory.getLogger(LoadReport.class);
 
     private long sinceNanos;
     private int underWay;
     private int partitions;
+    private boolean awaited;
     private Replay.Cost cost = Replay.Cost.NONE;
 
     void queued(long now) {
         if (underWay++ == 0) sinceNanos = now;
     }
 
-    void ended(Replay.Cost more, long now) {
+    void ended(Replay.Cost more, boolean owned, long now) {
+        awaited |= owned;
         partitions++;
         cost = cost.plus(more);
         if (--underWay > 0) return;
-        if (cost.checkpointBytes() + cost.lineageBytes() > 0)
+        if (awaited && cost.checkpointBytes() + cost.lineageBytes() > 0)
             LOG.info(
                     "loaded {} partitions in {} ms: {} MB of checkpoints took workers {} ms, and {} MB of lineage {} ms",
                     partitions,
@@ -31,6 +33,7 @@ final class LoadReport {
                     cost.lineageBytes() / 1_000_000,
                     TimeUnit.NANOSECONDS.toMillis(cost.lineageNanos()));
         partitions = 0;
+        awaited = false;
         cost = Replay.Cost.NONE;
     }
 }

@@ -30,16 +30,13 @@ public final class Replicas {
     /** And this many more for each worker, which is two loads of a large partition. */
     private static final int CHUNKS_PER_WORKER = 16;
 
-    /** @param owned whether epochs wait for it */
-    private record Wanted(Replica replica, boolean owned) {}
-
     private final Context context;
     private final ClusterState state;
     private final Keeper keeper;
     private final Programs programs;
     private final Runnable changed;
     private final @Nullable Replica[] replicas;
-    private final Deque<Wanted> waiting = new ArrayDeque<>();
+    private final Deque<Replica> waiting = new ArrayDeque<>();
     private final LoadReport report = new LoadReport();
     private final List<Rows> departed = new ArrayList<>();
     private List<Replica> serving = List.of();
@@ -71,9 +68,7 @@ public final class Replicas {
     private void reconcile(int partition) {
         Placement placement = state.placement(partition);
         boolean owned = placement.assigned().ownedBy(context.self());
-        boolean wanted = owned
-                || (placement.successor().equals(context.self().name())
-                        && placement.assigned().peers().contains(context.self()));
+        boolean wanted = placement.loadedOn(context.self());
         long head = state.head(partition);
         Replica replica = replicas[partition];
         if (replica != null && replica.serving && (!owned || replica.head != head)) {
@@ -92,12 +87,9 @@ public final class Replicas {
         if (replica == null) return;
         if (replica.head != head) {
             replica.loading = true;
-            if (owned) {
-                report.queued(context.now());
-                waiting.addFirst(new Wanted(replica, true));
-            } else {
-                waiting.addLast(new Wanted(replica, false));
-            }
+            report.queued(context.now());
+            if (owned) waiting.addFirst(replica);
+            else waiting.addLast(replica);
         } else if (owned && !replica.diverged && !replica.serving) {
             // A checkpoint may have been read at any epoch since the head, and lacks the rows that had expired by then.
             replica.readableFrom = Math.max(head, state.committed());
@@ -117,16 +109,17 @@ public final class Replicas {
         while (heldBytes < room && !waiting.isEmpty() && programs.ready()) start(waiting.removeFirst());
     }
 
-    private void start(Wanted wanted) {
-        var replay = new Replay(wanted.replica, state.job().catalog(), programs.all(), context.host());
+    private void start(Replica replica) {
+        var replay = new Replay(replica, state.job().catalog(), programs.all(), context.host());
         Load load = new Load(context, keeper, replay);
         loads++;
         heldBytes += load.heldBytes();
         load.start(result -> {
             loads--;
             heldBytes -= load.heldBytes();
-            if (wanted.owned) report.ended(load.cost(), context.now());
-            loaded(wanted.replica, result);
+            boolean owned = state.placement(replica.partition()).assigned().ownedBy(context.self());
+            report.ended(load.cost(), owned, context.now());
+            loaded(replica, result);
         });
     }
 

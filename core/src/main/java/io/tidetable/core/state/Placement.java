@@ -1,5 +1,6 @@
 package io.tidetable.core.state;
 
+import io.tidetable.core.port.Peer;
 import java.util.List;
 
 /**
@@ -19,6 +20,12 @@ public record Placement(Trio assigned, Trio active, List<String> whole, String s
 
     public boolean fullyCopied() {
         return whole.size() == Trio.SIZE;
+    }
+
+    /** Whether that incarnation is to have the rows in memory. */
+    public boolean loadedOn(Peer node) {
+        return assigned.ownedBy(node)
+                || (successor.equals(node.name()) && assigned.peers().contains(node));
     }
 
     public boolean hasSuccessor() {
