@@ -9,7 +9,7 @@
   <artifactId>tidetable-control</artifactId>
   <description>The control log on Apache Ratis</description>
   <properties>
-    <ratis.version>3.2.2</ratis.version>
+    <ratis.version>3.3.0</ratis.version>
   </properties>
   <dependencies>
     <dependency>

@@ -62,6 +62,7 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
     private final Map<RaftPeerId, Long> answeredNanos = new ConcurrentHashMap<>();
     private volatile @Nullable RaftServer server;
     private volatile @Nullable Long ledNanos;
+    private volatile Runnable onSeats = () -> {};
     private volatile boolean open;
 
     RaftLinks(Seat self, Dialer dialer, Snapshots snapshots) {
@@ -74,6 +75,11 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
         Parameters parameters = new Parameters();
         parameters.put(new Type().name(), this, RaftLinks.class);
         return parameters;
+    }
+
+    /** Runs on Ratis's thread, each time that it has taken seats. */
+    void onSeats(Runnable listener) {
+        onSeats = listener;
     }
 
     /** Whether the seat has answered a call that this leader sent within that time. */
@@ -118,16 +124,7 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
         RaftServer addressee = addressee(request.getServerRequest());
         RaftServer.Division division = addressee.getDivision(
                 ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()));
-        boolean outdated = request.getLeaderTerm() < division.getInfo().getCurrentTerm()
-                || request.getSnapshotChunk().getTermIndex().getIndex()
-                        <= division.getRaftLog().getLastCommittedIndex();
-        // Ratis takes the seats that come with a snapshot even when it turns the snapshot down.
-        InstallSnapshotReplyProto reply = addressee.installSnapshot(
-                outdated
-                        ? request.toBuilder()
-                                .clearLastRaftConfigurationLogEntryProto()
-                                .build()
-                        : request);
+        InstallSnapshotReplyProto reply = addressee.installSnapshot(SnapshotSeats.vetted(request, division));
         if (request.getSnapshotChunk().getDone()) snapshots.sync();
         if (reply.getResult() != InstallSnapshotResult.NOT_LEADER) ledNanos = System.nanoTime();
         return reply;
@@ -150,8 +147,8 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
     }
 
     /**
-     * A follower answers a heartbeat with the end of its own log, and Ratis's default sender counts all of that as
-     * replicated, even a deposed leader's tail. So the reply is cut down to what the heartbeat has checked.
+     * A follower answers a heartbeat with the end of its own log, even a deposed leader's tail, which must not count as
+     * replicated. So the reply is cut down to what the heartbeat has checked.
      */
     static AppendEntriesReplyProto checkedPart(AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
         if (request.getEntriesCount() > 0 || reply.getResult() != AppendResult.SUCCESS) return reply;
@@ -211,6 +208,7 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
     @Override
     public void addRaftPeers(Collection<RaftPeer> peers) {
         peers.forEach(peer -> addresses.put(peer.getId(), peer.getAddress()));
+        onSeats.run();
     }
 
     @Override

@@ -106,6 +106,7 @@ final class Voter {
             stop();
             throw new IOException("cannot start a voter in " + folder + ": " + e, e);
         }
+        links.onSeats(() -> OpeningEntry.keepBothSides(division));
         Thread.ofPlatform().daemon().name("control-watch").start(this::watch);
     }
 

@@ -1,0 +1,147 @@
+package io.tidetable.control.raft;
+
+import static io.tidetable.control.raft.PlayedGroup.*;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.control.net.Kind;
+import io.tidetable.control.seats.Roster;
+import io.tidetable.control.seats.Seat;
+import io.tidetable.control.seats.View;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a real server does with the log that it inherits. The test plays its peers, who all vote for it. */
+class NewLeaderTest {
+    /** Where the logs of the peers end, which all begin one entry past the base. */
+    private final Map<Seat, Long> nextIndexes = new ConcurrentHashMap<>();
+
+    private final List<AppendEntriesRequestProto> acknowledged = new CopyOnWriteArrayList<>();
+    private final PlayedGroup group;
+    private volatile Collection<Seat> following = List.of();
+
+    NewLeaderTest(@TempDir Path folder) throws IOException {
+        SEATS.forEach(seat -> nextIndexes.put(seat, BASE.getIndex() + 2));
+        group = new PlayedGroup(folder, this::answer);
+    }
+
+    @AfterEach
+    void stop() {
+        group.voter.stop();
+    }
+
+    /** The three old seats that do not follow may never have heard of the change, and can elect a leader of their own. */
+    @Test
+    void aChangeOfSeatsStillNeedsTheOldMajority() throws IOException {
+        assertThat(group.append(2, CHANGING)).isEqualTo(AppendResult.SUCCESS);
+        following = List.of(LEADER, NEWCOMER);
+        soon().until(() -> following.stream().allMatch(seat -> nextIndexes.get(seat) > BASE.getIndex() + 2));
+        int calls = acknowledged.size();
+        soon().until(() -> acknowledged.size() > calls + 10);
+
+        assertThat(acknowledged)
+                .extracting(AppendEntriesRequestProto::getLeaderCommit)
+                .containsOnly(BASE.getIndex());
+        assertThat(group.voter.standing().applied()).isEqualTo(View.NONE);
+
+        following = List.of(LEADER, NEWCOMER, RIVAL);
+        soon().until(() -> group.voter.standing().applied().roster().equals(Roster.of(CHANGING.seats())));
+    }
+
+    /** A log is purged by segments, and a new one starts with each term. So this is where a deposed leader stands. */
+    @Test
+    void aPeerWhoseLogEndsWhereThePurgedPartEndsCatchesUp() throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>(List.of(entry(2, FOUNDERS)));
+        while (entries.size() < 5000)
+            entries.add(LogEntryProto.newBuilder()
+                    .setTerm(3)
+                    .setIndex(entries.getLast().getIndex() + 1)
+                    .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                            .setClientId(ClientId.randomId().toByteString())
+                            .setLogData(Fragments.cut(3, new byte[] {'x'}).getFirst()))
+                    .build());
+        long last = entries.getLast().getIndex();
+        assertThat(group.append(entries, last)).isEqualTo(AppendResult.SUCCESS);
+        soon().until(() -> Files.notExists(group.segment("log_2-2")));
+
+        following = FOUNDERS.seats();
+        soon().until(() -> nextIndexes.get(LEADER) > last);
+    }
+
+    private byte[] answer(String address, Kind kind, byte[] body, Duration timeout) throws IOException {
+        Seat peer = SEATS.stream()
+                .filter(seat -> seat.address().equals(address))
+                .findAny()
+                .orElseThrow();
+        if (kind == Kind.VOTE && !following.isEmpty())
+            return vote(RequestVoteRequestProto.parseFrom(body)).toByteArray();
+        if (!following.contains(peer)) throw new IOException(address + " is silent");
+        return kind == Kind.APPEND
+                ? append(peer, AppendEntriesRequestProto.parseFrom(body)).toByteArray()
+                : install(peer, InstallSnapshotRequestProto.parseFrom(body)).toByteArray();
+    }
+
+    private static RequestVoteReplyProto vote(RequestVoteRequestProto request) {
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(success(request.getServerRequest()))
+                .setTerm(request.getCandidateTerm())
+                .setLastEntry(BASE)
+                .build();
+    }
+
+    private AppendEntriesReplyProto append(Seat peer, AppendEntriesRequestProto request) {
+        var reply = AppendEntriesReplyProto.newBuilder()
+                .setServerReply(success(request.getServerRequest()))
+                .setTerm(request.getLeaderTerm());
+        long first = request.getPreviousLog().getIndex() + 1;
+        if (!request.hasPreviousLog() || first > nextIndexes.get(peer)) reply.setResult(AppendResult.INCONSISTENCY);
+        else {
+            nextIndexes.put(peer, first + request.getEntriesCount());
+            acknowledged.add(request);
+        }
+        return reply.setNextIndex(nextIndexes.get(peer)).build();
+    }
+
+    private InstallSnapshotReplyProto install(Seat peer, InstallSnapshotRequestProto request) {
+        nextIndexes.put(peer, request.getSnapshotChunk().getTermIndex().getIndex() + 1);
+        return InstallSnapshotReplyProto.newBuilder()
+                .setServerReply(success(request.getServerRequest()))
+                .setTerm(request.getLeaderTerm())
+                .build();
+    }
+
+    private static RaftRpcReplyProto.Builder success(RaftRpcRequestProto request) {
+        return RaftRpcReplyProto.newBuilder()
+                .setRequestorId(request.getRequestorId())
+                .setReplyId(request.getReplyId())
+                .setSuccess(true);
+    }
+
+    private static ConditionFactory soon() {
+        return Awaitility.await().dontCatchUncaughtExceptions().atMost(Duration.ofSeconds(60));
+    }
+}
