@@ -94,6 +94,11 @@ final class Dial {
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
                 .handler(new ChannelInboundHandlerAdapter())
                 .connect(address);
+        // With no socket to be had, Netty returns a stand-in that cannot be closed, and would tell another thread.
+        if (connecting.cause() != null) {
+            fail(isRefusal(connecting.cause()));
+            return;
+        }
         channel = connecting.channel();
         var _ = connecting.addListener(_ -> {
             if (connecting.isSuccess()) knock(connecting.channel());
