@@ -12,11 +12,9 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.InterruptException;
 
-/** What a source asks Kafka, apart from records. The calls block. Any thread. */
+/** What a source asks Kafka, apart from records. The calls block. */
 final class Brokers implements AutoCloseable {
     private static final int TIMEOUT_MILLIS = 3000;
 
@@ -36,18 +34,6 @@ final class Brokers implements AutoCloseable {
         TopicDescription topic = topics.values().iterator().next();
         return new Topic(
                 topic.name(), topic.topicId().toString(), topic.partitions().size());
-    }
-
-    /** Throws unless the topic's name still stands for this very topic. */
-    void requireSame(Topic topic) {
-        try {
-            if (!describe().id().equals(topic.id()))
-                throw new IllegalStateException("topic " + topic.name() + " has been made again");
-        } catch (ExecutionException e) {
-            throw new KafkaException(e);
-        } catch (InterruptedException e) {
-            throw new InterruptException(e);
-        }
     }
 
     /** Leaves out a partition that has no such offset. */

@@ -172,7 +172,7 @@ final class Feed implements AutoCloseable {
             if (cluster.position(settings.source().name(), now.startStream()).get() == 0)
                 commitStart(now, cluster, brokers);
         }
-        share = new Share(task, now, own, cluster, brokers);
+        share = new Share(task, now, own, cluster);
     }
 
     /** Done once for a topic, so that a restart never skips to a later "latest", and a later partition is read whole. */

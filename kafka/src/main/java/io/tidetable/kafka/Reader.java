@@ -30,14 +30,13 @@ final class Reader implements Runnable {
     private final SourceSettings settings;
     private final Map<TopicPartition, PartitionStream> streams = new LinkedHashMap<>();
     private final EventBatch batch;
-    private final Runnable requireSameTopic;
+    private final Topic topic;
     private volatile boolean stopped;
     private volatile @Nullable String problem;
 
-    /** @param requireSameTopic throws unless the topic's name still stands for the topic of these streams */
-    Reader(SourceSettings settings, List<PartitionStream> streams, Runnable requireSameTopic) {
-        this.requireSameTopic = requireSameTopic;
+    Reader(SourceSettings settings, Topic topic, List<PartitionStream> streams) {
         this.settings = settings;
+        this.topic = topic;
         this.batch = new EventBatch(settings.schema());
         for (PartitionStream stream : streams) this.streams.put(stream.partition, stream);
     }
@@ -73,14 +72,14 @@ final class Reader implements Runnable {
     }
 
     private void consume() throws InterruptedException {
-        var metadata = new MetadataWatch();
-        var consumer = new KafkaConsumer<ByteBuffer, ByteBuffer>(settings.kafkaConfig(), metadata, metadata);
+        var watch = new TopicWatch(topic);
+        var consumer = watch.openConsumer(settings.kafkaConfig());
         try {
             consumer.assign(streams.keySet());
             // Polling needs a position for each, though none is fetched until the cluster has given the real one.
             for (TopicPartition partition : streams.keySet()) consumer.seek(partition, 0);
             while (!stopped) {
-                if (readOnce(consumer, metadata)) Thread.sleep(LINGER);
+                if (readOnce(consumer, watch)) Thread.sleep(LINGER);
             }
         } finally {
             batch.clear();
@@ -91,7 +90,7 @@ final class Reader implements Runnable {
     }
 
     /** Whether it read records, and with them caught up everywhere. */
-    private boolean readOnce(KafkaConsumer<ByteBuffer, ByteBuffer> consumer, MetadataWatch metadata) {
+    private boolean readOnce(KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicWatch watch) {
         List<PartitionStream> ready = new ArrayList<>();
         for (PartitionStream stream : streams.values()) {
             if (stream.prepare(offset -> consumer.seek(stream.partition, offset))) {
@@ -103,11 +102,12 @@ final class Reader implements Runnable {
         try {
             records = consumer.poll(POLL);
         } catch (OffsetOutOfRangeException e) {
+            watch.requireSameTopic();
             e.offsetOutOfRangePartitions()
                     .forEach((partition, offset) -> onMissing(consumer, stream(partition), offset));
             return false;
         }
-        if (!records.nextOffsets().isEmpty() && metadata.takeUpdate()) requireSameTopic.run();
+        if (!records.nextOffsets().isEmpty()) watch.requireSameTopic();
         records.nextOffsets()
                 .forEach((partition, next) -> stream(partition).send(records.records(partition), next.offset(), batch));
 

@@ -18,7 +18,7 @@ final class Share implements AutoCloseable {
     private final List<PartitionStream> streams = new ArrayList<>();
     private final Map<Reader, Thread> readers = new LinkedHashMap<>();
 
-    Share(Feed.Task task, Topic topic, Map<TopicPartition, Progress> partitions, Tidetable cluster, Brokers brokers) {
+    Share(Feed.Task task, Topic topic, Map<TopicPartition, Progress> partitions, Tidetable cluster) {
         SourceSettings settings = task.settings();
         var options = ProducerOptions.of(settings.source().name())
                 .withPendingBytes(PENDING_BYTES / Math.max(1, partitions.size()));
@@ -32,7 +32,7 @@ final class Share implements AutoCloseable {
         for (int i = 0; i < threads; i++) {
             List<PartitionStream> own = new ArrayList<>();
             for (int at = i; at < streams.size(); at += threads) own.add(streams.get(at));
-            var reader = new Reader(settings, own, () -> brokers.requireSame(topic));
+            var reader = new Reader(settings, topic, own);
             readers.put(
                     reader,
                     Thread.ofPlatform()

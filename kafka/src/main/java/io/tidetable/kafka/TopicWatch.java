@@ -1,0 +1,67 @@
+package io.tidetable.kafka;
+
+import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.ClusterResource;
+import org.apache.kafka.common.ClusterResourceListener;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A consumer follows its topic's name, so it would read another topic of that name at the old one's offsets. This looks at
+ * every id that one consumer learns for the name. Kafka tells only a consumer's deserializers of new metadata.
+ */
+final class TopicWatch extends ByteBufferDeserializer implements ClusterResourceListener {
+    private final Topic topic;
+    private volatile @Nullable Metadata metadata;
+    private boolean identified;
+    private boolean replaced;
+
+    TopicWatch(Topic topic) {
+        this.topic = topic;
+    }
+
+    KafkaConsumer<ByteBuffer, ByteBuffer> openConsumer(Map<String, Object> config) {
+        var consumer = new KafkaConsumer<ByteBuffer, ByteBuffer>(config, this, this);
+        metadata = metadataOf(consumer);
+        return consumer;
+    }
+
+    /** Throws if anything that the consumer has fetched may be of another topic. */
+    synchronized void requireSameTopic() {
+        look();
+        if (replaced) throw new IllegalStateException("topic " + topic.name() + " was missing, or has been made again");
+    }
+
+    @Override
+    public void onUpdate(ClusterResource cluster) {
+        look();
+    }
+
+    /** A consumer that has lost the id still knows the leader for a moment, and fetches from it by name. */
+    private synchronized void look() {
+        Metadata known = metadata;
+        Uuid id = known == null ? null : known.topicIds().get(topic.name());
+        replaced |= id == null ? identified : !id.toString().equals(topic.id());
+        identified |= id != null;
+    }
+
+    /** No public call names the id that fetches use, and a broker that we asked might lag behind the consumer's. */
+    static Metadata metadataOf(KafkaConsumer<?, ?> consumer) {
+        return (Metadata) field(field(consumer, "delegate"), "metadata");
+    }
+
+    private static Object field(Object owner, String name) {
+        try {
+            Field field = owner.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            return field.get(owner);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of kafka-clients is not supported", e);
+        }
+    }
+}
