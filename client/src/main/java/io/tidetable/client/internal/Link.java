@@ -94,9 +94,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
                 .connect(remote);
         // With no socket to be had, Netty returns a stand-in that cannot be closed, and would tell another thread.
         if (connecting.cause() != null) {
-            Throwable root = connecting.cause();
-            while (root.getCause() != null) root = root.getCause();
-            fail(describe(root));
+            fail(describe(connecting.cause()));
             return;
         }
         channel = connecting.channel();
