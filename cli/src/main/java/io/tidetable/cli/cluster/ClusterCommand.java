@@ -6,6 +6,8 @@ import io.tidetable.cli.node.SharedSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
@@ -21,6 +23,8 @@ import picocli.CommandLine.Spec;
         description = "Starts and stops a cluster on this machine.",
         subcommands = {ClusterCommand.Start.class, ClusterCommand.Stop.class})
 public final class ClusterCommand {
+    private static final Duration CATCH_UP = Duration.ofSeconds(10);
+
     @Command(
             name = "start",
             sortOptions = false,
@@ -66,7 +70,11 @@ public final class ClusterCommand {
                             nodes.map(OptionalInt::of).orElse(OptionalInt.empty()),
                             port,
                             Settings.ofFlags(command, "shared"),
-                            LocalCluster.Options.DEFAULTS.timeout()));
+                            LocalCluster.Options.DEFAULTS.timeout()),
+                    List.of(),
+                    CATCH_UP);
+            for (String problem : cluster.whyStale())
+                command.commandLine().getErr().println("tidetable: " + problem);
             PrintWriter out = command.commandLine().getOut();
             if (json) out.print(ClusterFolder.json(cluster.nodes()));
             else describe(cluster, out);

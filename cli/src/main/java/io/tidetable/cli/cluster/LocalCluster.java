@@ -44,6 +44,8 @@ public final class LocalCluster implements AutoCloseable {
 
     private final List<String> launcher;
 
+    private List<String> whyStale = List.of();
+
     private LocalCluster(Path dir, List<String> launcher) throws IOException {
         this.launcher = launcher;
         folder = new ClusterFolder(dir.toRealPath());
@@ -56,6 +58,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** @param launcher a command that becomes each node's JVM, such as {@code taskset -c 0-7} */
     public static LocalCluster start(Path dir, Options options, List<String> launcher) throws IOException {
+        return start(dir, options, launcher, options.timeout);
+    }
+
+    /** @param catchUp how long to wait for fresh reads, which a source's backlog or broker may put off for ever */
+    static LocalCluster start(Path dir, Options options, List<String> launcher, Duration catchUp) throws IOException {
         ClusterPlan.check(options);
         Files.createDirectories(dir);
         LocalCluster cluster = new LocalCluster(dir, launcher);
@@ -64,7 +71,7 @@ public final class LocalCluster implements AutoCloseable {
             if (used) ClusterPlan.amend(cluster.folder, options);
             else ClusterPlan.found(cluster.folder, options);
             try {
-                cluster.serve(options.timeout);
+                cluster.serve(options.timeout, catchUp);
             } catch (IOException | RuntimeException e) {
                 if (!used) cluster.killAll();
                 throw e;
@@ -81,6 +88,11 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster open(Path dir, List<String> launcher) throws IOException {
         if (!new ClusterFolder(dir).isUsed()) throw new IllegalArgumentException("there is no cluster in " + dir);
         return new LocalCluster(dir, launcher);
+    }
+
+    /** The cluster's problems, if its start ended with reads still stale. */
+    List<String> whyStale() {
+        return whyStale;
     }
 
     public Path dir() {
@@ -117,7 +129,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts the nodes that are not running, and returns once the cluster serves. */
     public synchronized void revive() throws IOException {
         try (FileChannel lock = folder.lock()) {
-            serve(Options.DEFAULTS.timeout);
+            serve(Options.DEFAULTS.timeout, Options.DEFAULTS.timeout);
         }
     }
 
@@ -144,7 +156,7 @@ public final class LocalCluster implements AutoCloseable {
         return running.size();
     }
 
-    private void serve(Duration timeout) throws IOException {
+    private void serve(Duration timeout, Duration catchUp) throws IOException {
         Readiness readiness = new Readiness(folder);
         Map<String, Process> started = new HashMap<>();
         Set<String> retired = new HashSet<>();
@@ -162,11 +174,12 @@ public final class LocalCluster implements AutoCloseable {
                             "node " + node.id() + " stopped. " + node.log() + " ends:\n" + node.lastWords());
                 retired.add(node.id());
             }
-            return readiness.serves(wanted);
+            return readiness.serves(wanted, catchUp);
         };
         if (!Await.until(timeout, serving))
             throw new IOException("the cluster did not serve within " + timeout.toSeconds() + " s: "
                     + readiness.problems(nodes()) + ". The nodes' logs are in " + dir());
+        whyStale = readiness.whyStale();
     }
 
     private Process spawn(LocalNode node) throws IOException {

@@ -31,16 +31,32 @@ final class Readiness {
 
     private final ClientOptions client;
     private final Optional<SSLSocketFactory> tls;
+    private long lastIncompleteNanos = System.nanoTime();
+    private Optional<Status> stale = Optional.empty();
 
     Readiness(ClusterFolder folder) throws IOException {
         client = folder.clientOptions().withTimeout(TIMEOUT);
         tls = folder.usesTls() ? Optional.of(trusting(folder.secrets().authority())) : Optional.empty();
     }
 
-    /** Every partition is served, and every node is a member that serves its own. */
-    boolean serves(List<LocalNode> nodes) {
-        return nodes.stream().allMatch(this::isReady)
-                && status().filter(Status::serving).isPresent();
+    /**
+     * Every partition is served, and every node is a member that serves its own.
+     *
+     * @param catchUp for how long that does not count while reads are stale
+     */
+    boolean serves(List<LocalNode> nodes, Duration catchUp) {
+        Optional<Status> whole = nodes.stream().allMatch(this::isReady)
+                ? status().filter(status ->
+                        !status.controller().isEmpty() && status.partitions().recovering() == 0)
+                : Optional.empty();
+        if (whole.isEmpty()) lastIncompleteNanos = System.nanoTime();
+        stale = whole.filter(status -> !status.serving());
+        return whole.isPresent() && (stale.isEmpty() || System.nanoTime() - lastIncompleteNanos > catchUp.toNanos());
+    }
+
+    /** What the status named, if reads were stale at the last look. */
+    List<String> whyStale() {
+        return stale.map(Status::problems).orElse(List.of());
     }
 
     boolean isRetired(LocalNode node) {

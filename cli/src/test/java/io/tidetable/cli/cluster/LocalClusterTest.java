@@ -80,6 +80,21 @@ class LocalClusterTest {
     }
 
     @Test
+    void aClusterWhoseBrokerIsSilentStartsAndSaysSo() throws IOException {
+        try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            LocalCluster.Options options = LocalCluster.Options.DEFAULTS
+                    .with("partitions", 16)
+                    .with("param", "kafka.events.topic=clicks")
+                    .with("param", "kafka.events.bootstrap.servers=127.0.0.1:" + silent.getLocalPort());
+            try (LocalCluster cluster = LocalCluster.start(dir, options, List.of(), Duration.ofSeconds(1));
+                    Tidetable client = cluster.connect()) {
+                assertThat(cluster.whyStale()).anyMatch(problem -> problem.contains("marked stale"));
+                assertThat(client.session().get("viewers", "ann").stale()).isTrue();
+            }
+        }
+    }
+
+    @Test
     void stopSparesAProcessThatHasComeByANodesId() throws Exception {
         Process other = new ProcessBuilder("sleep", "60").start();
         try {
