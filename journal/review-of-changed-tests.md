@@ -24,4 +24,5 @@ and asked of each whether it was right, and whether the test is as strict as bef
 | `ce2cabd`, `749c66f`: lock files are not harmed; a check with nothing to judge says `not tried` | Stricter, and clearer. Such a run still passes, as it did. | |
 | `bd69587`: the fault runner restores with `--ignore-unknown` | Right, since a backup from after a rollback needs the flag, but a small weakening. Before, any field or table that a restore took for unknown failed the run. Now it would be left out, and the check compares only two of an account's six fields, and no row of `recent`. | The check fails if a restore names anything but `by_second` as left out. |
 | The check that followed `bd69587`, read by a second reviewer | Stricter than `bd69587`, with no assertion dropped, but two gaps remained against the run before it. It saw only the last 2,000 characters of the command's errors. It also let `by_second` be left out of a backup of the second jar, which knows that field. | The record keeps all errors, and only a backup of the first jar is restored with the flag. What is still allowed is what a rollback needs. |
+| `FollowerTest` holds an append at the log, and no longer at a pool that Ratis 3.3.0 skips | Not changed after a failure, and checked only by its author. The assertions are the same, and each test fails with its guard taken out. | |
 | `ManifestTest`, `BacklogTest`, `RequestLedgerTest`, `ProgressTest`, `MeetingTest`, `PipelineTest`, `TlsTest`, `RealFolderTest`, the engine's `Packing`, `P7Majority` and four mutants follow changed signatures | As strict: no assertion was dropped or loosened. | |
