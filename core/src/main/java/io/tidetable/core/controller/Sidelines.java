@@ -81,10 +81,13 @@ final class Sidelines {
         long sidelined = state.members().stream()
                 .filter(member -> state.sidelined().contains(member.name()))
                 .count();
-        int members = state.members().size();
-        return sidelined < Math.min(members / 4, 2 + members / 32)
+        return sidelined < mostOut(state.members().size())
                 && state.fitMembers().size() > Trio.SIZE
                 && office.now() - sidelinedNanos > office.tuning().stallAfter().toNanos();
+    }
+
+    static int mostOut(int members) {
+        return Math.min(members / 4, 2 + members / 32);
     }
 
     private void sideline(String node, Probation probation, String why) {

@@ -85,7 +85,7 @@ final class Stragglers {
         firstRoundNanos.forEach(
                 (owner, nanos) -> ownNanos.put(owner, nanos + reportNanos.getOrDefault(owner, gatherNanos)));
 
-        long usualNanos = median(ownNanos.values());
+        long usualNanos = slowestKept(ownNanos.values());
         boolean lateEpoch = epochNanos > state.intervalNanos() * 7 / 10;
         if (lateEpoch) lateEpochNanos = office.now();
         double usualRecords = Math.max(1, median(recordsOf.values()));
@@ -115,6 +115,12 @@ final class Stragglers {
     /** Whether one of the last few epochs was late. */
     boolean pressed() {
         return office.now() - lateEpochNanos < 2 * office.state().intervalNanos();
+    }
+
+    /** Only a few nodes can be taken out, and the slowest of the rest then set the pace. Of five nodes this is the median. */
+    private static long slowestKept(Collection<Long> nanos) {
+        int kept = nanos.size() - Sidelines.mostOut(nanos.size()) - 1;
+        return nanos.stream().sorted().skip(Math.max(0, kept - 1)).findFirst().orElse(0L);
     }
 
     private static long median(Collection<Long> values) {
