@@ -10,7 +10,8 @@ pauses that long now and then, each new connection starts the large message agai
 
 A lane is one stream of bytes, numbered across connections. The receiver keeps the start of a message when a connection breaks, and
 tells the next one where to go on. A silent connection is kept while another is dialled beside it, and whichever answers first is
-used, so a needless redial costs nothing. The same count tells a long transfer from a stall. `TcpLinksTest` sends 9 MB messages
+used, so a needless redial loses nothing. It does cost a handshake, which [brought down a fleet](fleet.md), so it now waits 2 s
+unless TCP is backing off. The same count tells a long transfer from a stall. `TcpLinksTest` sends 9 MB messages
 through connections that never live for more than 2 MB.
 
 Each direction has its own connection. That gives up piggybacked acknowledgements, for one small packet every 100 ms on a busy lane, and

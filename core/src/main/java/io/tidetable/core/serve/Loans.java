@@ -10,9 +10,10 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -29,12 +30,20 @@ public final class Loans {
     /** A row at that epoch or a later one. */
     private record Wanted(int table, ByteBuffer key, long epoch) {}
 
-    private record Loan(Wanted wanted, CompletableFuture<Reply> answer) {}
+    private record Reader(long id, Caller caller, boolean stale) {
+        void answer(Reply lent) {
+            caller.reply(
+                    lent instanceof Reply.Row row
+                            ? new Reply.Row(id, row.epoch(), stale, row.catalogVersion(), row.found(), row.row())
+                            : unlent(id));
+        }
+    }
 
     private final Context context;
     private final Reads reads;
-    private final Map<Wanted, CompletableFuture<Reply>> loans = new ConcurrentHashMap<>();
-    private final Map<Long, Loan> byTicket = new HashMap<>();
+    private final Map<Wanted, Reply.Row> copies = new ConcurrentHashMap<>();
+    private final Map<Wanted, List<Reader>> waiting = new HashMap<>();
+    private final Map<Long, Wanted> byTicket = new HashMap<>();
     private long nextTicket;
 
     public Loans(Context context, Reads reads) {
@@ -47,51 +56,64 @@ public final class Loans {
         View seen = reads.view();
         int partition = Partitioning.of(request.table(), request.key(), seen.served().length);
         int owner = seen.ownerOf()[partition];
-        if (request.exact() || owner < 0 || owner == seen.self() || loans.size() >= MOST_LOANS) {
+        if (request.exact() || owner < 0 || owner == seen.self()) {
             reads.read(request, caller);
             return;
         }
         long epoch = Math.max(request.epoch(), seen.newest().epoch());
         // The copy is no older than this node's own epoch, so it is as fresh as that (R11).
         boolean stale = context.now() > seen.freshUntilNanos();
-        var _ = loans.computeIfAbsent(new Wanted(request.table(), ByteBuffer.wrap(request.key()), epoch), wanted -> {
-                    var loan = new Loan(wanted, new CompletableFuture<>());
-                    context.host().execute(() -> borrow(loan, partition, request));
-                    return loan.answer;
-                })
-                .thenAccept(reply -> caller.reply(passOn(request.id(), reply, stale)));
+        var reader = new Reader(request.id(), caller, stale);
+        var wanted = new Wanted(request.table(), ByteBuffer.wrap(request.key()), epoch);
+        if (!answerFromCopy(wanted, reader)) context.host().execute(() -> await(wanted, reader, partition, request));
     }
 
-    private static Reply passOn(long id, Reply lent, boolean stale) {
-        return lent instanceof Reply.Row row
-                ? new Reply.Row(id, row.epoch(), stale, row.catalogVersion(), row.found(), row.row())
-                : unlent(id);
+    private boolean answerFromCopy(Wanted wanted, Reader reader) {
+        Reply.Row copy = copies.get(wanted);
+        if (copy != null) reader.answer(copy);
+        return copy != null;
+    }
+
+    private void await(Wanted wanted, Reader reader, int partition, Request.Read request) {
+        if (answerFromCopy(wanted, reader)) return;
+        if (!waiting.containsKey(wanted) && byTicket.size() < MOST_LOANS) borrow(wanted, partition, request);
+        List<Reader> readers = waiting.get(wanted);
+        if (readers != null) readers.add(reader);
+        else reader.answer(unlent(reader.id));
     }
 
     private static Reply unlent(long id) {
         return new Reply.Refused(id, Refusal.NOT_OWNER, "this node got no copy of the row from its owner");
     }
 
-    private void borrow(Loan loan, int partition, Request.Read first) {
+    private void borrow(Wanted wanted, int partition, Request.Read first) {
         long ticket = nextTicket++;
-        byTicket.put(ticket, loan);
+        byTicket.put(ticket, wanted);
+        waiting.put(wanted, new ArrayList<>());
         var read = new Request.Read(
-                ticket, first.cluster(), first.table(), first.key(), loan.wanted.epoch, false, first.waitMillis());
+                ticket, first.cluster(), first.table(), first.key(), wanted.epoch, false, first.waitMillis());
         context.send(context.state().placement(partition).assigned().owner(), Lane.PROMPT, new ToLoans.Borrow(read));
         context.host().after(LOAN_INTERVALS * context.state().intervalNanos(), () -> end(ticket, unlent(ticket)));
     }
 
     public void lent(Reply reply) {
-        Loan loan = byTicket.get(reply.id());
-        if (loan != null && reply instanceof Reply.Row && !large(reply)) loan.answer.complete(reply);
-        else end(reply.id(), reply);
+        Wanted wanted = byTicket.get(reply.id());
+        if (wanted != null && reply instanceof Reply.Row row && !large(row)) {
+            copies.put(wanted, row);
+            answerWaiting(wanted, row);
+        } else end(reply.id(), reply);
     }
 
     private void end(long ticket, Reply toThoseWaiting) {
-        Loan loan = byTicket.remove(ticket);
-        if (loan == null) return;
-        loans.remove(loan.wanted, loan.answer);
-        loan.answer.complete(toThoseWaiting);
+        Wanted wanted = byTicket.remove(ticket);
+        if (wanted == null) return;
+        copies.remove(wanted);
+        answerWaiting(wanted, toThoseWaiting);
+    }
+
+    private void answerWaiting(Wanted wanted, Reply lent) {
+        List<Reader> readers = waiting.remove(wanted);
+        if (readers != null) readers.forEach(reader -> reader.answer(lent));
     }
 
     private static boolean large(Reply reply) {

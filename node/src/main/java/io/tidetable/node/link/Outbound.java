@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class Outbound implements Redialler.Owner {
     private static final long TICK_MILLIS = 100;
     private static final long SILENCE_MILLIS = Inbound.ACK_MILLIS + 200;
+    /** Where TCP sees no loss, the peer is probably just busy, and a handshake from every node would make it busier. */
+    private static final long LOSSLESS_SILENCE_MILLIS = 2_000;
     /** The protocol gives up on a stalled peer long before this many messages wait. */
     private static final int MAX_QUEUED = 1 << 20;
 
@@ -143,8 +145,13 @@ final class Outbound implements Redialler.Owner {
         if (closed || !isWaiting()) return;
         stalledMillis += TICK_MILLIS;
         silentMillis += TICK_MILLIS;
-        if (silentMillis >= SILENCE_MILLIS) redialler.start();
+        if (seemsBroken()) redialler.start();
         tickLater();
+    }
+
+    private boolean seemsBroken() {
+        if (silentMillis < SILENCE_MILLIS) return false;
+        return silentMillis >= LOSSLESS_SILENCE_MILLIS || channel == null || !Transport.seesNoLoss(channel);
     }
 
     private boolean isWaiting() {

@@ -25,7 +25,7 @@ final class Redialler implements Dial.Listener {
     private static final long FIRST_PAUSE_MILLIS = 5;
     private static final long PAUSE_MILLIS = 200;
     /** A busy node gets this many pauses to answer, so that more handshakes do not make it busier. */
-    private static final int PAUSES_ONCE_ACCEPTED = 4;
+    private static final int PAUSES_ONCE_ACCEPTED = 10;
 
     private final EventLoop loop;
     private final Dial.Route route;

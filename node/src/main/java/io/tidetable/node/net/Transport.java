@@ -1,6 +1,7 @@
 package io.tidetable.node.net;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -33,6 +34,16 @@ public final class Transport {
 
     public static Class<? extends ServerChannel> serverSocket() {
         return SOCKETS.server();
+    }
+
+    /** Whether the connection is open and TCP is not backing off; false on a platform that does not say. */
+    public static boolean seesNoLoss(Channel channel) {
+        try {
+            return channel instanceof EpollSocketChannel socket
+                    && socket.tcpInfo().backoff() == 0;
+        } catch (ChannelException closed) {
+            return false;
+        }
     }
 
     /** Closes the loops' connections, and waits a little for their threads to end. */

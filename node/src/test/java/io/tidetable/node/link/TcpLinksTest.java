@@ -24,6 +24,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +99,23 @@ class TcpLinksTest {
         assertThat(take(receiver).epoch()).isEqualTo(1);
         await().until(() -> sender.links.stalledNanos(receiver.self) == 0);
         assertThat(receiver.received).isEmpty();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aPeerWhoseMachineTakesAllBytesIsDialledAgainOnlyAfterTwoSeconds() throws Exception {
+        Station sender = station(new Station.Setup());
+        Station receiver = station(new Station.Setup());
+        FaultyProxy proxy = inFrontOf(receiver);
+        sender.links.send(receiver.self, Lane.PROMPT, message(Lane.PROMPT, 0, 10));
+        take(receiver);
+        int before = proxy.connections();
+
+        proxy.silence();
+        sender.links.send(receiver.self, Lane.PROMPT, message(Lane.PROMPT, 1, 10));
+        await().until(() -> proxy.connections() > before);
+
+        assertThat(sender.links.stalledNanos(receiver.self)).isGreaterThanOrEqualTo(TimeUnit.SECONDS.toNanos(2));
     }
 
     @Test
