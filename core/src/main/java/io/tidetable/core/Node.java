@@ -111,6 +111,12 @@ public final class Node {
         else member.frontDoor().handle(request, caller);
     }
 
+    /** Says which reads this thread will hand to {@link #handle} next. Any thread. */
+    public void expect(List<Request.Read> reads) {
+        Roles member = roles;
+        if (member != null) member.reads().prefetch(reads);
+    }
+
     private String notJoined() {
         String problem = context.ports().controlLog().problem();
         return "this node has not joined the cluster yet" + (problem.isEmpty() ? "" : ": " + problem);

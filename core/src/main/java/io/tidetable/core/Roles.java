@@ -205,6 +205,10 @@ final class Roles {
         }
     }
 
+    Reads reads() {
+        return reads;
+    }
+
     FrontDoor frontDoor() {
         return frontDoor;
     }

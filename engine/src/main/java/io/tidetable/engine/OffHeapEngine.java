@@ -11,6 +11,7 @@ import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Planner;
 import io.tidetable.engine.run.CompiledProgram;
 import io.tidetable.engine.run.Watchdog;
+import io.tidetable.engine.table.ReadAhead;
 import io.tidetable.engine.table.Store;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
@@ -56,6 +57,11 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     @Override
     public Rows create(int partition) {
         return store.create(partition);
+    }
+
+    @Override
+    public void prefetch(List<Lookup> lookups) {
+        ReadAhead.fetch(lookups);
     }
 
     @Override

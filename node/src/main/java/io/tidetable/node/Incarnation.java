@@ -19,6 +19,7 @@ import io.tidetable.storage.Storage;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;
@@ -74,7 +75,7 @@ final class Incarnation implements AutoCloseable {
                 around.trust,
                 new TcpLinks.Threads(host, host.loop(), threads.network()),
                 (from, envelope) -> node.join().receive(from, envelope));
-        clients = new ClientPort(around.policy, host.loop(), this::handle);
+        clients = new ClientPort(around.policy, host.loop(), this::handle, this::expect);
         Ports ports = new Ports(
                 host,
                 workers,
@@ -132,6 +133,10 @@ final class Incarnation implements AutoCloseable {
         } catch (RuntimeException | Error e) {
             host.fail(e);
         }
+    }
+
+    private void expect(List<Request.Read> reads) {
+        if (!host.ending().isDone()) node.join().expect(reads);
     }
 
     /** As {@link HomeNode.Reads}, on any thread. */

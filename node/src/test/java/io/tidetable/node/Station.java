@@ -85,7 +85,8 @@ public final class Station implements AutoCloseable {
         clients = new ClientPort(
                 new ClientPolicy(setup.accounts, setup.tls, setup.limits, new RequestMeters(meters)),
                 host.loop(),
-                setup.node);
+                setup.node,
+_ -> {});
         doorway.leadTo(Optional.of(new Doorway.Rooms(clients, links)));
     }
 

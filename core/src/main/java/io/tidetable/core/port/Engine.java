@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows and user code. One engine serves one incarnation. */
 public interface Engine {
+    /** A row that is about to be read, by the hash of its key. */
+    record Lookup(Rows rows, int table, long hash) {}
+
     /**
      * Loads a job and gives the catalog with its additions, as the next version. Any thread.
      *
@@ -19,6 +22,9 @@ public interface Engine {
 
     /** An empty partition, which costs next to nothing until it has rows. Any thread. */
     Rows create(int partition);
+
+    /** Brings rows into this processor's cache, all at once, which costs far less than one by one. Any thread. */
+    void prefetch(List<Lookup> lookups);
 
     /** Off-heap bytes in use. Any thread. */
     long memoryBytes();

@@ -5,6 +5,7 @@ import io.tidetable.core.history.Replicas;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.CommittedEpoch;
@@ -96,6 +97,23 @@ public final class Reads {
         View now = view;
         return IntStream.range(0, now.served().length)
                 .allMatch(p -> now.ownerOf()[p] >= 0 && (now.ownerOf()[p] != now.self() || now.served()[p] != null));
+    }
+
+    /** Makes the reads that this thread is about to answer cheaper. It changes nothing, so they need not be valid. */
+    public void prefetch(List<Request.Read> requests) {
+        View.@Nullable Served[] byPartition = view.served();
+        long[] hashes = new long[requests.size()];
+        for (int i = 0; i < hashes.length; i++) {
+            byte[] key = requests.get(i).key();
+            hashes[i] = Partitioning.hash(key, 0, key.length);
+        }
+        List<Engine.Lookup> lookups = new ArrayList<>(hashes.length);
+        for (int i = 0; i < hashes.length; i++) {
+            View.Served here = byPartition[Partitioning.ofHash(hashes[i], byPartition.length)];
+            int table = requests.get(i).table();
+            if (here != null && table > 0) lookups.add(new Engine.Lookup(here.rows(), table, hashes[i]));
+        }
+        context.ports().engine().prefetch(lookups);
     }
 
     /** Any thread. */

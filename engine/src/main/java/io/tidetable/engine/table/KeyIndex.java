@@ -93,13 +93,6 @@ final class KeyIndex {
         }
     }
 
-    /** Fetches what a look-up will need, with as few misses in a row as can be. The caller must make some use of the result. */
-    long warm(int hash) {
-        long sum = Memory.getByte(homeSlot(hash)) + heap.loadPlaces();
-        int head = guess(hash);
-        return head == 0 ? sum : sum + Warmer.loadLines(heap.address(head), heap.capacity(head));
-    }
-
     /** Adds the entries of all keys with that hash. */
     void entriesOf(int hash, Longs entries) {
         Segment segment = segmentOf(hash);

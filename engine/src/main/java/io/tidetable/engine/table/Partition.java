@@ -18,7 +18,7 @@ public final class Partition implements Rows {
     final Store store;
 
     private final int number;
-    private final Gate gate = new Gate(this::freeAll);
+    final Gate gate = new Gate(this::freeAll);
     private volatile VersionedTable[] tables = NO_TABLES;
 
     /** Theirs, so that a point read need not fetch the table. */
@@ -42,15 +42,11 @@ public final class Partition implements Rows {
     @Override
     public byte @Nullable [] read(int table, byte[] key, long epoch, long timeMillis) {
         int hash = (int) Partitioning.hash(key, 0, key.length);
-        KeyIndex[] known = indexes;
-        KeyIndex index = table < known.length ? known[table] : null;
+        KeyIndex index = index(table);
         Scratch scratch = Scratch.emptied();
-        // A reader's caches are cold. These loads overlap, where behind the gate's fence they would come one by one.
-        scratch.sink += retention.oldest() + (index == null ? 0 : index.size());
         long copy = scratch.out.fill(key, 0, key.length);
         return readAt(epoch, () -> {
             if (index == null) return null;
-            scratch.sink += index.warm(hash);
             long row = Chains.steadyAsOf(index.heap, index.find(hash, copy, key.length), epoch, scratch.row);
             if (row == 0 || !Version.isLive(row, Version.form(row), timeMillis)) return null;
             return store.layout(table).pack(row, scratch.packed).toArray();
@@ -158,6 +154,17 @@ public final class Partition implements Rows {
         } finally {
             gate.leave(ticket);
         }
+    }
+
+    @Nullable
+    KeyIndex index(int table) {
+        KeyIndex[] known = indexes;
+        return table < known.length ? known[table] : null;
+    }
+
+    /** Brings what {@link #readAt} looks at into the cache. The caller must make some use of the result. */
+    long loadGuards() {
+        return retention.oldest() + (gate.earlierReadersLeft() ? 1 : 0);
     }
 
     int tableCount() {

@@ -2,6 +2,7 @@ package io.tidetable.engine.table;
 
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
+import io.tidetable.engine.memory.Warmer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -86,6 +87,12 @@ final class RowHeap {
     long loadPlaces() {
         long[] known = places;
         return known[known.length / 4] + known[known.length / 2] + known[known.length - 1];
+    }
+
+    /** Brings the start of a slot into the cache. The caller must make some use of the result. */
+    long load(int reference) {
+        long place = place(reference);
+        return Warmer.loadLines(address(place, reference), capacityIn(place));
     }
 
     static int capacityIn(long place) {

@@ -10,6 +10,8 @@ import io.tidetable.node.net.SparseLog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Request;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -23,11 +25,17 @@ public final class ClientPort implements AutoCloseable {
     private final BiConsumer<Request, Caller> node;
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final Map<EventLoop, Mailbox> mailboxes = new ConcurrentHashMap<>();
+    private final Map<EventLoop, ReadBatch> readBatches = new ConcurrentHashMap<>();
+    private final Consumer<List<Request.Read>> readsAhead;
     private final Budget requestBudget;
     private final Budget replyBudget;
 
-    /** @param protocol the loop from which most late replies come */
-    public ClientPort(ClientPolicy policy, EventLoop protocol, BiConsumer<Request, Caller> node) {
+    /**
+     * @param protocol the loop from which most late replies come
+     * @param readsAhead told which reads the node will get next, on the same thread
+     */
+    public ClientPort(ClientPolicy policy, EventLoop protocol, BiConsumer<Request, Caller> node, Consumer<List<Request.Read>> readsAhead) {
+        this.readsAhead = readsAhead;
         this.policy = policy;
         this.protocol = protocol;
         this.node = node;
@@ -72,6 +80,10 @@ public final class ClientPort implements AutoCloseable {
 
     Mailbox mailbox(EventLoop loop) {
         return mailboxes.computeIfAbsent(loop, _ -> new Mailbox(loop, protocol));
+    }
+
+    ReadBatch readBatch(EventLoop loop) {
+        return readBatches.computeIfAbsent(loop, _ -> new ReadBatch(loop, readsAhead));
     }
 
     Budget replyBudget() {

@@ -8,10 +8,14 @@ import io.tidetable.core.port.Caller;
 import io.tidetable.gateway.access.Account;
 import io.tidetable.gateway.access.Right;
 import io.tidetable.node.net.SparseLog;
+import io.tidetable.node.net.Transport;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.IOException;
+import io.tidetable.wire.Limits;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +35,8 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private final Channel channel;
     private final ClientPort port;
     private final Mailbox mailbox;
+    private final ReadBatch readBatch;
+    private final Queue<Request.Read> waitingReads = new ArrayDeque<>();
     private final ReplyWriter replies;
     private final Function<Request.Hello, Greeting> greeter;
     private final Map<Long, Open> open = new HashMap<>();
@@ -47,6 +53,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         this.port = port;
         this.greeter = greeter;
         mailbox = port.mailbox(channel.eventLoop());
+        readBatch = port.readBatch(channel.eventLoop());
         replies = new ReplyWriter(channel, port.replyBudget());
     }
 
@@ -82,7 +89,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         Account caller = account;
         if (caller == null) greet(request);
         else if (request instanceof Request.Hello) refuse(request.id(), Refusal.INVALID, "hello was said already");
-        else if (isAllowed(caller, request)) handle(request);
+        else if (isAllowed(caller, request)) take(request);
     }
 
     @Override
@@ -95,7 +102,17 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        flush();
+        if (waitingReads.isEmpty()) flush();
+    }
+
+    /** In a task, since this may be called while a reply is written. */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (!channel.isWritable()) return;
+        Transport.submit(channel.eventLoop(), () -> {
+            answerReads();
+            flush();
+        });
     }
 
     @Override
@@ -116,6 +133,11 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         if (request != null) answer(reply, request.timer, request.arrivedNanos);
         else write(reply); // the client gave two requests one id
         inFlight--;
+    }
+
+    /** Those that a client leaves no room for wait until it has read its replies. */
+    void answerReads() {
+        while (!waitingReads.isEmpty() && channel.isWritable()) handle(waitingReads.remove());
     }
 
     void flush() {
@@ -148,6 +170,16 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
             refuse(request.id(), Refusal.UNAUTHENTICATED, "admin calls need credentials, on loopback too");
         else refuse(request.id(), Refusal.FORBIDDEN, caller.lacks(right));
         return false;
+    }
+
+    private void take(Request request) {
+        if (request instanceof Request.Read read && read.key().length <= Limits.KEY_BYTES) {
+            waitingReads.add(read);
+            readBatch.add(this, read);
+        } else {
+            answerReads();
+            handle(request);
+        }
     }
 
     private void handle(Request request) {

@@ -47,6 +47,11 @@ final class SteadyEngine implements Engine {
     }
 
     @Override
+    public void prefetch(List<Lookup> lookups) {
+        real.prefetch(lookups);
+    }
+
+    @Override
     public long memoryBytes() {
         return real.memoryBytes() + otherMemoryBytes.getAsLong();
     }
