@@ -3,6 +3,7 @@ package io.tidetable.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.api.Job;
+import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
@@ -149,7 +150,9 @@ final class Rig implements AutoCloseable {
     List<Object> read(String table, String key, long epoch) {
         int number = catalog.tableIndex(table);
         byte[] bytes = Packing.utf8(key);
-        byte[] row = rows[Partitioning.of(number, bytes, rows.length)].read(number, bytes, epoch, time(epoch));
+        Rows partition = rows[Partitioning.of(number, bytes, rows.length)];
+        engine.prefetch(List.of(new Engine.Lookup(partition, number, Partitioning.hash(bytes, 0, bytes.length))));
+        byte[] row = partition.read(number, bytes, epoch, time(epoch));
         return row == null ? null : Packing.unpack(catalog.tables().get(number).fields(), row);
     }
 

@@ -20,10 +20,12 @@ import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** A node's real port, links and threads, with the test in the protocol's place. */
 public final class Station implements AutoCloseable {
@@ -36,6 +38,7 @@ public final class Station implements AutoCloseable {
         public Accounts accounts = Accounts.openOnLoopback();
         public ClientLimits limits = ClientLimits.DEFAULTS;
         public BiConsumer<Request, Caller> node = (request, caller) -> caller.reply(new Reply.Done(request.id()));
+        public Consumer<List<Request.Read>> readsAhead = _ -> {};
     }
 
     public final BlockingQueue<Received> received = new LinkedBlockingQueue<>();
@@ -86,7 +89,7 @@ public final class Station implements AutoCloseable {
                 new ClientPolicy(setup.accounts, setup.tls, setup.limits, new RequestMeters(meters)),
                 host.loop(),
                 setup.node,
-_ -> {});
+                setup.readsAhead);
         doorway.leadTo(Optional.of(new Doorway.Rooms(clients, links)));
     }
 

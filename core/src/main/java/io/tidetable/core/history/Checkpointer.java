@@ -65,6 +65,8 @@ public final class Checkpointer {
     /** When epochs were last seen to be on time, with no recovery under way. */
     private long calmNanos;
 
+    private long noneDueAt = -1;
+    private long noneDueNanos;
     private long written;
     private long writtenBytes;
 
@@ -112,9 +114,15 @@ public final class Checkpointer {
 
     public void startDue() {
         if (calm()) calmNanos = context.now();
+        // Between decisions, only the passing of time makes one due.
+        if (state.version() == noneDueAt && context.now() - noneDueNanos < state.intervalNanos()) return;
         while (jobs.values().stream().filter(job -> !job.written).count() < MOST_WRITING) {
             Optional<Replica> due = mostDue();
-            if (due.isEmpty()) return;
+            if (due.isEmpty()) {
+                noneDueAt = calm() && state.acceptedEpoch() <= state.committed() ? state.version() : -1;
+                noneDueNanos = context.now();
+                return;
+            }
             start(due.get());
         }
     }

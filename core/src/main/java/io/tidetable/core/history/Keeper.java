@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps lineage and checkpoints on this node's disk, for itself and for others, and asks others to do the same. */
 public final class Keeper {
@@ -34,6 +35,7 @@ public final class Keeper {
     private final DiskWatch checkpointDisk;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final Checkpoints[] cleanedFor;
+    private final @Nullable Placement[] cleanedIn;
     private final BitSet emptied = new BitSet();
     private long nextTicket;
     private int audited;
@@ -45,6 +47,7 @@ public final class Keeper {
         lineageDisk = new DiskWatch(context);
         checkpointDisk = new DiskWatch(context);
         cleanedFor = new Checkpoints[state.partitions()];
+        cleanedIn = new Placement[state.partitions()];
     }
 
     /** Sends each piece to its partition's trio. It calls back once all are synced, and never if a member is lost first. */
@@ -109,7 +112,7 @@ public final class Keeper {
     public void receive(Peer from, ToKeeper message) {
         switch (message) {
             case ToKeeper.Store(long ticket, List<Piece> pieces) -> {
-                pieces.forEach(piece -> emptied.clear(piece.id().partition()));
+                pieces.forEach(piece -> noLongerEmpty(piece.id().partition()));
                 DiskWatch disk = pieces.getFirst().id().kind() == PieceId.Kind.LINEAGE ? lineageDisk : checkpointDisk;
                 store.put(pieces, disk.watching(() -> {
                     pieces.forEach(piece -> stored(piece.id()));
@@ -130,9 +133,16 @@ public final class Keeper {
     /** A deposed owner's piece may arrive after the last cleaning that its partition will ever have. */
     private void stored(PieceId id) {
         int partition = id.partition();
-        emptied.clear(partition);
+        noLongerEmpty(partition);
+        // The end of that epoch is a decision, after which all partitions are cleaned.
+        if (id.kind() == PieceId.Kind.LINEAGE && id.to() == state.nextEpoch()) return;
         if (state.checkpoints(partition).cover(id)) store.drop(partition, id::equals);
         clean(partition);
+    }
+
+    private void noLongerEmpty(int partition) {
+        if (emptied.get(partition)) cleanedIn[partition] = null;
+        emptied.clear(partition);
     }
 
     List<History.Copy> own(int partition) {
@@ -186,10 +196,13 @@ public final class Keeper {
     }
 
     /** R14: drops what recorded checkpoints cover. A replaced heir keeps the rest until the new trio is whole. */
+    @SuppressWarnings("ReferenceEquality") // Spares each decision a cache miss for every partition.
     private void clean(int partition) {
         if (emptied.get(partition)) return;
         Placement placement = state.placement(partition);
         Checkpoints recorded = state.checkpoints(partition);
+        if (placement == cleanedIn[partition] && recorded == cleanedFor[partition]) return;
+        cleanedIn[partition] = placement;
         if (placement.activated()
                 && placement.fullyCopied()
                 && !placement.whole().contains(context.self().name())) {

@@ -36,6 +36,8 @@ public final class Replicas {
     private final Programs programs;
     private final Runnable changed;
     private final @Nullable Replica[] replicas;
+    private final @Nullable Placement[] reconciledIn;
+    private final List<Replica> unserved = new ArrayList<>();
     private final Deque<Replica> waiting = new ArrayDeque<>();
     private final LoadReport report = new LoadReport();
     private final List<Rows> departed = new ArrayList<>();
@@ -52,17 +54,30 @@ public final class Replicas {
         this.programs = programs;
         this.changed = changed;
         replicas = new Replica[state.partitions()];
+        reconciledIn = new Placement[state.partitions()];
     }
 
     public void reconcile() {
         boolean servingChanged = false;
+        unserved.clear();
         for (int partition = 0; partition < replicas.length; partition++) {
+            if (unchanged(partition)) continue;
+            reconciledIn[partition] = state.placement(partition);
             Replica before = serving(partition);
             reconcile(partition);
             servingChanged |= !Objects.equals(before, serving(partition));
+            Replica after = replicas[partition];
+            if (after != null && !after.serving) unserved.add(after);
         }
         if (servingChanged) serving = all().filter(replica -> replica.serving).toList();
         startLoads();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Spares each decision some cache misses for every partition.
+    private boolean unchanged(int partition) {
+        Replica replica = replicas[partition];
+        return reconciledIn[partition] == state.placement(partition)
+                && (replica == null || (replica.serving && replica.head == state.head(partition)));
     }
 
     private void reconcile(int partition) {
@@ -194,13 +209,15 @@ public final class Replicas {
     /** The partitions of others that this node follows closely enough to take over. */
     public List<Integer> warm() {
         long lately = state.recent(3).getFirst().epoch();
-        return all().filter(r -> !r.serving && !r.diverged && r.head >= Math.min(lately, state.head(r.partition())))
+        return unserved.stream()
+                .filter(r -> !r.diverged && r.head >= Math.min(lately, state.head(r.partition())))
                 .map(Replica::partition)
                 .toList();
     }
 
     public List<String> problems() {
-        return all().map(replica -> replica.problem)
+        return unserved.stream()
+                .map(replica -> replica.problem)
                 .filter(problem -> !problem.isEmpty())
                 .limit(8)
                 .toList();

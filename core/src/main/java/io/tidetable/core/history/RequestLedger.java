@@ -41,6 +41,10 @@ public final class RequestLedger {
     private static final int PAGE_EPOCHS = Limits.REQUEST_ID_EPOCHS / 3;
 
     private final List<Page> pages = new ArrayList<>(0);
+    // These let the usual look-up and commit leave all pages alone but the last.
+    private @Nullable Page newest;
+    private long expiresBeforeNewest = -1;
+    private long earliestExpiry = Long.MAX_VALUE;
 
     public static long bodyHash(byte[] body) {
         return Partitioning.hash(body, 0, body.length);
@@ -63,17 +67,20 @@ public final class RequestLedger {
     }
 
     private void add(long[] source, int at) {
-        Page page = pages.isEmpty() ? null : pages.getLast();
-        if (page == null || page.count == PAGE_ENTRIES || source[at + STAMP] >= page.entries[STAMP] + PAGE_EPOCHS) {
-            page = new Page();
+        Page page = newest;
+        if (page == null || page.count == PAGE_ENTRIES || source[at + STAMP] >= page.firstStamp + PAGE_EPOCHS) {
+            if (page != null) expiresBeforeNewest = Math.max(expiresBeforeNewest, page.expires);
+            newest = page = new Page(source[at + STAMP]);
             pages.add(page);
+            earliestExpiry = Math.min(earliestExpiry, source[at + EXPIRES]);
         }
         page.add(source, at);
     }
 
     /** @param leastExpiry the id cannot have been logged with an earlier expiry, so older pages are passed over */
     public @Nullable Answer find(long high, long low, long leastExpiry) {
-        for (Page page : pages) {
+        if (newest == null) return null;
+        for (Page page : expiresBeforeNewest < leastExpiry ? List.of(newest) : pages) {
             int at = page.expires < leastExpiry ? -1 : page.find(high, low);
             if (at >= 0)
                 return new Answer(page.entries[at + BODY], page.entries[at + STAMP], page.entries[at + POSITION]);
@@ -81,8 +88,17 @@ public final class RequestLedger {
         return null;
     }
 
+    /** Brings what {@link #find} looks at first into the cache. The caller must make some use of the result. */
+    public long load(long high, long low) {
+        return newest == null ? 0 : newest.index[newest.home(high, low)];
+    }
+
     public void expire(long committed) {
+        if (earliestExpiry >= committed) return;
         pages.removeIf(page -> page.expires < committed);
+        earliestExpiry = Long.MAX_VALUE;
+        for (Page page : pages) earliestExpiry = Math.min(earliestExpiry, page.expires);
+        newest = pages.isEmpty() ? null : pages.getLast();
     }
 
     List<Slice> slices() {
@@ -102,6 +118,11 @@ public final class RequestLedger {
 
         int count;
         long expires;
+        final long firstStamp;
+
+        Page(long firstStamp) {
+            this.firstStamp = firstStamp;
+        }
 
         void add(long[] source, int at) {
             if (count * WIDTH == entries.length) {

@@ -1,6 +1,8 @@
 package io.tidetable.core.log;
 
 import io.tidetable.core.member.Context;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -14,19 +16,19 @@ final class UpdateInbox {
     /** A flood must not keep the protocol thread from its other work. */
     private static final int MOST_PER_ROUND = 2048;
 
-    /** Fewer are a few callers that each wait for their answer, and get rounds of half the length. */
+    /** Fewer in a whole round are a few callers that each wait for their answer, and get rounds of half the length. */
     private static final int BUSY_ROUND = 12;
 
     private final Context context;
-    private final Consumer<Updates.Checked> taker;
-    private final Runnable endOfRound;
+    private final Consumer<List<Updates.Checked>> taker;
     private final Queue<Updates.Checked> queue = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean roundDue = new AtomicBoolean();
 
-    UpdateInbox(Context context, Consumer<Updates.Checked> taker, Runnable endOfRound) {
+    private boolean halved;
+
+    UpdateInbox(Context context, Consumer<List<Updates.Checked>> taker) {
         this.context = context;
         this.taker = taker;
-        this.endOfRound = endOfRound;
     }
 
     /** Any thread. */
@@ -44,7 +46,8 @@ final class UpdateInbox {
         int count = drain();
         if (count > 1) {
             long linger = context.tuning().updateLinger().toNanos();
-            context.host().after(untilNextRound(count >= BUSY_ROUND ? linger : linger / 2), this::round);
+            halved = count < (halved ? BUSY_ROUND / 2 : BUSY_ROUND);
+            context.host().after(untilNextRound(halved ? linger / 2 : linger), this::round);
             return;
         }
         roundDue.set(false);
@@ -57,11 +60,11 @@ final class UpdateInbox {
     }
 
     private int drain() {
-        int count = 0;
-        for (Updates.Checked update; count < MOST_PER_ROUND && (update = queue.poll()) != null; count++)
-            taker.accept(update);
-        endOfRound.run();
-        return count;
+        List<Updates.Checked> round = new ArrayList<>();
+        for (Updates.Checked update; round.size() < MOST_PER_ROUND && (update = queue.poll()) != null; )
+            round.add(update);
+        taker.accept(round);
+        return round.size();
     }
 
     /** Takes what has arrived, and says whether more is left. */

@@ -40,6 +40,9 @@ public final class Updates {
     private long parkedBytes;
     private long lastCut;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the loads from being optimised away.
+    private long sink;
+
     public Updates(Context context, Lease lease, Replicas replicas, OwnedLogs logs, GroupCommit groupCommit) {
         this.context = context;
         this.state = context.state();
@@ -47,12 +50,34 @@ public final class Updates {
         this.replicas = replicas;
         this.logs = logs;
         this.groupCommit = groupCommit;
-        inbox = new UpdateInbox(context, this::take, groupCommit::flush);
+        inbox = new UpdateInbox(context, this::takeRound);
     }
 
     /** Any thread. */
     public void submit(Checked update) {
         inbox.add(update);
+    }
+
+    private void takeRound(List<Checked> round) {
+        prefetch(round);
+        round.forEach(this::take);
+        groupCommit.flush();
+    }
+
+    /** An update follows a dozen references that miss the cache. In short loops, those of different updates overlap. */
+    private void prefetch(List<Checked> round) {
+        long sum = 0;
+        for (Checked update : round) sum += update.request.body().length;
+        for (Checked update : round) {
+            OwnedLog log = logs.log(update.partition);
+            if (log != null) sum += log.outlets.length + log.trio.term() + (log.pending.isEmpty() ? 0 : 1);
+        }
+        for (Checked update : round) {
+            Replica replica = replicas.serving(update.partition);
+            if (replica != null)
+                sum += replica.ledger().load(update.request.requestHigh(), update.request.requestLow());
+        }
+        sink += sum;
     }
 
     private void take(Checked update) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.wire.Limits;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +35,25 @@ class RequestLedgerTest {
                 assertThat(found).isNull();
         }
         assertThat(ledger.find(9, 9, 0)).isNull();
+    }
+
+    @Test
+    void idsWithLongAndShortLivesAreAllFoundAsEpochsPass() {
+        RequestLedger ledger = new RequestLedger();
+        List<LogEntry> alive = new ArrayList<>();
+        SplittableRandom random = new SplittableRandom(1);
+        for (long epoch = 1; epoch < 8_000; epoch += 1 + random.nextInt(epoch % 500 < 20 ? 300 : 3)) {
+            long now = epoch;
+            long life = random.nextInt(200) == 0 ? Limits.CALLER_KEY_EPOCHS : Limits.REQUEST_ID_EPOCHS;
+            alive.add(new LogEntry(0, epoch, epoch, 7, epoch, epoch + life, "", new byte[] {1}));
+            ledger.add(RequestLedger.Applied.of(List.of(alive.getLast())));
+            ledger.expire(now);
+            alive.removeIf(entry -> entry.expires() < now);
+            for (LogEntry entry : alive)
+                assertThat(ledger.find(7, entry.requestLow(), entry.expires())).isEqualTo(answerOf(entry));
+        }
+        ledger.expire(10_000);
+        assertThat(ledger.slices()).isEmpty();
     }
 
     @Test

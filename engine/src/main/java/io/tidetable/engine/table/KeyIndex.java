@@ -3,7 +3,6 @@ package io.tidetable.engine.table;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
-import io.tidetable.engine.memory.Warmer;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.function.Consumer;

@@ -68,6 +68,22 @@ class ClientPortTest {
     }
 
     @Test
+    void readsAreAnnouncedBeforeTheyAreHandledAndKeepTheirOrder() throws IOException {
+        Set<Long> announced = new HashSet<>();
+        setup.readsAhead = reads -> reads.forEach(read -> announced.add(read.id()));
+        setup.node = (request, caller) ->
+                caller.reply(new Reply.AtEpoch(request.id(), announced.contains(request.id()) ? 1 : 0));
+        RawClient client = anonymous();
+        int count = 500;
+        for (int id = 1; id <= count; id++) client.send(read(id));
+        for (int id = 1; id <= count; id++) assertThat(client.receive()).isEqualTo(new Reply.AtEpoch(id, 1));
+
+        client.send(read(1));
+        client.send(new Request.Sync(2, 0));
+        assertThat(List.of(client.receive().id(), client.receive().id())).containsExactly(1L, 2L);
+    }
+
+    @Test
     void anAccountMayDoOnlyWhatItHasTheRightTo() throws IOException {
         Path file = folder.resolve("accounts");
         String reader = AccountsFile.add(file, "reader", Set.of(Right.READ));
