@@ -19,7 +19,8 @@ import java.util.concurrent.TimeUnit;
 
 /** A share's readers and moderators. Each has its own connections, and they share a few event loops. */
 final class Callers implements AutoCloseable {
-    private static final int TICK_MICROS = 1000;
+    private static final long TICK_NANOS = 1_000_000;
+    private static final long LEAD_NANOS = 20_000;
 
     private record Seat(Tidetable client, EventLoop loop) {}
 
@@ -67,17 +68,26 @@ final class Callers implements AutoCloseable {
 
     private static CompletableFuture<Void> pace(EventLoop loop, List<Caller> callers) {
         CompletableFuture<Void> done = new CompletableFuture<>();
+        tickLater(loop, callers, done);
+        return done;
+    }
+
+    /**
+     * Ticks come just before the whole milliseconds at which the client takes its calls, so a request does not wait for
+     * both. Missed ones are not made up for, since they would run ahead of the answers that wait on the sockets.
+     */
+    private static void tickLater(EventLoop loop, List<Caller> callers, CompletableFuture<Void> done) {
         Runnable tick = () -> {
             try {
                 callers.removeIf(Caller::tick);
                 if (callers.isEmpty()) done.complete(null);
+                else tickLater(loop, callers, done);
             } catch (RuntimeException e) {
                 done.completeExceptionally(e);
             }
         };
-        // A fixed rate would run missed ticks back to back, ahead of the answers that wait on the sockets.
-        Future<?> ticks = loop.scheduleWithFixedDelay(tick, 0, TICK_MICROS, TimeUnit.MICROSECONDS);
-        return done.whenComplete((nothing, failure) -> ticks.cancel(false));
+        var _ = loop.schedule(
+                tick, TICK_NANOS - Math.floorMod(System.nanoTime() + LEAD_NANOS, TICK_NANOS), TimeUnit.NANOSECONDS);
     }
 
     @Override

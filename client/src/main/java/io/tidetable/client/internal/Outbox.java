@@ -30,6 +30,9 @@ final class Outbox {
     /** For so many more steps, calls are held for just one, since some of them wait again at their node. */
     private int briefSteps;
 
+    /** Counted, not timed: a loop that is held up holds up the callers that share it, which is no pause of theirs. */
+    private int emptySteps;
+
     Outbox(EventLoop loop, Packets packets, Duration gather) {
         this.loop = loop;
         this.packets = packets;
@@ -55,6 +58,7 @@ final class Outbox {
         if (calls.isEmpty()) return;
         long now = System.nanoTime();
         drainedNanos = now;
+        emptySteps = 0;
         for (Call<?> call; (call = calls.poll()) != null; ) {
             if (call.waitsAtNode()) briefSteps = STEPS;
             call.attempt(now);
@@ -76,8 +80,9 @@ final class Outbox {
     }
 
     private void step() {
+        emptySteps++;
         try {
-            packets.hold(this::drain);
+            packets.hold(Math.floorDiv(System.nanoTime(), stepNanos), this::drain);
         } finally {
             endStep();
         }
@@ -85,7 +90,7 @@ final class Outbox {
 
     /** Also after an exception: nothing else takes the calls that wait for a step, or looks at their deadlines. */
     private void endStep() {
-        boolean ended = quiet(System.nanoTime());
+        boolean ended = emptySteps >= QUIET_STEPS;
         int most = briefSteps > 0 ? 1 : STEPS - 1;
         briefSteps = Math.max(0, briefSteps - 1);
         packets.sendHeldFor(ended ? 0 : most);

@@ -24,7 +24,7 @@ final class Packets {
 
         /** Counts a request, and says whether another is likely to follow within a gathering period. */
         boolean count(long step) {
-            if (step != atStep) perStep *= Math.pow(KEPT_PER_STEP, (double) (step - atStep));
+            if (step > atStep) perStep *= Math.pow(KEPT_PER_STEP, (double) (step - atStep));
             atStep = step;
             boolean companyLikely = perStep * STEPS >= 1;
             perStep += 1 - KEPT_PER_STEP;
@@ -69,9 +69,9 @@ final class Packets {
         });
     }
 
-    /** Starts a new step, and holds what the task writes to busy links. */
-    void hold(Runnable writes) {
-        step++;
+    /** Starts a step, and holds what the task writes to busy links. Steps are numbered by the clock, so a late one holds nothing longer. */
+    void hold(long number, Runnable writes) {
+        step = number;
         holding = true;
         try {
             writes.run();

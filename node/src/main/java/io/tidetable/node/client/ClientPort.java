@@ -1,5 +1,6 @@
 package io.tidetable.node.client;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
@@ -11,10 +12,10 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Request;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** One incarnation's client connections. Requests are handled on the loops that read them. */
 public final class ClientPort implements AutoCloseable {
@@ -34,7 +35,11 @@ public final class ClientPort implements AutoCloseable {
      * @param protocol the loop from which most late replies come
      * @param readsAhead told which reads the node will get next, on the same thread
      */
-    public ClientPort(ClientPolicy policy, EventLoop protocol, BiConsumer<Request, Caller> node, Consumer<List<Request.Read>> readsAhead) {
+    public ClientPort(
+            ClientPolicy policy,
+            EventLoop protocol,
+            BiConsumer<Request, Caller> node,
+            Consumer<List<Request.Read>> readsAhead) {
         this.readsAhead = readsAhead;
         this.policy = policy;
         this.protocol = protocol;
@@ -52,6 +57,8 @@ public final class ClientPort implements AutoCloseable {
         channels.add(channel);
         boolean room = channels.size() <= limits().connections();
         channel.config().setWriteBufferWaterMark(ReplyWriter.PAUSE);
+        // A buffer that shrinks to the usual packet is often filled, which costs another system call.
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 2048, 64 << 10));
         if (encrypted)
             channel.pipeline().addLast(policy.tls().orElseThrow().server().newHandler(channel.alloc()));
         ClientSession session = new ClientSession(channel, this, hello -> {
