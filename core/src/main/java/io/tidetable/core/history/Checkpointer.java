@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Checkpointer {
     private static final int MOST_WRITING = 4;
+    private static final double PATIENT_PRESSURE = 2;
     private static final double FULL_PACE_PRESSURE = 3;
     private static final double LEAST_PACE = 1.0 / 32;
     private static final double LEAST_REPAIR_PACE = 1.0 / 8;
@@ -57,8 +58,8 @@ public final class Checkpointer {
     private final Keeper keeper;
     private final Lease lease;
     private final Map<Integer, Job> jobs = new LinkedHashMap<>();
+    private final Pacer pacer;
     private long toldTakeover;
-    private long paceNanos;
     /** The replay debt, as a multiple of its limit. */
     private double pressure;
 
@@ -77,13 +78,14 @@ public final class Checkpointer {
         this.keeper = keeper;
         this.lease = lease;
         toldTakeover = state.takeovers();
-        paceNanos = context.now();
+        pacer = new Pacer(context);
         calmNanos = context.now();
     }
 
     /** Call before the replicas look at a new state, since an accepted replay moves a head. */
     public void reconcile() {
         jobs.values().removeIf(this::ended);
+        pacer.advance();
         if (toldTakeover == state.takeovers()) return;
         toldTakeover = state.takeovers();
         jobs.values().stream().filter(job -> job.written).forEach(this::tell);
@@ -114,6 +116,7 @@ public final class Checkpointer {
 
     public void startDue() {
         if (calm()) calmNanos = context.now();
+        pacer.advance();
         // Between decisions, only the passing of time makes one due.
         if (state.version() == noneDueAt && context.now() - noneDueNanos < state.intervalNanos()) return;
         while (jobs.values().stream().filter(job -> !job.written).count() < MOST_WRITING) {
@@ -210,16 +213,17 @@ public final class Checkpointer {
             Piece piece = next.orElseThrow(() -> new IllegalStateException("a pinned epoch was freed"));
             job.bytes += piece.bytes();
             writtenBytes += piece.bytes();
-            long now = context.now();
-            long sendAt = Math.max(paceNanos, now);
-            paceNanos = sendAt
-                    + (long) (1e9 * piece.bytes() / (pace * context.tuning().bulkBytesPerSecond()));
-            context.host().after(sendAt - now, () -> {
+            long nanos = (long) (1e9 * piece.bytes() / (pace * context.tuning().bulkBytesPerSecond()));
+            pacer.add(nanos, () -> waitsForEpoch(job), () -> {
                 if (current(job))
                     keeper.replicate(
                             List.of(piece), () -> stored(job, piece.id().last()));
             });
         });
+    }
+
+    private boolean waitsForEpoch(Job job) {
+        return job.replica.inEpoch && !job.urgent && pressure < PATIENT_PRESSURE && calm();
     }
 
     /**
