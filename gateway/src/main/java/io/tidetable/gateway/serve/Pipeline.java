@@ -9,6 +9,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,6 +130,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
     }
 
     private void run(ChannelHandlerContext context, Slot slot) {
+        boolean again = slot.answer != null;
         slot.answer = null;
         if (slot.charged > 0) budgets.largeReplies().giveBack(slot.charged);
         slot.charged = 0;
@@ -137,18 +139,18 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
             slot.answer = refuse(slot, Failure.Kind.BUSY.because("too many requests are in flight on this node"));
             return;
         }
-        turns.start(
-                slot.call.operation(),
-                () -> start(slot.call).handle((answer, error) -> {
-                    budgets.inFlight().giveBack(weight);
-                    Runnable finish = () -> {
-                        slot.answer = error == null ? admit(slot, answer) : refuse(slot, error);
-                        advance(context);
-                    };
-                    if (context.executor().inEventLoop()) finish.run();
-                    else context.executor().execute(finish);
-                    return slot;
-                }));
+        Supplier<CompletableFuture<?>> call = () -> start(slot.call).handle((answer, error) -> {
+            budgets.inFlight().giveBack(weight);
+            Runnable finish = () -> {
+                slot.answer = error == null ? admit(slot, answer) : refuse(slot, error);
+                advance(context);
+            };
+            if (context.executor().inEventLoop()) finish.run();
+            else context.executor().execute(finish);
+            return slot;
+        });
+        if (again) turns.repeat(call);
+        else turns.start(slot.call.operation(), call);
     }
 
     private static CompletableFuture<Answer> start(Call call) {
@@ -195,7 +197,10 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
                         .addListener(_ -> budgets.largeReplies().giveBack(charged));
             wrote = true;
         }
-        if (wrote) turns.flush(context);
+        if (!wrote) return;
+        // Only an answer that is still to come is worth waiting for.
+        if (started.isEmpty()) context.flush();
+        else turns.flush(context);
     }
 
     private void write(ChannelHandlerContext context, Slot slot) {

@@ -58,6 +58,12 @@ final class Rounds implements Turns {
     }
 
     @Override
+    public void repeat(Supplier<CompletableFuture<?>> read) {
+        CompletableFuture<?> done = read.get();
+        if (turning) awaited.add(done);
+    }
+
+    @Override
     public void flush(ChannelHandlerContext connection) {
         if (turning) unflushed.add(connection);
         else connection.flush();

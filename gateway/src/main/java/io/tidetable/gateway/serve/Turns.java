@@ -9,5 +9,8 @@ interface Turns {
     /** @param call starts the call, and gives what completes with it */
     void start(Operation operation, Supplier<CompletableFuture<?>> call);
 
+    /** Starts a read that has had its turn already, and holds up those behind it. */
+    void repeat(Supplier<CompletableFuture<?>> read);
+
     void flush(ChannelHandlerContext connection);
 }

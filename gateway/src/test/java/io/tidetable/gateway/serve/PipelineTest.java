@@ -54,6 +54,11 @@ class PipelineTest {
         }
 
         @Override
+        public void repeat(Supplier<CompletableFuture<?>> read) {
+            var _ = read.get();
+        }
+
+        @Override
         public void flush(ChannelHandlerContext connection) {
             connection.flush();
         }

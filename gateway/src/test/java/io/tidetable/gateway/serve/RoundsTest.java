@@ -62,6 +62,15 @@ class RoundsTest {
         expect("held", "later", "flush");
     }
 
+    @Test
+    void aRepeatedReadDoesNotWaitForAnotherRound() throws InterruptedException {
+        loop.execute(() -> {
+            read("held");
+            rounds.repeat(() -> CompletableFuture.completedFuture(seen.add("repeated")));
+        });
+        expect("repeated", "held", "flush");
+    }
+
     private void read(String name) {
         rounds.start(Operation.READ, () -> {
             seen.add(name);
