@@ -42,7 +42,7 @@ public record Tuning(
             Duration.ofMillis(1500),
             Duration.ofSeconds(3),
             Duration.ofMillis(6),
-            1 << 20,
+            2 << 20,
             48L << 20,
             128L << 20,
             64L << 20,

@@ -72,6 +72,11 @@ final class Backlog {
         return true;
     }
 
+    /** Whether enough has gathered to pay for a block to every owner. */
+    boolean worthRouting() {
+        return !unrouted.isEmpty() && unrouted.getFirst().bytes >= rangeBytes / 4;
+    }
+
     /** The next attempt to route: a full one, or any if {@code all}. */
     @Nullable
     Attempt seal(boolean all) {

@@ -36,6 +36,9 @@ public final class Intake {
     /** How long the answer to a tick waits for read tasks. Later ones go into the next epoch. */
     private static final Duration ROUTING_GRACE = Duration.ofMillis(60);
 
+    /** The point of the interval at which busy streams are routed ahead of the tick. */
+    private static final double ROUTING_AHEAD = 0.8;
+
     private static final int MOST_BATCHES = 50_000;
     private static final String SIDELINED = "this node is sidelined, and takes no input";
 
@@ -204,6 +207,7 @@ public final class Intake {
         this.tick = tick;
         streams.values().forEach(stream -> route(stream, true));
         sealedByTick = nextAttempt;
+        context.host().after((long) (state.intervalNanos() * ROUTING_AHEAD), this::routeAhead);
         reportIfRouted();
         if (this.tick == null) return;
         context.host().after(ROUTING_GRACE.toNanos(), () -> {
@@ -213,6 +217,11 @@ public final class Intake {
         context.host().after(state.intervalNanos() / 2, () -> {
             if (tick.equals(this.tick)) report(tick);
         });
+    }
+
+    /** The last epoch has mostly ended by now, and the next must wait for whatever is left to route at its tick. */
+    private void routeAhead() {
+        streams.values().stream().filter(Backlog::worthRouting).forEach(stream -> route(stream, true));
     }
 
     private void reportIfRouted() {

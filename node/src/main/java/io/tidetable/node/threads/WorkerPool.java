@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While they keep up, only a few of them work. Some cores then stay free of workers, and Linux moves one there when a
  * busy thread takes its own; with every core taken it can wait for 100 ms, and hold up the epoch or a pause of the JVM.
- * The spare ones join when work has waited long.
+ * The spare ones join when work has waited long. They are never in the idle class, since a stale read is worse than a slow one.
  *
  * <p>A thread without privileges cannot raise its priority again, so there is a crew for each priority from the chosen one
  * up, and each takes the work while those below it starve. The idle class is for calm times, and gets no recovery.
@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerPool implements Workers {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final long WATCH_NANOS = PATIENCE_NANOS / 4;
+    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long WATCH_NANOS = PATIENCE_NANOS / 10;
 
     private record Task(Runnable work, long queuedNanos) {}
 
@@ -67,8 +67,10 @@ public final class WorkerPool implements Workers {
                     .name(first ? "worker-" : "relief-", threads.size() + 1)
                     .daemon();
             for (int i = 0; i < count; i++) {
-                Runnable turn = first && i >= steady ? this::awaitAsSpare : crew.permits::acquireUninterruptibly;
-                threads.add(builder.unstarted(() -> work(crew, turn)));
+                boolean spare = first && i >= steady;
+                Runnable turn = spare ? this::awaitAsSpare : crew.permits::acquireUninterruptibly;
+                WorkerPriority own = spare && level == WorkerPriority.IDLE ? WorkerPriority.LOW : level;
+                threads.add(builder.unstarted(() -> work(crew, own, turn)));
             }
         }
         threads.forEach(Thread::start);
@@ -155,9 +157,9 @@ public final class WorkerPool implements Workers {
         return CompletableFuture.runAsync(this::join, Thread::startVirtualThread);
     }
 
-    private void work(Crew crew, Runnable awaitTurn) {
+    private void work(Crew crew, WorkerPriority priority, Runnable awaitTurn) {
         try {
-            crew.priority.applyToThisThread();
+            priority.applyToThisThread();
             while (!stopped) {
                 awaitTurn.run();
                 Thread.interrupted(); // user code may have left the flag set
