@@ -75,7 +75,7 @@ final class Incarnation implements AutoCloseable {
                 around.trust,
                 new TcpLinks.Threads(host, host.loop(), threads.network()),
                 (from, envelope) -> node.join().receive(from, envelope));
-        clients = new ClientPort(around.policy, host.loop(), this::handle, this::expect);
+        clients = new ClientPort(around.policy, host.loop(), threads.clientPace(), this::handle, this::expect);
         Ports ports = new Ports(
                 host,
                 workers,

@@ -38,7 +38,12 @@ public record ServerConfig(
      * @param network the threads that serve clients, and as many again for the gateway and for bulk traffic between nodes
      */
     public record Threads(
-            int workers, int steadyWorkers, WorkerPriority workerPriority, int network, Duration gatewayRound) {}
+            int workers, int steadyWorkers, WorkerPriority workerPriority, int network, Duration gatewayRound) {
+        /** The client port's requests have been gathered once already, by a client or a gateway. */
+        Duration clientPace() {
+            return gatewayRound.dividedBy(3);
+        }
+    }
 
     /** What {@link NodeConfig} needs, apart from the incarnation. */
     public record Protocol(

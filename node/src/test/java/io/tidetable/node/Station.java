@@ -20,6 +20,7 @@ import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -88,6 +89,7 @@ public final class Station implements AutoCloseable {
         clients = new ClientPort(
                 new ClientPolicy(setup.accounts, setup.tls, setup.limits, new RequestMeters(meters)),
                 host.loop(),
+                Duration.ofMillis(1),
                 setup.node,
                 setup.readsAhead);
         doorway.leadTo(Optional.of(new Doorway.Rooms(clients, links)));

@@ -65,7 +65,8 @@ public final class SharedSettings {
             names = "--gateway-round",
             paramLabel = "TIME",
             converter = Units.TimeOrZero.class,
-            description = "How long a busy HTTP or Redis thread gathers requests; 0s for never. Default: 3ms.")
+            description =
+                    "How long a busy HTTP or Redis thread gathers requests, and a third of it for Java clients; 0s for never. Default: 3ms.")
     Duration gatewayRound = Duration.ofMillis(3);
 
     @Option(

@@ -3,11 +3,11 @@ package io.tidetable.gateway.serve;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides whether a gateway thread works in {@link Rounds}. They save most packets, but slow down callers that wait for
+ * Decides whether a network thread works in rounds. They save packets and wake-ups, but slow down callers that wait for
  * each answer before they ask again. Only trying tells which kind there are: about once a second it works the other way
  * for a moment, and it keeps to rounds only while they leave the rate of requests as it is.
  */
-final class Pacing {
+public final class Pacing {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final int WINDOWS_PER_TRIAL = 25;
     /** Below this many requests a second, a round would gather too few to pay for its wait. */
@@ -27,12 +27,12 @@ final class Pacing {
     private boolean chosen;
     private boolean trying;
 
-    Pacing(long now) {
+    public Pacing(long now) {
         windowStartNanos = now;
     }
 
     /** Counts a request, and says whether it is to wait for a round. */
-    boolean onRequest(long now) {
+    public boolean onRequest(long now) {
         if (now - windowStartNanos >= WINDOW_NANOS) {
             endWindow(requests * 1e9 / (double) (now - windowStartNanos));
             windowStartNanos = now;

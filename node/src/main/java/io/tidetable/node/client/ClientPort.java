@@ -3,6 +3,7 @@ package io.tidetable.node.client;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -11,6 +12,7 @@ import io.tidetable.node.net.SparseLog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Request;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +25,7 @@ public final class ClientPort implements AutoCloseable {
 
     private final ClientPolicy policy;
     private final EventLoop protocol;
+    private final Duration pace;
     private final BiConsumer<Request, Caller> node;
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final Map<EventLoop, Mailbox> mailboxes = new ConcurrentHashMap<>();
@@ -33,17 +36,20 @@ public final class ClientPort implements AutoCloseable {
 
     /**
      * @param protocol the loop from which most late replies come
+     * @param pace the time between two turns of a busy loop
      * @param readsAhead told which reads the node will get next, on the same thread
      */
     public ClientPort(
             ClientPolicy policy,
             EventLoop protocol,
+            Duration pace,
             BiConsumer<Request, Caller> node,
             Consumer<List<Request.Read>> readsAhead) {
-        this.readsAhead = readsAhead;
         this.policy = policy;
         this.protocol = protocol;
+        this.pace = pace;
         this.node = node;
+        this.readsAhead = readsAhead;
         requestBudget = new Budget(policy.limits().bufferBytes());
         replyBudget = new Budget(policy.limits().bufferBytes());
     }
@@ -90,7 +96,7 @@ public final class ClientPort implements AutoCloseable {
     }
 
     ReadBatch readBatch(EventLoop loop) {
-        return readBatches.computeIfAbsent(loop, _ -> new ReadBatch(loop, readsAhead));
+        return readBatches.computeIfAbsent(loop, _ -> new ReadBatch((SingleThreadEventLoop) loop, pace, readsAhead));
     }
 
     Budget replyBudget() {
