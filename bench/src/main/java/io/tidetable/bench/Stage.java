@@ -8,6 +8,7 @@ import io.tidetable.client.Row;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Status;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -40,6 +41,11 @@ public final class Stage {
 
     public double second() {
         return (double) (run.clock().millis() - run.plan().warmupSeconds() * 1000L) / 1000;
+    }
+
+    /** When the warm-up ended. */
+    public Instant began() {
+        return Instant.now().minusMillis(Math.round(1000 * second()));
     }
 
     /** How long the run is measured. */

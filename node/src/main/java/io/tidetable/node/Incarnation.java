@@ -98,7 +98,11 @@ final class Incarnation implements AutoCloseable {
         Storage storage;
         try {
             storage = Storage.open(
-                    around.config.folder().resolve("store"), around.config.diskIo(), host::execute, host::fail);
+                    around.config.folder().resolve("store"),
+                    around.config.diskIo(),
+                    host::execute,
+                    host::fail,
+                    around.config.threads().workerPriority().forReaders()::applyToThisThread);
         } catch (IOException | RuntimeException e) {
             host.close();
             throw e;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -42,14 +43,19 @@ public final class Storage implements Closeable {
         }
     }
 
-    /** Opens a real folder, with threads of its own that end at {@link #close}. */
-    public static Storage open(Path folder, DiskIo io, Executor protocol, Consumer<Throwable> failed)
+    /**
+     * Opens a real folder, with threads of its own that end at {@link #close}.
+     *
+     * @param readerStarts is run first on each thread that reads pieces
+     */
+    public static Storage open(
+            Path folder, DiskIo io, Executor protocol, Consumer<Throwable> failed, Runnable readerStarts)
             throws IOException {
         FileDisk disk = FileDisk.lock(folder, io);
-        ExecutorService journal = pool("journal", 1);
-        ExecutorService lineage = pool("lineage", 1);
-        ExecutorService checkpoints = pool("checkpoints", 1);
-        ExecutorService readers = pool("piece-reader", READERS);
+        ExecutorService journal = pool("journal", 1, () -> {});
+        ExecutorService lineage = pool("lineage", 1, () -> {});
+        ExecutorService checkpoints = pool("checkpoints", 1, () -> {});
+        ExecutorService readers = pool("piece-reader", READERS, readerStarts);
         var threads = new Threads(protocol, journal, lineage, checkpoints, readers, readers, failed);
         long seed = new SecureRandom().nextLong();
         return new Storage(disk, Sizes.DEFAULTS, threads, seed, List.of(journal, lineage, checkpoints, readers));
@@ -64,14 +70,18 @@ public final class Storage implements Closeable {
         return new Storage(disk, sizes, threads, seed, List.of());
     }
 
-    private static ExecutorService pool(String name, int threads) {
+    private static ExecutorService pool(String name, int threads, Runnable first) {
+        ThreadFactory named = Thread.ofPlatform().name(name + "-", 0).daemon().factory();
         var pool = new ThreadPoolExecutor(
                 threads,
                 threads,
                 IDLE_THREAD_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+                work -> named.newThread(() -> {
+                    first.run();
+                    work.run();
+                }),
                 new ThreadPoolExecutor.DiscardPolicy());
         pool.allowCoreThreadTimeOut(true);
         return pool;

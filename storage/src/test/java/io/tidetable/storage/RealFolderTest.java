@@ -33,9 +33,14 @@ class RealFolderTest {
     private final BlockingQueue<Runnable> protocol = new LinkedBlockingQueue<>();
 
     private Storage open(DiskIo io) throws IOException {
-        return Storage.open(folder.resolve("data/storage"), io, protocol::add, failure -> {
-            throw new AssertionError(failure);
-        });
+        return Storage.open(
+                folder.resolve("data/storage"),
+                io,
+                protocol::add,
+                failure -> {
+                    throw new AssertionError(failure);
+                },
+                () -> {});
     }
 
     private void await(BooleanSupplier condition) throws InterruptedException {

@@ -6,6 +6,7 @@ import io.tidetable.wire.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,9 +65,15 @@ final class Faults {
     static void awaitCopies(Stage stage, ScratchCluster scratch) throws IOException, InterruptedException {
         stage.awaitStatus("three copies", LIMIT, Faults::isWhole);
         stage.note("three copies exist again");
+        List<String> lines = new ArrayList<>();
         for (LocalNode node : scratch.cluster().nodes())
             for (String line : Files.readAllLines(node.log()))
-                if (RECOVERY_LOG.matcher(line).find()) stage.show(node.id() + ": " + line);
+                if (RECOVERY_LOG.matcher(line).find()) lines.add(line + " (" + node.id() + ")");
+        // Each line starts with its time.
+        lines.stream()
+                .filter(line -> line.compareTo(stage.began().toString()) > 0)
+                .sorted()
+                .forEach(stage::show);
     }
 
     static void slowTenfold(Stage stage, LocalNode node, double untilSecond) throws IOException, InterruptedException {

@@ -45,7 +45,8 @@ final class Scenarios {
                     "dead-pair",
                     "Two of seven nodes die at once with their disks.",
                     status -> Faults.ordinaryNodes(status, 2)),
-            WideNode.SCENARIO,
+            WideNode.withHeirs("dead-wide-node", 8),
+            WideNode.withHeirs("dead-wide-16", 16),
             GatewayScenario.RESP,
             GatewayScenario.HTTP,
             Scenario.of("busy", "Beside the checkpoints: an export, then table growth, then three times the events.")

@@ -2,6 +2,7 @@ package io.tidetable.cli.bench;
 
 import io.tidetable.bench.Bench;
 import io.tidetable.bench.Patience;
+import io.tidetable.bench.Stage;
 import io.tidetable.bench.load.Load;
 import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.cli.cluster.LocalNode;
@@ -14,61 +15,55 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 
-/**
- * The death of a node that holds 8 GB of wide rows in 16 partitions, with old checkpoints. The other nodes share two
- * more partitions, so that one machine has room for three copies of it all.
- */
+/** The death of a node that holds 8 GB of wide rows in 16 partitions, with old checkpoints. Its heirs own one partition each. */
 final class WideNode {
-    private static final int PARTITIONS = 18;
     private static final int HELD = 16;
+    private static final int VIEWERS_PER_PARTITION = 125_000;
+    /** The scale at which that node takes 50,000 events a second. */
+    private static final double HELD_SCALE = 0.025;
+
     private static final int AFTERMATH_SECONDS = 150;
     private static final Duration LIMIT = Duration.ofMinutes(10);
 
-    static final Scenario SCENARIO = Scenario.of(
-                    "dead-wide-node", "A node with 8 GB in 16 partitions dies, ten minutes after its checkpoints.")
-            .onNodes(9)
-            .withFaults()
-            .withLoad("load", Load.WIDE)
-            .withLoad("viewers", 2_000_000 / HELD * PARTITIONS)
-            .withLoad("videos", 200_000)
-            .withLoad("scale", 0.025 / HELD * PARTITIONS)
-            .withLoad("warmup", 600 - AFTERMATH_SECONDS)
-            .withLoad("seconds", 2 * AFTERMATH_SECONDS)
-            .withSetting("partitions", PARTITIONS)
-            .withSetting("heir-spread", HELD)
-            .withSetting("param", "N=1024")
-            .withSetting("memory-limit", "16GiB")
-            .withSetting("lineage-size", "2GiB")
-            .withSetting("bulk-rate", "1GiB/s")
-            .withSetting("checkpoint-age", "10s")
-            .arranged(WideNode::arrange)
-            .acting((stage, scratch) -> {
-                stage.sleepUntil(Math.max(stage.seconds() - AFTERMATH_SECONDS, stage.seconds() / 2));
-                String id = scratch.cluster().nodes().getLast().id();
-                stage.note(describe(Faults.status(stage), id));
-                Faults.destroy(stage, scratch, List.of(id));
-                Faults.awaitCopies(stage, scratch);
-            });
-
     private WideNode() {}
+
+    static Scenario withHeirs(String name, int heirs) {
+        int partitions = HELD + heirs;
+        return Scenario.of(name, "A node with 8 GB and " + heirs + " heirs dies, ten minutes after its checkpoints.")
+                .onNodes(1 + heirs)
+                .withFaults()
+                .withLoad("load", Load.WIDE)
+                .withLoad("viewers", VIEWERS_PER_PARTITION * partitions)
+                .withLoad("videos", 200_000)
+                .withLoad("scale", HELD_SCALE / HELD * partitions)
+                .withLoad("warmup", 600 - AFTERMATH_SECONDS)
+                .withLoad("seconds", 2 * AFTERMATH_SECONDS)
+                .withSetting("partitions", partitions)
+                .withSetting("heir-spread", HELD)
+                .withSetting("param", "N=1024")
+                .withSetting("memory-limit", "16GiB")
+                .withSetting("bulk-rate", "1GiB/s")
+                .withSetting("checkpoint-age", "20s")
+                .arranged(WideNode::arrange)
+                .acting(WideNode::kill);
+    }
 
     /** Loads and checkpoints the rows, and then restarts the nodes with limits that let the checkpoints grow old. */
     private static void arrange(ScratchCluster scratch, Bench bench) throws IOException, InterruptedException {
         LocalCluster cluster = scratch.cluster();
         LocalNode heavy = cluster.nodes().getLast();
-        // A node whose share is under one partition owns none, so two of the others get a whole share.
-        List<LocalNode> holders = cluster.nodes().subList(0, PARTITIONS - HELD);
-        for (LocalNode holder : holders) reweigh(scratch, holder, 4.5);
-        reweigh(scratch, heavy, 4 * HELD);
+        // Founded anew, since only the first placement follows the weights to the last partition.
+        cluster.stop();
+        scratch.deleteData(cluster.nodes().stream().map(LocalNode::id).toList());
+        heavy.configure(Settings.NONE.with("weight", HELD));
+        scratch.start(LocalCluster.Options.DEFAULTS.with("balance", false));
         awaitHolding(cluster, heavy, _ -> true);
+
         bench.preload();
         long loaded = System.nanoTime();
         awaitHolding(cluster, heavy, load -> load.oldestCheckpointMillis() < (System.nanoTime() - loaded) / 1_000_000);
         cluster.stop();
-        // The heirs are alike, and must inherit alike. Without the balancer those two keep their partitions.
-        for (LocalNode holder : holders) holder.configure(Settings.NONE);
         scratch.start(LocalCluster.Options.DEFAULTS
-                .with("balance", false)
                 .with("bulk-rate", Tuning.DEFAULTS.bulkBytesPerSecond() + "B/s")
                 .with("checkpoint-age", "1h")
                 .with("replay-debt", "1h")
@@ -76,11 +71,12 @@ final class WideNode {
         awaitHolding(cluster, heavy, _ -> true);
     }
 
-    private static void reweigh(ScratchCluster scratch, LocalNode node, double weight)
-            throws IOException, InterruptedException {
-        node.configure(Settings.NONE.with("weight", weight));
-        node.kill();
-        scratch.launch(node.id());
+    private static void kill(Stage stage, ScratchCluster scratch) throws IOException, InterruptedException {
+        stage.sleepUntil(Math.max(stage.seconds() - AFTERMATH_SECONDS, stage.seconds() / 2));
+        String id = scratch.cluster().nodes().getLast().id();
+        stage.note(describe(Faults.status(stage), id));
+        Faults.destroy(stage, scratch, List.of(id));
+        Faults.awaitCopies(stage, scratch);
     }
 
     private static void awaitHolding(LocalCluster cluster, LocalNode heavy, Predicate<Status.NodeLoad> load)
@@ -92,7 +88,7 @@ final class WideNode {
                     LIMIT,
                     status -> Faults.isWhole(status)
                             && status.partitions().moving() == 0
-                            && Faults.owned(status, heavy.id()) >= HELD - 1
+                            && Faults.owned(status, heavy.id()) >= HELD
                             && status.nodes().stream().allMatch(node -> load.test(node.load())));
         }
     }

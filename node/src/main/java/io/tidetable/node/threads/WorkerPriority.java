@@ -28,8 +28,21 @@ public enum WorkerPriority {
     private static final int SCHED_IDLE = 5;
     private static final int NICE = 10;
 
-    void applyToThisThread() throws Throwable {
+    /** For the threads that read a recovery's pieces. They are many and all wake at once, and nothing relieves them. */
+    public WorkerPriority forReaders() {
+        return this == IDLE ? LOW : this;
+    }
+
+    public void applyToThisThread() {
         if (this == NORMAL || !LINUX) return;
+        try {
+            lower();
+        } catch (Throwable e) {
+            throw new InternalError(e);
+        }
+    }
+
+    private void lower() throws Throwable {
         int result = (int) libc("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
                 .invokeExact(PRIO_PROCESS, THIS_THREAD, NICE);
         if (this == IDLE) {
