@@ -25,6 +25,9 @@ final class Standby {
 
     private static final Duration SHADOW_PERIOD = Duration.ofMinutes(1);
 
+    /** A compiler or a collector makes a node late for a few epochs, and sidelining would move all its partitions twice. */
+    private static final int GRACE_INTERVALS = 5;
+
     private final Office office;
     private final ClusterState state;
     private final Roster roster;
@@ -40,6 +43,12 @@ final class Standby {
 
     void shadow(Peer lateOwner) {
         shadowedNanos.putIfAbsent(lateOwner, office.now());
+    }
+
+    /** Whether the owner has lately had shadows, and time to recover since they began. */
+    boolean warned(Peer owner) {
+        Long since = shadowedNanos.get(owner);
+        return since != null && office.now() - since > GRACE_INTERVALS * state.intervalNanos();
     }
 
     boolean active() {

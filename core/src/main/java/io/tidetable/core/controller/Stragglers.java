@@ -17,12 +17,7 @@ final class Stragglers {
     /** An owner's lateness in the last ten epochs is kept, as one bit each. */
     private static final int WINDOW = (1 << 10) - 1;
 
-    /** Shadows cost little, so they start early. */
-    private static final int STRIKES_FOR_SHADOWS = 3;
-
-    /** A compiler or a collector makes a node late for a few epochs, and sidelining moves all its partitions twice. */
-    private static final int STRIKES_FOR_SIDELINING = 7;
-
+    private static final int STRIKES = 3;
     private static final int FEW_UPDATES = 50;
     /** Heat that moves on within seconds is gone before a partition could follow it, so only lasting heat counts. */
     private static final double SMOOTHING = 0.01;
@@ -103,12 +98,14 @@ final class Stragglers {
             double excuse = Math.max(1, recordsOf.getOrDefault(owner, 0L) / usualRecords);
             excuse =
                     Math.max(excuse, Objects.requireNonNull(prepared.get(owner)).updates() / usualUpdates);
-            boolean late = lateEpoch && nanos > lateNanos && nanos > 3 * excuse * usualNanos;
+            // Shadows make its heirs slower, and so would hide it.
+            boolean warned = standby.warned(owner);
+            boolean late = lateEpoch && nanos > lateNanos && nanos > (warned ? 2 : 3) * excuse * usualNanos;
             int history = (lateness.getOrDefault(owner, 0) << 1 | (late ? 1 : 0)) & WINDOW;
             lateness.put(owner, history);
             if (!late || !sidelines.maySidelineLate()) return;
-            if (Integer.bitCount(history) >= STRIKES_FOR_SIDELINING) sidelines.late(owner.name());
-            else if (Integer.bitCount(history) >= STRIKES_FOR_SHADOWS) standby.shadow(owner);
+            if (warned && Integer.bitCount(history) > STRIKES) sidelines.late(owner.name());
+            else if (Integer.bitCount(history) >= STRIKES) standby.shadow(owner);
         });
     }
 
