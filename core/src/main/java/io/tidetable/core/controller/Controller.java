@@ -155,7 +155,10 @@ final class Controller {
     void receive(Peer from, ToController message) {
         if (!installed) return;
         if (message instanceof ToController.Join join) admissions.join(join, planner.awaited());
-        if (!state.isMember(from)) return;
+        if (!state.isMember(from)) {
+            roster.heardOutsider(from);
+            return;
+        }
         switch (message) {
             case ToController.Join _ -> {}
             case ToController.WantState _ -> office.send(from, image());

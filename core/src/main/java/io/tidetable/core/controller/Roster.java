@@ -48,6 +48,10 @@ final class Roster {
     private final Map<Peer, Contact> contacts = new LinkedHashMap<>();
     private final Map<String, Long> signOfLife = new HashMap<>();
     private final Peer predecessor;
+    private final SilenceLimit silenceLimit;
+    /** By name, the last incarnation that was expelled for its silence. */
+    private final Map<String, Peer> silenced = new HashMap<>();
+
     private List<Peer> fallenSilent = List.of();
     private long lookedNanos;
     private long heldUpSinceNanos = Long.MAX_VALUE;
@@ -61,6 +65,7 @@ final class Roster {
         this.office = office;
         state = office.state();
         predecessor = state.controller();
+        silenceLimit = new SilenceLimit(office.tuning().suspectAfter().toNanos());
         lookedNanos = office.now();
         horizonNanos = Lease.never(lookedNanos);
         freshNanos = horizonNanos;
@@ -98,7 +103,7 @@ final class Roster {
         contacts.values().forEach(contact -> contact.silentNanos += elapsed);
         // A predecessor that has only handed over its office is about to be heard.
         if (office.sinceNanos() < LONGEST_LOOK_NANOS) return;
-        long limit = office.tuning().suspectAfter().toNanos() / SILENT_DIVISOR;
+        long limit = silenceLimit.nanos(now) / SILENT_DIVISOR;
         fallenSilent = contacts.entrySet().stream()
                 .filter(entry -> entry.getValue().silentNanos > limit)
                 .map(Map.Entry::getKey)
@@ -114,11 +119,18 @@ final class Roster {
     void heard(Peer from, ToController.Heartbeat heartbeat) {
         Contact contact = Objects.requireNonNull(contacts.get(from));
         if (contact.heartbeat == null) heardFirst();
+        else silenceLimit.cameBack(from.name(), contact.silentNanos, office.now());
         contact.heartbeat = heartbeat;
         contact.heardNanos = office.now();
         contact.silentNanos = 0;
         alive(from.name());
         grant(from, contact, majorityHeardNanos());
+    }
+
+    /** One that was expelled for its silence has shown that the limit was too short for it. */
+    void heardOutsider(Peer from) {
+        if (silenced.remove(from.name(), from))
+            silenceLimit.cameBack(from.name(), silenceLimit.nanos(office.now()), office.now());
     }
 
     /** A large cluster takes seconds to reach a new controller. While members are still arriving, the rest may be behind them. */
@@ -139,9 +151,10 @@ final class Roster {
 
     /** The members that are dead or have been silent for too long. */
     List<Peer> suspects() {
-        long limit = office.tuning().suspectAfter().toNanos();
+        long limit = silenceLimit.nanos(office.now());
         List<Peer> suspects = new ArrayList<>(0);
         contacts.forEach((peer, contact) -> {
+            if (contact.silentNanos > limit) silenced.put(peer.name(), peer);
             boolean replaced = peer.name().equals(office.self().name());
             if (!peer.equals(office.self())
                     && (replaced
