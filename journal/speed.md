@@ -60,8 +60,10 @@ At 2x the requests' packets grow by a sixth, and everything else doubles. That m
 
 ## What to try next, in order
 
-1. Look up a turn's reads in a batch, as the engine does its events. Their misses are a sixth of the client loops.
+Batched reads and cheaper passes over the partitions were on this list, and are in [slow-wake-ups.md](slow-wake-ups.md).
+
+1. Put the heap on huge pages, which needs another collector or a setting of the system.
 2. Run the first round on input as it arrives. It needs an order that does not wait for the manifest, so it changes R4.
 3. Compress lineage. By estimate it saves a third of its bytes, and costs what it saves in copying.
-4. Keep per-partition state in flat arrays, so that a commit's passes over 4,096 partitions stop taking 4 ms.
+4. Save only the changed parts of a row for its readers. Copying it whole is most of a wide row's cost.
 5. Ship an ahead-of-time cache with method profiles. Five JVMs compile for a third of a core during their first two minutes.

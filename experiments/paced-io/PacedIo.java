@@ -9,7 +9,8 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Lets a busy event loop look at its sockets at a fixed pace, as a network card coalesces interrupts. Waking for each
  * small request was thought to cost more than serving it. It saved no processor time and added 2 ms to reads: see
- * journal/threads-and-priority.md. To try it, wrap the I/O handler of the loops that Doorway makes.
+ * journal/threads-and-priority.md. node/client/ReadBatch now does the same for another reason (journal/slow-wake-ups.md). To
+ * try this one, wrap the I/O handler of the loops that Doorway makes.
  */
 final class PacedIo implements IoHandler {
     private static final long PACE_NANOS = 1_000_000;
