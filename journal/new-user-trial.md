@@ -60,11 +60,13 @@ deploy/node.conf, as `nobody`, with no capabilities, no new privileges and an em
 
 ## Two cores
 
-`taskset -c 30-31 .ci/run`, with temporary files in memory, and other work on the same two cores:
+`.ci/run` under `taskset`, with temporary files in memory, and other work on the same two cores:
 
 | commit | result |
 | --- | --- |
 | `8a3bd74` | Passed in 25 minutes, 14 of them in `cli`. |
+| `9c66457` | `LayeringTest` failed, since the new `Loans` used `CompletableFuture` in `core`. All else passed. |
+| `f477191`, with `Loans` mended | Passed in 21 minutes. |
 
 ## Commands not run
 
