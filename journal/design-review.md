@@ -45,3 +45,55 @@ These were looked at and found sound:
 | In `Outbox`, a call that must not wait can be swept into a step that is running, and be held for up to 4 ms. | It is rare and costs only time, and the cure changes when packets leave. |
 | A call in which the client itself throws never completes. | Only a bug or a lack of memory gets there. `Call.attempt` should fail it, as unknown if it may have been written. |
 | `Headroom.share` is not locked, and a starved worker may still be in it when the next sample is due. | A wrong sample only picks the other crew for 300 ms, and a lock would let that worker hold up the protocol thread. |
+
+# Second review: the changes since `249f487`
+
+Again by a model that wrote none of them, by reading, unit tests and the simulator, with no real cluster. It did not read the
+changes to the control log, the benchmarks or most of the commands.
+
+## The three ways
+
+| | what is new | verdict |
+| --- | --- | --- |
+| read | `ClientSession` queues it, `ReadBatch` gathers a turn's reads, `ReadAhead` fetches their rows. A hot row goes by `HotRows` and `Loans`. | `ReadAhead` changes nothing, so the answer still comes from `Reads` alone. The queue is new state, and had no bound. |
+| update | `UpdateInbox` hands `Updates` a whole round. | As short as before. |
+| event | `Intake` routes ahead of the tick. | The same steps, earlier. |
+
+## Faults found
+
+Neither loses data or gives a wrong answer. Each has a test that fails without its fix.
+
+- The pace of checkpoints was worked out only when one could start. With four under way it stayed at a 32nd however the debt grew,
+  and a wide partition takes minutes at that. Now it is looked at each interval. In `CheckpointPaceTest` all partitions are checkpointed after 37 simulated
+  seconds, against 112. Repairs waited behind the same slow parts, so those now take on the repair's pace; that half has no test of its own.
+- A client that read large replies slowly could add up to 64 waiting reads for each one answered, without limit. Old ones now go first.
+
+These were looked at and found sound:
+
+| change | why it holds |
+| --- | --- |
+| `Loans` | A copy is kept under the least epoch that its readers need, which is the session's or the borrower's own, whichever is later (P4). The borrower's clock then speaks for it (P6), and the owner answers by the usual read (R9). A timer ends every loan. |
+| Waiting reads | Each is answered at the end of its turn, or when the connection has room again. |
+| `ReadAhead` | Outside the gate it touches only Java arrays, and it skips a partition whose gate is closed. |
+| `RequestLedger` | Both shortcuts are bounds that err towards looking at more pages. |
+| `Keeper`, `Replicas` | They skip a partition only while its placement is the same object, and every change makes a new one. A copy counts as whole by incarnation, so a restarted disk is still examined (R13). |
+| `Pacer` | A part waits only while epochs are on time, and each heartbeat looks again. |
+| `Standby`, `SilenceLimit` | They decide only when to warm up and when to expel. Leases do not follow the limit (P7). |
+| `Outbox`, `Packets` | The last step of a stream sends all that is held. |
+
+## Changed
+
+`Checkpointer` chose, wrote and paced. `CheckpointPace` now decides the pace and `Pacer` keeps to it. The sum of a node's debts, written twice, is `ReplayDebt.total`.
+A search for members that nothing names found only overrides and public API.
+
+## Left
+
+| what | why it stays |
+| --- | --- |
+| `SilenceLimit` cannot tell overload from a network fault that has healed. If three nodes come back from one, a node that then freezes is expelled up to eight times later, for 30 s. | It is the price of no storm of expulsions. One whose port refuses connections is still expelled at once. |
+| A new controller does not know which warm-ups were `Standby`'s, and finishes them as moves. | That is safe, and costs only the moves. |
+| A client whose borrower has frozen waits with its hot reads until the map changes, although their owner is well. | That takes as long as for the frozen node's own rows. `ReadCall.leaves` could give up a late read of a copy at once. |
+| A client that sends reads and closes its sending half at once may get no replies. | The Java client never does. |
+| An exception out of one read of a `ReadBatch` closes no connection, and leaves the batch's other reads until the loop's next one. | Only a bug or a lack of memory gets there. |
+| `ReadBatch` also paces its loop, with the gateway's `Pacing`. A request is now held for company in `Packets`, `ReadBatch`, `Rounds`, `UpdateInbox` and `JournalGate`. | All are on the measured path. |
+| `PlainJson` and `JsonText` do by hand what Jackson does. `TopicWatch` reads two private fields of Kafka's consumer. | The first two are about twice as fast. The third has no public way, and fails loudly. |

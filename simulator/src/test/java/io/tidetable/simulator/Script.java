@@ -169,6 +169,10 @@ abstract class Script {
     }
 
     static Setup setup(int nodes, int partitions, int readableEpochs, boolean balance) {
+        return setup(nodes, partitions, readableEpochs, balance, 1 << 20);
+    }
+
+    static Setup setup(int nodes, int partitions, int readableEpochs, boolean balance, long bulkBytesPerSecond) {
         Tuning tuning = new Tuning(
                 Duration.ofMillis(1500),
                 Duration.ofSeconds(2),
@@ -182,7 +186,7 @@ abstract class Script {
                 Duration.ofSeconds(3),
                 1 << 20,
                 1 << 12,
-                1 << 20,
+                bulkBytesPerSecond,
                 4,
                 balance);
         var delays = new Setup.Delays(200 * MICRO, 500 * MICRO, 500 * MICRO, 20 * MILLI);

@@ -23,17 +23,6 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Checkpointer {
     private static final int MOST_WRITING = 4;
-    private static final double PATIENT_PRESSURE = 2;
-    private static final double FULL_PACE_PRESSURE = 3;
-    private static final double LEAST_PACE = 1.0 / 32;
-    private static final double LEAST_REPAIR_PACE = 1.0 / 8;
-    /** A repair goes at the pace that would end it in this time. In a large cluster each node's share is small. */
-    private static final double REPAIR_SECONDS = 20;
-    /** A part is sent in one burst, which requests wait behind. So a slower pace has smaller parts, down to this share. */
-    private static final double LEAST_CHUNK = 1.0 / 8;
-
-    /** A recovery and its backlog go first for this many stall limits. Then a stuck partition or overload holds nothing back. */
-    private static final int GIVE_WAY_STALLS = 4;
 
     private static final class Job {
         final Replica replica;
@@ -56,16 +45,10 @@ public final class Checkpointer {
     private final ClusterState state;
     private final Replicas replicas;
     private final Keeper keeper;
-    private final Lease lease;
     private final Map<Integer, Job> jobs = new LinkedHashMap<>();
+    private final CheckpointPace pace;
     private final Pacer pacer;
     private long toldTakeover;
-    /** The replay debt, as a multiple of its limit. */
-    private double pressure;
-
-    /** When epochs were last seen to be on time, with no recovery under way. */
-    private long calmNanos;
-
     private long noneDueAt = -1;
     private long noneDueNanos;
     private long written;
@@ -76,10 +59,9 @@ public final class Checkpointer {
         this.state = context.state();
         this.replicas = replicas;
         this.keeper = keeper;
-        this.lease = lease;
         toldTakeover = state.takeovers();
         pacer = new Pacer(context);
-        calmNanos = context.now();
+        pace = new CheckpointPace(context, lease, replicas);
     }
 
     /** Call before the replicas look at a new state, since an accepted replay moves a head. */
@@ -115,14 +97,14 @@ public final class Checkpointer {
     }
 
     public void startDue() {
-        if (calm()) calmNanos = context.now();
+        pace.watch();
         pacer.advance();
         // Between decisions, only the passing of time makes one due.
         if (state.version() == noneDueAt && context.now() - noneDueNanos < state.intervalNanos()) return;
         while (jobs.values().stream().filter(job -> !job.written).count() < MOST_WRITING) {
             Optional<Replica> due = mostDue();
             if (due.isEmpty()) {
-                noneDueAt = calm() && state.acceptedEpoch() <= state.committed() ? state.version() : -1;
+                noneDueAt = pace.calm() && state.acceptedEpoch() <= state.committed() ? state.version() : -1;
                 noneDueNanos = context.now();
                 return;
             }
@@ -130,31 +112,21 @@ public final class Checkpointer {
         }
     }
 
-    private boolean calm() {
-        return state.layout().settled() && context.now() - lease.horizonNanos() < 2 * state.intervalNanos();
-    }
-
     private Optional<Replica> mostDue() {
         if (state.acceptedEpoch() > state.committed()) {
             Optional<Replica> accepted = replicas.all().filter(this::accepted).findFirst();
             if (accepted.isPresent()) return accepted;
         }
+        if (pace.givesWay()) return Optional.empty();
         Tuning tuning = context.tuning();
         long now = context.now();
         boolean settled = state.layout().settled();
-        if (!calm() && now - calmNanos < GIVE_WAY_STALLS * tuning.stallAfter().toNanos()) return Optional.empty();
-        long nanos = 0;
-        long bytes = 0;
-        long oldestNanos = 0;
         Replica costliest = null;
         Replica largest = null;
         Replica aged = null;
         for (Replica replica : replicas.serving()) {
             int partition = replica.partition();
             Placement placement = state.placement(partition);
-            nanos += replica.debt.nanos();
-            bytes += replica.debt.bytes();
-            oldestNanos = Math.max(oldestNanos, replica.debt.ageNanos(now));
             if (replica.head == 0 || replica.head > state.committed() || jobs.containsKey(partition)) continue;
             if (!placement.fullyCopied() && state.settled(partition)) return Optional.of(replica);
             if (!settled) continue;
@@ -169,13 +141,9 @@ public final class Checkpointer {
             if (costliest == null || replica.debt.nanos() > costliest.debt.nanos()) costliest = replica;
             if (largest == null || replica.debt.bytes() > largest.debt.bytes()) largest = replica;
         }
-        pressure = Math.max(
-                (double) nanos / Math.max(1, tuning.replayDebt().toNanos()), (double) bytes / tuning.lineageBytes());
-        pressure = Math.max(
-                pressure,
-                (double) oldestNanos / Math.max(1, tuning.checkpointAge().toNanos()));
-        if (nanos > tuning.replayDebt().toNanos()) return Optional.ofNullable(costliest);
-        return Optional.ofNullable(bytes > tuning.lineageBytes() ? largest : aged);
+        ReplayDebt.Total debt = ReplayDebt.total(replicas.serving(), now);
+        if (debt.nanos() > tuning.replayDebt().toNanos()) return Optional.ofNullable(costliest);
+        return Optional.ofNullable(debt.bytes() > tuning.lineageBytes() ? largest : aged);
     }
 
     private boolean accepted(Replica replica) {
@@ -206,15 +174,13 @@ public final class Checkpointer {
 
     private void writeNext(Job job) {
         if (!current(job)) return;
-        double pace = pace(job);
-        int chunkBytes = (int) Math.ceil(context.tuning().chunkBytes() * Math.clamp(2 * pace, LEAST_CHUNK, 1));
-        context.workers().run(Workers.Urgency.BACKGROUND, () -> job.writer.next(chunkBytes), next -> {
+        CheckpointPace.Pace speed = job.replica.diverged ? pace.full() : pace.next(job.urgent);
+        context.workers().run(Workers.Urgency.BACKGROUND, () -> job.writer.next(speed.chunkBytes()), next -> {
             if (!current(job)) return;
             Piece piece = next.orElseThrow(() -> new IllegalStateException("a pinned epoch was freed"));
             job.bytes += piece.bytes();
             writtenBytes += piece.bytes();
-            long nanos = (long) (1e9 * piece.bytes() / (pace * context.tuning().bulkBytesPerSecond()));
-            pacer.add(nanos, () -> waitsForEpoch(job), () -> {
+            pacer.add(speed.nanos(piece.bytes()), () -> waitsForEpoch(job), () -> {
                 if (current(job))
                     keeper.replicate(
                             List.of(piece), () -> stored(job, piece.id().last()));
@@ -223,29 +189,7 @@ public final class Checkpointer {
     }
 
     private boolean waitsForEpoch(Job job) {
-        return job.replica.inEpoch && !job.urgent && pressure < PATIENT_PRESSURE && calm();
-    }
-
-    /**
-     * Updates wait for the disk behind a checkpoint, and a later checkpoint covers more lineage for the same bytes. So only
-     * a large repair, or a debt far over its limit, gets the full pace. The result is a share of that.
-     */
-    private double pace(Job job) {
-        if (job.replica.diverged) return 1;
-        double haste = Math.clamp((pressure - 1) / (FULL_PACE_PRESSURE - 1), 0, 1);
-        double forDebt = Math.max(LEAST_PACE, haste * haste);
-        if (!job.urgent) return forDebt;
-        double forRepair = unrepairedBytes() / REPAIR_SECONDS / context.tuning().bulkBytesPerSecond();
-        return Math.clamp(Math.max(forRepair, forDebt), LEAST_REPAIR_PACE, 1);
-    }
-
-    private double unrepairedBytes() {
-        long unrepaired = replicas.serving().stream()
-                .filter(replica -> !state.placement(replica.partition()).fullyCopied())
-                .count();
-        return (double) context.ports().engine().memoryBytes()
-                * unrepaired
-                / Math.max(1, replicas.serving().size());
+        return job.replica.inEpoch && !job.urgent && pace.patient();
     }
 
     private void stored(Job job, boolean last) {
@@ -269,14 +213,12 @@ public final class Checkpointer {
 
     public Status.NodeLoad load(long backlogBytes) {
         long now = context.now();
-        long rows = 0;
-        long debtNanos = 0;
-        long oldestNanos = 0;
-        for (Replica replica : replicas.serving()) {
-            rows += replica.rows.rowCount();
-            debtNanos += replica.debt.nanos();
-            oldestNanos = Math.max(oldestNanos, replica.debt.ageNanos(now));
-        }
+        long rows = replicas.serving().stream()
+                .mapToLong(replica -> replica.rows.rowCount())
+                .sum();
+        ReplayDebt.Total debt = ReplayDebt.total(replicas.serving(), now);
+        long debtNanos = debt.nanos();
+        long oldestNanos = debt.oldestNanos();
         for (Job job : jobs.values()) {
             debtNanos += job.covered.nanos();
             if (job.covered.bytes() > 0) oldestNanos = Math.max(oldestNanos, now - job.covered.sinceNanos());

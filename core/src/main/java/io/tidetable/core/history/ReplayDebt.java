@@ -1,8 +1,22 @@
 package io.tidetable.core.history;
 
+import io.tidetable.core.Tuning;
+import java.util.List;
+
 /** The lineage that a partition's checkpoints do not cover, and what those checkpoints have cost. */
 final class ReplayDebt {
     record Amount(long nanos, long bytes, long sinceNanos) {}
+
+    /** The debt of several partitions. */
+    record Total(long nanos, long bytes, long oldestNanos) {
+        /** As a multiple of the limit that it exceeds most. */
+        double pressure(Tuning tuning) {
+            double ofTime = (double) nanos / Math.max(1, tuning.replayDebt().toNanos());
+            double ofAge =
+                    (double) oldestNanos / Math.max(1, tuning.checkpointAge().toNanos());
+            return Math.max(Math.max(ofTime, ofAge), (double) bytes / tuning.lineageBytes());
+        }
+    }
 
     private long nanos;
     private long bytes;
@@ -10,6 +24,18 @@ final class ReplayDebt {
     private long baseBytes;
     private long deltaBytes;
     private long expectedDeltaBytes;
+
+    static Total total(List<Replica> replicas, long now) {
+        long nanos = 0;
+        long bytes = 0;
+        long oldestNanos = 0;
+        for (Replica replica : replicas) {
+            nanos += replica.debt.nanos;
+            bytes += replica.debt.bytes;
+            oldestNanos = Math.max(oldestNanos, replica.debt.ageNanos(now));
+        }
+        return new Total(nanos, bytes, oldestNanos);
+    }
 
     void add(long busyNanos, long lineageBytes, long now) {
         if (bytes == 0) sinceNanos = now;

@@ -174,6 +174,8 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     private void take(Request request) {
         if (request instanceof Request.Read read && read.key().length <= Limits.KEY_BYTES) {
+            // Those left over from a pause go first, or a client that reads slowly would add to them after each reply.
+            if (waitingReads.size() >= ReadBatch.MOST_READS) answerReads();
             waitingReads.add(read);
             readBatch.add(this, read);
         } else {

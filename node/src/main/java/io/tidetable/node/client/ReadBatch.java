@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * as much as a dozen reads, and puts a worker off its core. It lives on that loop.
  */
 final class ReadBatch {
-    private static final int MOST_READS = 64;
+    static final int MOST_READS = 64;
 
     private final SingleThreadEventLoop loop;
     private final long paceNanos;

@@ -173,6 +173,22 @@ class ClientPortTest {
     }
 
     @Test
+    void theReadsOfAClientThatIsPausedAgainAndAgainDoNotPileUp() throws IOException {
+        AtomicInteger waiting = new AtomicInteger();
+        AtomicInteger mostWaiting = new AtomicInteger();
+        byte[] row = new byte[8 << 20];
+        setup.readsAhead = reads -> waiting.addAndGet(reads.size());
+        setup.node = (request, caller) -> {
+            mostWaiting.accumulateAndGet(waiting.getAndDecrement(), Math::max);
+            caller.reply(new Reply.Row(request.id(), 1, false, 1, true, row));
+        };
+        RawClient slow = anonymous();
+        for (int id = 1; id <= 1_000; id++) slow.send(read(id));
+        for (int id = 1; id <= 30; id++) assertThat(slow.receive().id()).isEqualTo(id);
+        assertThat(mostWaiting.get()).isLessThanOrEqualTo(2 * ReadBatch.MOST_READS);
+    }
+
+    @Test
     void aClientThatLetsLateRepliesPileUpIsHungUpOn() throws IOException {
         byte[] page = new byte[1 << 20];
         setup.node =

@@ -1,0 +1,43 @@
+package io.tidetable.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.io.ByteArrayOutputStream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Each node has more partitions than it writes at a time, and those take minutes at the least pace. */
+class CheckpointPaceTest extends Script {
+    private static final int EVENTS = 8000;
+
+    CheckpointPaceTest() {
+        super(Mode.FAULTS, setup(5, 25, 2, false, 1 << 14));
+    }
+
+    @AfterEach
+    void end() {
+        trial.close();
+    }
+
+    @Test
+    void checkpointsThatAreUnderWaySpeedUpAsTheDebtGrows() {
+        serve();
+        var events = new ByteArrayOutputStream();
+        for (int i = 0; i < EVENTS; i++)
+            events.writeBytes(Ledger.event(
+                    "e" + i, new Ledger.Key(Ledger.ACCOUNTS, "a" + i), new Ledger.Key(Ledger.TARGETS, "t" + i), 2));
+        int source = state.job().catalog().sourceIndex("moves");
+        assertThat(answer(follower(), new Request.Produce(0, 0, source, "s", 0, EVENTS, EVENTS, events.toByteArray())))
+                .isNotInstanceOfAny(Reply.Refused.class, Reply.Unknown.class);
+        long loaded = state.committed();
+
+        within(
+                60,
+                () -> IntStream.range(0, state.partitions())
+                        .allMatch(partition -> state.checkpoints(partition).newest() >= loaded));
+    }
+}
