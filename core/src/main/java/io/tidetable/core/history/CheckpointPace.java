@@ -95,10 +95,10 @@ final class CheckpointPace {
                 share * tuning.bulkBytesPerSecond());
     }
 
-    /** Looked at anew each interval: a large partition takes minutes at the least pace, and the need changes meanwhile. */
+    /** Looked at each interval, since a large partition takes minutes. Debt that is inherited must not slow its own recovery. */
     private Need need() {
         long now = context.now();
-        if (now - need.seenNanos < state.intervalNanos()) return need;
+        if (now - need.seenNanos < state.intervalNanos() || givesWay()) return need;
         List<Replica> serving = replicas.serving();
         long unrepaired = serving.stream()
                 .filter(replica -> !state.placement(replica.partition()).fullyCopied())
