@@ -77,3 +77,20 @@ has one request in flight on a connection, so no round can save its packets.
 
 Overload showed two costs that grew with it. A refused stale read cost more than a row, for the stack trace of a future's wrapper. And the client's
 open-addressed map of pending requests held consecutive ids in one run, which every removal walked.
+
+## At the full rate
+
+Five nodes had eight cores of a virtual AMD EPYC Turin, whose other cores were so busy that the same work took up to twice as long from one run to the next.
+A Redis read cost the gateway 16 to 22 µs, 43% of it in the kernel. No other part was over a tenth. An HTTP read cost 36 to 50 µs.
+
+| tried | beside | p99, ms | so |
+| --- | --- | --- | --- |
+| Rounds of 3, 2, 1.5 and 0 ms in turn, on one cluster; windows of 5 s, stale reads left out | 0.25x | 12 to 17, 15 to 22, 9 to 21, 22 to 37 | Rounds help. Their length is within the noise. |
+| Rounds of 1.5 ms against 3, the same way | 0.1x | 21 to 62 against 17 to 47 | 3 ms stays. |
+| Slices of 0.5 ms for the gateway's and the client port's threads, in that run | 0.1x | 15 to 45 against 17 to 47 | No gain. |
+| Rounds of 2 ms, one whole run each | 500,000 events/s | Redis 11.8, against 10.9; HTTP 18.0, with 0.9% stale | The median fell by 1.2 ms, and the tail did not. |
+| Flush a connection at once when it has no other answer to come | 20,000 events/s | HTTP 16.5, against 8.0 | In `20c58b7`, and taken out again. One pair, and the machine was slower in the first. |
+| Repeat an outdated read at once, not in the next round | | not measured apart | Kept, since such a read holds up all behind it. |
+
+The wrong guess was that a lighter load would leave room. At 0.1x the cluster was as busy as at 0.5x (6.3 cores against 6.0): a thin stream of updates runs twice the rounds, and the
+protocol thread and the journal took 1.85 cores for 5,000 updates a second, against 1.2 for 25,000. Since those runs, a node that takes 2,000 a second gets whole rounds.

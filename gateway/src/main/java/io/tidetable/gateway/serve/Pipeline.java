@@ -197,10 +197,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
                         .addListener(_ -> budgets.largeReplies().giveBack(charged));
             wrote = true;
         }
-        if (!wrote) return;
-        // Only an answer that is still to come is worth waiting for.
-        if (started.isEmpty()) context.flush();
-        else turns.flush(context);
+        if (wrote) turns.flush(context);
     }
 
     private void write(ChannelHandlerContext context, Slot slot) {
