@@ -10,10 +10,12 @@ import io.tidetable.client.ClientOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -33,6 +35,11 @@ import picocli.CommandLine.Spec;
 public final class BenchCommand implements Callable<Integer> {
     private static final Pattern SHARE = Pattern.compile("(\\d{1,4})/(\\d{1,4})");
 
+    enum Step {
+        ROWS,
+        RUN
+    }
+
     @Mixin
     final PlanOptions load = new PlanOptions();
 
@@ -47,6 +54,22 @@ public final class BenchCommand implements Callable<Integer> {
             paramLabel = "HOST:PORT",
             description = "With --share: where share 0 listens for the others' records.")
     Optional<String> collector = Optional.empty();
+
+    @Option(
+            names = "--victims",
+            split = ",",
+            paramLabel = "ID",
+            description =
+                    "Nodes that you will kill after the warm-up: time their recovery, and other partitions apart.")
+    List<String> victims = List.of();
+
+    @Option(
+            names = "--only",
+            paramLabel = "STEP",
+            description =
+                    "rows: load the rows and stop. run: drive the rows that were just loaded with the same --seed.")
+    @Nullable
+    Step only;
 
     @Mixin
     final OutputOptions output = new OutputOptions();
@@ -66,7 +89,18 @@ public final class BenchCommand implements Callable<Integer> {
         Share own = shares == 1 ? Share.ONLY : new Share(Integer.parseInt(parts.group(1)), collectorAddress());
         ClientOptions client = cluster.clientOptions();
         Bench bench = new Bench(client, load.plan(client, shares), own, OutputOptions.progress(command));
-        return output.present(bench.preload().run(Script.NONE), cluster.json(), command);
+        if (only != Step.RUN) bench.preload();
+        if (only == Step.ROWS) return 0;
+        return output.present(bench.run(script(own)), cluster.json(), command);
+    }
+
+    private Script script(Share own) {
+        if (victims.isEmpty()) return Script.NONE;
+        return stage -> {
+            stage.sleepUntil(0);
+            stage.watchAllBut(Faults.status(stage), victims);
+            if (own.index() == 0) Faults.followDeath(stage, victims);
+        };
     }
 
     private InetSocketAddress collectorAddress() {

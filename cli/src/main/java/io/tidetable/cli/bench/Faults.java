@@ -17,6 +17,8 @@ import java.util.stream.Collectors;
 /** What scenarios do to a cluster, each noting what it did and when the cluster had got over it. */
 final class Faults {
     private static final Duration LIMIT = Duration.ofMinutes(5);
+    private static final String SERVING = "every partition serves again";
+    private static final String WHOLE = "three copies exist again";
     private static final Pattern RECOVERY_LOG = Pattern.compile(" - (expelling|loaded|recovered:) ");
 
     /** Runs for 5 ms in every 50, until its input closes. It then leaves the process running. */
@@ -53,18 +55,25 @@ final class Faults {
         LocalNode.kill(ids.stream().map(scratch.cluster()::node).toList());
         // Deleting gigabytes takes seconds, which must not count as recovery.
         CompletableFuture<Void> deleted = CompletableFuture.runAsync(() -> scratch.deleteData(ids));
-        stage.awaitStatus(
-                "new owners",
-                LIMIT,
-                status -> isServing(status) && ids.stream().allMatch(id -> owned(status, id) == 0));
-        stage.note("every partition serves again");
+        stage.awaitStatus("new owners", LIMIT, status -> servesWithout(status, ids));
+        stage.note(SERVING);
         deleted.join();
+    }
+
+    /** Notes the steps of the recovery from a death that someone else brings about, as far as the run lasts. */
+    static void followDeath(Stage stage, List<String> ids) throws InterruptedException {
+        String names = String.join(" and ", ids);
+        stage.note("expecting the death of " + names + "; second 0 was at " + stage.began());
+        int end = stage.seconds();
+        if (noteBy(stage, end, "expelled " + names, status -> ids.stream().noneMatch(id -> isUp(status, id)))
+                && noteBy(stage, end, SERVING, status -> servesWithout(status, ids)))
+            noteBy(stage, end, WHOLE, Faults::isWhole);
     }
 
     /** Then shows what the nodes have logged about where the recovery's time went. */
     static void awaitCopies(Stage stage, ScratchCluster scratch) throws IOException, InterruptedException {
         stage.awaitStatus("three copies", LIMIT, Faults::isWhole);
-        stage.note("three copies exist again");
+        stage.note(WHOLE);
         List<String> lines = new ArrayList<>();
         for (LocalNode node : scratch.cluster().nodes())
             for (String line : Files.readAllLines(node.log()))
@@ -91,11 +100,14 @@ final class Faults {
         stage.note(node.id() + " is at full speed again, and owns " + owned(status(stage), node.id()) + " partitions");
     }
 
-    /** Notes the moment at which the condition holds, if that comes before the given second. */
-    private static void noteBy(Stage stage, double second, String text, Predicate<Status> condition)
+    /** Notes the moment at which the condition holds, and returns whether that came before the given second. */
+    private static boolean noteBy(Stage stage, double second, String text, Predicate<Status> condition)
             throws InterruptedException {
-        if (condition.test(stage.awaitStatus(text, LIMIT, status -> condition.test(status) || stage.second() > second)))
-            stage.note(text);
+        Duration limit = LIMIT.plusSeconds(stage.seconds());
+        boolean held = condition.test(
+                stage.awaitStatus(text, limit, status -> condition.test(status) || stage.second() > second));
+        if (held) stage.note(text);
+        return held;
     }
 
     /** Stops a node with SIGTERM, so that it hands its partitions over, and waits until it is back. */
@@ -153,6 +165,10 @@ final class Faults {
         return !status.controller().isEmpty()
                 && status.partitions().recovering() == 0
                 && !status.owners().contains(-1);
+    }
+
+    private static boolean servesWithout(Status status, List<String> ids) {
+        return isServing(status) && ids.stream().allMatch(id -> owned(status, id) == 0);
     }
 
     private static boolean isUp(Status status, String id) {
