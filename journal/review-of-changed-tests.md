@@ -24,5 +24,12 @@ and asked of each whether it was right, and whether the test is as strict as bef
 | `ce2cabd`, `749c66f`: lock files are not harmed; a check with nothing to judge says `not tried` | Stricter, and clearer. Such a run still passes, as it did. | |
 | `bd69587`: the fault runner restores with `--ignore-unknown` | Right, since a backup from after a rollback needs the flag, but a small weakening. Before, any field or table that a restore took for unknown failed the run. Now it would be left out, and the check compares only two of an account's six fields, and no row of `recent`. | The check fails if a restore names anything but `by_second` as left out. |
 | The check that followed `bd69587`, read by a second reviewer | Stricter than `bd69587`, with no assertion dropped, but two gaps remained against the run before it. It saw only the last 2,000 characters of the command's errors. It also let `by_second` be left out of a backup of the second jar, which knows that field. | The record keeps all errors, and only a backup of the first jar is restored with the flag. What is still allowed is what a rollback needs. |
-| `FollowerTest` holds an append at the log, and no longer at a pool that Ratis 3.3.0 skips | Not changed after a failure, and checked only by its author. The assertions are the same, and each test fails with its guard taken out. | |
+| `FollowerTest` holds an append at the log, and no longer at a pool that Ratis 3.3.0 skips | As strict, by a second reviewer too: the assertions are the same, one test is new, and all four fail with the three guards taken out. | |
+| `ReadTest.staleAnswersSendTheClientToLookForANewOwner` reads a new row each time | Right, and as strict. One row would turn hot and be read from a copy, which would end the loop without a new map. The last read must still reach the new owner. | |
+| `FakeCluster` and `FakeNode` answer a read of a copy like any read | Slightly looser: their tests cannot tell the two apart. The new test in `ReadTest` does, but none asserts that a row which is not hot stays with its owner. | |
+| The simulator's sessions send a fifth of their inexact reads as reads of copies | Stricter in kind, since every invariant judges a copy too. The extra draw changes what each seed does. | |
+| The simulator's scanner lists streams in pages | As strict for today's client. No test now sends `ListStreams`, which released clients still do. | [The fourth outside check](independent-check.md#the-fourth-round-loans-shadows-and-ratis-330) ran a released `backup` against new nodes. |
+| `PieceStoreTest` draws the size of a large file after each crash | Stricter: it reaches the rules that put off copying and deleting, with the same assertions. | |
+| `DialectTest`, `DataCommandsTest`, `WithoutQuorumTest`, `KafkaSourceTest.awaitStarts`, the fixture's `make` | Stricter. Every old case and expectation is still there, and `awaitStarts` demands an exact count. | |
+| `JsonTest`, `PlannerTest`, `RecoveryUnderLoadTest`, `RealFolderTest`, `Station`, both `Rig`s, `SteadyEngine`, the outside check's `judges` and two mutants follow changed signatures | As strict. Other test files that changed since `249f487` only gained tests. | |
 | `ManifestTest`, `BacklogTest`, `RequestLedgerTest`, `ProgressTest`, `MeetingTest`, `PipelineTest`, `TlsTest`, `RealFolderTest`, the engine's `Packing`, `P7Majority` and four mutants follow changed signatures | As strict: no assertion was dropped or loosened. | |

@@ -5,6 +5,7 @@ import json
 import random
 import threading
 import time
+import urllib.parse
 
 from . import model
 from .connections import Http
@@ -12,6 +13,7 @@ from .record import OK, changed_nothing
 
 # The short ones lose replies, and keep callers from all piling up on one silent node. The long one outlasts a node's own tries.
 TIMEOUTS = (0.3, 1.0, 1.0, 2.0, 7.0)
+SEPARATORS = ((",", ":"), (", ", ": "), (" ,\t", " : "))
 
 
 class Client:
@@ -57,7 +59,7 @@ class Client:
 
 
 def row_path(key):
-    return "/v1/tables/{}/rows/{}".format(*key.split(":"))
+    return "/v1/tables/{}/rows/{}".format(*map(urllib.parse.quote, key.split(":")))
 
 
 def keys_body(keys):
@@ -102,8 +104,11 @@ class Updater(Client):
             while self._try(update, self.any_node()) != OK:
                 time.sleep(0.1)
 
+    def _next_key(self):
+        return self.random.choice(self.run.contended if self.chance(0.4) else self.run.updatable)
+
     def _send_new(self):
-        key = self.random.choice(self.run.contended if self.chance(0.4) else self.run.updatable)
+        key = self._next_key()
         update = {"id": f"{self.name}-{next(self.numbers)}", "key": key, "edits": self._edits(key)}
         status = self._try(update, self.home, drop_reply=self.chance(0.08))
         if changed_nothing(status):
@@ -144,6 +149,25 @@ class Knocker(Updater):
     def step(self):
         super().step()
         time.sleep(0.3)
+
+
+class HotReader(Updater):
+    """Reads one row so often that the node which it asks turns to a borrowed copy, and updates that row in between (P4)."""
+    burst = 60
+
+    def step(self):
+        node, self._key = self.any_node(), super()._next_key()
+        update_at = self.random.randrange(2 * self.burst)
+        for n in range(self.burst):
+            if n == update_at:
+                super().step()
+            if self.read(node, [self._key], hot=True)["status"] != OK:
+                break
+            time.sleep(0.004)
+        time.sleep(10 / self.run.pace)
+
+    def _next_key(self):
+        return self._key
 
 
 class Producer(Client):
@@ -211,7 +235,9 @@ class Producer(Client):
         return batch
 
     def _send(self, http, node, batches, timeout, drop_reply=False, forged=False):
-        lines = (json.dumps(dict(zip(model.EVENT_FIELDS, event))) for batch in batches for event in batch["events"])
+        # Spelling varies from try to try, since the cluster has one reader for usual JSON and another for the rest.
+        style = {"ensure_ascii": self.chance(0.5), "sort_keys": self.chance(0.5), "separators": self.random.choice(SEPARATORS)}
+        lines = (json.dumps(dict(zip(model.EVENT_FIELDS, event)), **style) for batch in batches for event in batch["events"])
         path = f"/v1/sources/events/events?stream={self.stream}&offset={batches[0]['offset']}"
         call = http.call(node, path, "\n".join(lines), timeout, drop_reply=drop_reply)
         self.run.record.add("send", batches=[batch["id"] for batch in batches], forged=forged, **call)

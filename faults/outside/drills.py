@@ -8,9 +8,12 @@ import time
 from .clients import Client, row_path
 from .drill_checks import asks_to_accept, is_at_memory_limit, names_hang
 from .ledger import EDITIONS
+from .ledger_clients import Auditor
 from .record import OK
 
 DRILLS = ("deploy", "backup", "kafka", "hang", "dice", "memory")
+# Not among all, since a backup cannot go on from a topic that is gone.
+TOPIC_DRILL = "topic"
 # A sack makes a row of 256 KiB, so this is 2 GiB.
 MOST_SACKS = 8192
 SACKS_A_BATCH = 64
@@ -62,6 +65,20 @@ class Operator(Client):
         self.run.record.add("fault", kind="kill the broker", nodes=[])
         time.sleep(self.random.uniform(0, 3))
         self.probe.broker.start()
+        time.sleep(10)
+
+    def topic(self):
+        """Deletes the topic once the cluster holds all of it, and makes it again. The same books go on in the new one."""
+        feeder, auditor = self.probe.feeder, Auditor(self.run, "operator", self.probe.books)
+
+        def is_read():
+            books = auditor.audit(self.any_node(), 1.0).get("books")
+            return books and all(books[book][0] >= feeder.live[book] for book in feeder.books)
+
+        with feeder.held():
+            if self.run.await_("the whole topic to be read", is_read):
+                self.run.upset = True
+                feeder.make_topic_again()
         time.sleep(10)
 
     def hang(self):

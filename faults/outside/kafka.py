@@ -1,5 +1,7 @@
 """A real Kafka broker, and a caller that writes books to it."""
 import base64
+import collections
+import contextlib
 import json
 import queue
 import subprocess
@@ -12,6 +14,9 @@ from .clients import Client
 from .commands import BUILT
 from .ledger_clients import draw_entry, event_of
 from .record import OK
+
+# The manual allows the cluster this long to notice a new partition.
+NOTICE_SECONDS = 1
 
 
 def java(*arguments):
@@ -55,50 +60,74 @@ class Feeder(Client):
 
     def __init__(self, run, broker, topic, books):
         super().__init__(run, "feeder")
-        self.books = books
-        self._process = subprocess.Popen(java("Feeder", broker.address, topic, str(len(books))), text=True, bufsize=1,
-                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=broker.log)
-        self._written = self._committed = self._found = 0
-        self._ready = queue.SimpleQueue()
-        threading.Thread(target=self._listen, daemon=True).start()
-        self._await_ready()
+        self.broker, self.topic, self.books = broker, topic, books
+        self.live = collections.Counter()
+        self._written = self._committed = self._found = self._first_offset = self._noticed = 0
+        self._writing = threading.Lock()
+        self._start()
 
     def step(self):
-        count = self.random.randint(1, 30)
-        for _ in range(count):
-            partition = self.random.randrange(len(self.books))
-            entry = draw_entry(self.random, self._written, "malformed" if self.chance(0.005) else None)
-            self._written += 1
-            # The cluster leaves out the field that its source lacks.
-            value = json.dumps(event_of(self.books[partition], entry) | {"entry": entry})
-            print(partition, value[:-1] if entry.trap == "malformed" else value, file=self._process.stdin)
-        aborted = self.chance(0.2)
-        print("abort" if aborted else "commit", file=self._process.stdin)
-        self._await_ready()
-        self._committed += 0 if aborted else count
+        with self._writing:
+            count = self.random.randint(1, 30)
+            self._write([(self.random.randrange(len(self.books)), "malformed" if self.chance(0.005) else None) for _ in range(count)],
+                        aborted=self.chance(0.2))
         time.sleep(0.2)
 
     def finish(self):
         while self._found < self._committed:
             time.sleep(0.1)
 
+    @contextlib.contextmanager
+    def held(self):
+        """Ends each book with a sound entry, so that `live` tells when a reader has passed its dead ones too."""
+        with self._writing:
+            self._write([(partition, "none") for partition in range(len(self.books))], aborted=False)
+            self.finish()
+            yield
+
+    def make_topic_again(self):
+        """Call this while `held`."""
+        self.kill()
+        self._first_offset += ledger.TOPIC_OFFSETS
+        self._start()
+        self._noticed = time.monotonic() + NOTICE_SECONDS
+
     def kill(self):
         self._process.kill()
         self._process.wait()
+
+    def _start(self):
+        self._process = subprocess.Popen(java("Feeder", self.broker.address, self.topic, str(len(self.books))), text=True, bufsize=1,
+                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self.broker.log)
+        self._ready = queue.SimpleQueue()
+        threading.Thread(target=self._listen, args=[self._process, self._ready], daemon=True).start()
+        self._await_ready()
+
+    def _write(self, partitions_and_traps, aborted):
+        for partition, trap in partitions_and_traps:
+            entry = draw_entry(self.random, self._written, trap)
+            self._written += 1
+            # The cluster leaves out the field that its source lacks.
+            value = json.dumps(event_of(self.books[partition], entry) | {"entry": entry})
+            print(partition, value[:-1] if entry.trap == "malformed" else value, file=self._process.stdin)
+        print("abort" if aborted else "commit", file=self._process.stdin)
+        self._await_ready()
+        self._committed += 0 if aborted else len(partitions_and_traps)
 
     def _await_ready(self):
         if not self._ready.get():
             raise ChildProcessError("Kafka's producer has exited; see kafka.log")
 
-    def _listen(self):
-        for line in self._process.stdout:
+    def _listen(self, process, ready):
+        for line in process.stdout:
             if line == "ready\n":
-                self._ready.put(True)
+                ready.put(True)
                 continue
             partition, offset, value = line.rstrip("}\n").split(" ", 2)
-            entry = ledger.Entry(*json.loads(value + "}")["entry"])._replace(offset=int(offset))
+            entry = ledger.Entry(*json.loads(value + "}")["entry"])._replace(offset=self._first_offset + int(offset))
             book = self.books[int(partition)]
             self.run.record.add("page", book=book, entries=[entry])
-            self.run.record.add("post", book=book, end=entry.offset + 1, status=OK, t1=time.monotonic())
+            self.run.record.add("post", book=book, end=entry.offset + 1, status=OK, t1=max(time.monotonic(), self._noticed))
+            self.live[book] += not entry.is_dead
             self._found += 1
-        self._ready.put(False)
+        ready.put(False)

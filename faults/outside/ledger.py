@@ -14,6 +14,8 @@ from .record import OK
 
 ACCOUNTS = 8
 LIFETIME_MILLIS = 2250
+# Offsets in the record go on by this much each time that the topic is made again.
+TOPIC_OFFSETS = 1 << 32
 EDITIONS = ("first", "second")
 
 

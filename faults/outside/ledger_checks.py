@@ -4,7 +4,7 @@ import itertools
 import math
 import re
 
-from .ledger import LIFETIME_MILLIS, accounts_in
+from .ledger import LIFETIME_MILLIS, TOPIC_OFFSETS, accounts_in
 
 
 def books(history):
@@ -93,7 +93,8 @@ def wrong_accounts(book, rows):
 
 def wrong_letters(history, causes):
     probe, = history.entries["probe"]
-    expected = collections.Counter((name, entry.line) if entry.trap == "throw" else (probe["fed_books"].index(name), entry.offset)
+    expected = collections.Counter((name, entry.line) if entry.trap == "throw"
+                                   else (probe["fed_books"].index(name), entry.offset % TOPIC_OFFSETS)
                                    for name, book in history.ledger.books.items() for entry in book.entries if entry.is_dead)
     got = collections.Counter()
     for cause in causes:

@@ -2,7 +2,7 @@
 import threading
 import time
 
-from .drills import DRILLS
+from .drills import DRILLS, TOPIC_DRILL
 from .probe import Probe
 from .recorder import Recorder
 
@@ -13,12 +13,14 @@ BENCH_MARGIN = 45
 
 def add_options(parser):
     parser.add_argument("--pace", type=float, default=20, help="calls a second of each caller (default: 20)")
-    parser.add_argument("--drill", action="append", default=[], choices=("all", *DRILLS),
+    parser.add_argument("--drill", action="append", default=[], choices=("all", *DRILLS, TOPIC_DRILL),
                         help="deploy the probe job, and repeat these drills beside the faults")
     parser.add_argument("--bench", type=float, metavar="SCALE", help="also run `tidetable bench` at this share of Tidewater")
 
 
 def drills_of(options):
+    if TOPIC_DRILL in options.drill and ("kafka" not in options.drill or {"all", "backup"} & set(options.drill)):
+        raise SystemExit("--drill topic needs --drill kafka, and cannot go with backups")
     return list(DRILLS) if "all" in options.drill else options.drill
 
 

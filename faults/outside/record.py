@@ -4,7 +4,7 @@
     batch    id, stream, offset, events
     send     batches (ids), forged (the cluster must reject it), and a call's fields
     update   id, key, edits, and a call's fields
-    read     keys, epoch, stale, rows, and a call's fields; maybe final, and connected (when its Redis connection opened)
+    read     keys, epoch, stale, rows, and a call's fields; maybe final, hot, and connected (when its Redis connection opened)
     status   what a node said of the cluster, whenever that changed
     fault    kind, nodes
     cut      nodes that could reach no control majority from t0 to t1

@@ -5,7 +5,7 @@ import threading
 import time
 import traceback
 
-from .clients import Client, Knocker, Producer, Reader, Tracker, Updater, Watcher
+from .clients import Client, HotReader, Knocker, Producer, Reader, Tracker, Updater, Watcher
 from .connections import Http
 from .record import FORMAT, OK
 from .redis_clients import RedisReader, RedisUpdater
@@ -13,6 +13,7 @@ from .redis_clients import RedisReader, RedisUpdater
 RECOVERY_LIMIT = 120
 # Once anything is stuck the run has failed, and only its evidence is left to gather.
 LIMIT_ONCE_STUCK = 10
+ODD_ENDINGS = {1: "é", 2: "☃😀", 3: '"', 4: "\\", 5: "\t x"}
 DRILLS_CAUSE = re.compile("marked stale|has waited|Kafka source|user code|not deterministic|memory is at its limit")
 
 
@@ -30,7 +31,7 @@ class Recorder:
         # Keys and streams are new, so a used cluster will do.
         prefix = self.prefix = secrets.token_hex(2)
         self.viewers = [f"{prefix}u{n}" for n in range(150)]
-        self.videos = [f"{prefix}v{n}" for n in range(50)]
+        self.videos = [f"{prefix}v{n}{ODD_ENDINGS.get(n, '')}" for n in range(50)]
         self.streams = [f"{prefix}s{n}" for n in range(6)]
         self.marks = [f"viewers:{stream}" for stream in self.streams]
         self.updatable = [f"viewers:{key}" for key in self.viewers] + [f"videos:{key}" for key in self.videos]
@@ -58,6 +59,7 @@ class Recorder:
         clients = [Producer(self, f"producer{n}", stream) for n, stream in enumerate(self.streams)]
         clients += [Tracker(self, f"tracker{n}", has_session=False) for n in range(3)]
         clients += [Reader(self, f"reader{n}") for n in range(3)]
+        clients += [HotReader(self, f"hot{n}", node) for n, node in enumerate(self.access.nodes[:4])]
         clients += [RedisReader(self, f"redis{n}") for n in range(2)] + [Watcher(self, "watcher", has_session=False)]
         for n, node in enumerate(self.access.nodes):
             clients += [Updater(self, f"updater{n}a", node), RedisUpdater(self, f"updater{n}b", node), Knocker(self, f"knocker{n}", node)]

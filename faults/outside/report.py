@@ -47,6 +47,7 @@ def coverage(history):
     return {
         "P2": {"updates acknowledged": len(history.updates),
                "tries by the Redis protocol": sum("connected" in call for call in entries["update"])},
+        "P3": {"reads": len(history.judged_reads), "of hot rows": sum("hot" in read for read in history.judged_reads)},
         "P7": {"tries": sum(1 for _ in promises.tries_while_cut_off(history))},
         "books": {"reads": len(ledger.audits),
                   "entries by HTTP": sum(len(book.entries) for name, book in ledger.books.items() if name not in fed),

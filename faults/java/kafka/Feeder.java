@@ -12,7 +12,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * Usage: {@code Feeder BROKER TOPIC PARTITIONS}. Makes the topic, and writes each line {@code PARTITION VALUE} of standard input
+ * Usage: {@code Feeder BROKER TOPIC PARTITIONS}. Makes the topic anew, and writes each line {@code PARTITION VALUE} of standard input
  * to it, in transactions that end at a line {@code commit} or {@code abort}. A plain consumer prints what Kafka then holds, as
  * {@code PARTITION OFFSET VALUE}. That, and not what was sent, is what the cluster must apply.
  */
@@ -24,6 +24,9 @@ public final class Feeder {
         String topic = arguments[1];
         int partitions = Integer.parseInt(arguments[2]);
         try (Admin admin = Admin.create(Map.of("bootstrap.servers", broker, "enable.metrics.push", false))) {
+            if (admin.listTopics().names().get().contains(topic)) {
+                admin.deleteTopics(List.of(topic)).all().get();
+            }
             admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1))).all().get();
         }
         Thread.ofPlatform().daemon().start(() -> print(broker, topic, partitions));
