@@ -3,8 +3,9 @@ import unittest
 
 from outside import model
 from outside.history import History
-from outside.promises import CHECKS
+from outside.promises import CHECKS, ages_of_old_reads
 from outside.record import NO_ANSWER, OK
+from outside.replay import MARK
 
 KEYS = ["viewers:ann", "videos:cats", "viewers:s"]
 
@@ -126,6 +127,21 @@ class PromisesTest(unittest.TestCase):
 
     def test_an_old_read_that_is_not_marked_stale(self):
         self.assertEqual(doctored("stale read", stale=False), {"P6"})
+
+    def test_an_unmarked_read_is_held_to_two_intervals_from_an_acknowledgement(self):
+        self.assertEqual(doctored("new", **read(3.09, 1, BEFORE_UPDATES)), set())
+        self.assertEqual(doctored("new", **read(3.11, 1, BEFORE_UPDATES)), {"P6"})
+
+    def test_an_unmarked_read_that_lacks_an_event_is_timed_from_its_sending(self):
+        def ages(t0, **fields):
+            record = true_record() | {"new": read(t0, 3, [mark], keys=KEYS[2:], **fields)}
+            return [round(age, 3) for age in ages_of_old_reads(History(record.values()))]
+
+        mark = list(rows()[2])
+        mark[MARK] = 2
+        self.assertEqual(ages(3.99), [])
+        self.assertEqual(ages(4.053), [1.053])
+        self.assertEqual(ages(4.053, stale=True), [])
 
     def test_a_write_that_a_cut_off_node_acknowledged(self):
         self.assertEqual(doctored("new", op="cut", nodes=["a"], t0=1.1, t1=2.6), {"P7"})

@@ -153,6 +153,30 @@ C was added because most of B's later power cuts hit a cluster that had not comm
 | At 300,000 events a second, the `dice` drill did not get its 26 commits in two minutes, in which all nodes were killed three times. The last two runs shared 14 cores, at a load average of 70. Once the faults stopped the cluster caught up, and `bench` found every answer right. | Open, and not repeated on free cores. |
 | A stack trace in the log when a connection arrives just as a node exits. | Seen twice. |
 
+## The fourth round: loans, shadows and Ratis 3.3.0
+
+The checker gained hot readers, JSON in several spellings, and a topic that is made again. For this round its keeper, a model that wrote none
+of the product, also read the product's source, to follow up the three findings below. These runs of `c1afa15` had five processes on four cores, with data in memory.
+
+| faults | beside them | longest time without a commit | result |
+| --- | --- | --- | --- |
+| CI's 7, twice | three drills | 12 s | passed |
+| 8 pauses, 5 of three voters | `bench` at 0.02 | 10 s | passed |
+| pauses of three voters for 15 and 70 s, and of fewer nodes for 35 and 70 s | `bench` at 0.05 | 75 s | passed |
+| 6 pauses and 2 kills | `bench` at 0.15 | 13 s | passed |
+| a mix of 15 | `kafka`, `topic`, `dice`, and `bench` at 0.02 | 23 s | passed |
+
+`backup` of `249f487`, run against new nodes, gave the same four rows and three streams as the new command.
+
+| finding | state |
+| --- | --- |
+| In an earlier run, three nodes were noted as gone after a pause. Its logs and command are lost. | **Unexplained.** No process exited by itself in the runs above, with 23 pauses. A run now names such a process and its exit code. |
+| **The check of P6 missed a node that marks reads 78 ms late**, at 1,053 ms. When epochs stall, most readers are waiting for the silent node, so few reads fell near the limit. | Sentries now read through that moment. The same mutant and faults then gave 16 violations. In the product's own runs, the oldest unmarked read of the three records measured lacked a write acknowledged 947 ms before. |
+| Under faults, unmarked reads lack events that were *sent* up to 10.7 s before, and acknowledged later. `bench` was reported to have seen one of 1,053 ms, whose record is lost too. | No violation is shown, since P6 counts from arrival. The longest waited in a paused node's socket. But some, of up to 5.2 s, had gone to the HTTP port of a node that ran throughout. That port is a client, which may try other nodes, and its waiting does not make reads stale. |
+
+So from outside, P6 is checked for whole epochs, to within the time that an update takes to be acknowledged. One event that a node holds back while epochs go on
+is checked only by the simulator, which sees arrivals (`ignore-the-backlog`).
+
 ## What this does not show
 
 - **Torn or reordered writes.** These power cuts drop unsynced buffered writes, but keep direct ones and tear no block. So the store's own fsyncs were tested only

@@ -31,5 +31,9 @@ and asked of each whether it was right, and whether the test is as strict as bef
 | The simulator's scanner lists streams in pages | As strict for today's client. No test now sends `ListStreams`, which released clients still do. | [The fourth outside check](independent-check.md#the-fourth-round-loans-shadows-and-ratis-330) ran a released `backup` against new nodes. |
 | `PieceStoreTest` draws the size of a large file after each crash | Stricter: it reaches the rules that put off copying and deleting, with the same assertions. | |
 | `DialectTest`, `DataCommandsTest`, `WithoutQuorumTest`, `KafkaSourceTest.awaitStarts`, the fixture's `make` | Stricter. Every old case and expectation is still there, and `awaitStarts` demands an exact count. | |
+| `631954f`: the backup of 65,537 streams makes them with a client's timeout of two minutes, not 10 s | Right, and as strict for what it asserts: the backup's own deadline, the test's 180 s and the list of every name are the same. It no longer notices if making 10,000 streams at once takes over 10 s. The commit's message does not mention the change. | |
+| `CheckpointPaceTest`, and the options that `Script` gained for it and for `StreamsTest` | New, and committed once, so nothing was loosened. It fails with the `Checkpointer` of `8f77842`. Other scripts keep their old values. It does not cover `23bae1c`, which holds the pace during a recovery and came with no test. | |
+| `ba27a3e`: `HostNamesTest` resolves from the test's thread, and no longer from the event loop | As strict. A lookup that blocked its caller would now hold up the test itself. | |
+| `865f429`: `PlainJsonTest` has more noise and deeper nesting | Stricter, with the same default seed. | |
 | `JsonTest`, `PlannerTest`, `RecoveryUnderLoadTest`, `RealFolderTest`, `Station`, both `Rig`s, `SteadyEngine`, the outside check's `judges` and two mutants follow changed signatures | As strict. Other test files that changed since `249f487` only gained tests. | |
 | `ManifestTest`, `BacklogTest`, `RequestLedgerTest`, `ProgressTest`, `MeetingTest`, `PipelineTest`, `TlsTest`, `RealFolderTest`, the engine's `Packing`, `P7Majority` and four mutants follow changed signatures | As strict: no assertion was dropped or loosened. | |

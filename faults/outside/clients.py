@@ -71,6 +71,22 @@ class Reader(Client):
         self.read(self.home or self.any_node(), self.some_keys())
 
 
+class Sentry(Client):
+    """Reads every few milliseconds while an epoch grows stale (P6). Other readers are mostly waiting for a silent node by then."""
+    epoch, since, keys = -1, 0, None
+
+    def work(self):
+        while not self.run.stopping.is_set():
+            self.keys = self.keys or [self.random.choice(self.run.keys)]
+            call = self.read(self.home, self.keys, timeout=self.run.interval / 4)
+            if call["status"] != OK:
+                self.keys = None
+            elif call["epoch"] > self.epoch:
+                self.epoch, self.since = call["epoch"], call["t0"]
+            is_ageing = call.get("stale") is False and call["t1"] - self.since > self.run.interval
+            time.sleep(0.005 if is_ageing else self.run.interval / 5)
+
+
 class Tracker(Client):
     """Watches the streams' marks, and reads every row once for each epoch that it sees."""
 

@@ -32,6 +32,7 @@ class LocalRun:
                 load.start(options.seconds + BENCH_MARGIN)
                 nemesis.run(options.fault or nemesis.deal(options.seconds))
                 load.finish()
+                self._note_exits(nodes)
                 if self.record.is_stuck:
                     return
                 if options.lose_three:
@@ -63,6 +64,13 @@ class LocalRun:
                 loading.result()
             watcher.await_whole()
             restore.finish()
+            self._note_exits(nodes)
+
+    def _note_exits(self, nodes):
+        """A process that a signal ended leaves nothing in its log."""
+        for node in nodes:
+            if (code := node.process.poll()) is not None:
+                self.record.stuck(f"{node.name} has exited with {code}, though no fault ended it; see {node.log}")
 
     def _cluster(self, folder, node_count):
         return local.cluster(self.options.tidetable, folder, node_count, self.base_port, self.options.settings)

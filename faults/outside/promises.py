@@ -125,6 +125,14 @@ def tries_while_cut_off(history):
                 yield from ((cut, call) for call in write.tries if call["node"] in cut["nodes"] and call["t1"] < cut["t1"])
 
 
+def ages_of_old_reads(history):
+    """Of each unmarked read that lacks an event sent over two intervals before it. No verdict: the event may have been on its way."""
+    # Negated twice, this finds the first sending among the batches of later epochs.
+    sendings = HighWater(((-batch.earliest, -ack["t0"]) for batch in history.batches for ack in batch.acks), lowest=-math.inf)
+    ages = (read["t0"] + sendings.before(-read["epoch"]) for read in history.judged_reads if not read["stale"])
+    return [age for age in ages if age > 2 * history.start["interval"]]
+
+
 def is_behind(history, read, needed):
     """A plain Redis read names no epoch, so it passes if its row is that of any epoch that it could have read."""
     if read["epoch"] is not None:

@@ -5,7 +5,7 @@ import threading
 import time
 import traceback
 
-from .clients import Client, HotReader, Knocker, Producer, Reader, Tracker, Updater, Watcher
+from .clients import Client, HotReader, Knocker, Producer, Reader, Sentry, Tracker, Updater, Watcher
 from .connections import Http
 from .record import FORMAT, OK
 from .redis_clients import RedisReader, RedisUpdater
@@ -40,7 +40,7 @@ class Recorder:
         # A delete hides what a row had lost or doubled, so most rows are never deleted.
         self.deletable = set(self.updatable[::7])
         self.tracked_epoch = -1
-        self.model_size = None
+        self.model_size = self.interval = None
         self.upset = False
         # Faults that come by a timetable do not wait for recovery, so the time for it counts from their end.
         self.faults_end = 0
@@ -54,8 +54,8 @@ class Recorder:
         http = Http(self.access)
         tables = http.call(self.access.nodes[0], "/v1/tables")["answer"]["tables"]
         self.model_size, = (field["size"] for table in tables for field in table["fields"] if field["name"] == "model")
-        self.record.add("start", format=FORMAT, interval=status["interval_millis"] / 1000, model_size=self.model_size,
-                        keys=self.keys, wall=time.time())
+        self.interval = status["interval_millis"] / 1000
+        self.record.add("start", format=FORMAT, interval=self.interval, model_size=self.model_size, keys=self.keys, wall=time.time())
         clients = [Producer(self, f"producer{n}", stream) for n, stream in enumerate(self.streams)]
         clients += [Tracker(self, f"tracker{n}", has_session=False) for n in range(3)]
         clients += [Reader(self, f"reader{n}") for n in range(3)]
@@ -63,7 +63,7 @@ class Recorder:
         clients += [RedisReader(self, f"redis{n}") for n in range(2)] + [Watcher(self, "watcher", has_session=False)]
         for n, node in enumerate(self.access.nodes):
             clients += [Updater(self, f"updater{n}a", node), RedisUpdater(self, f"updater{n}b", node), Knocker(self, f"knocker{n}", node)]
-            clients += [Reader(self, f"stranger{n}", node, has_session=False)]
+            clients += [Reader(self, f"stranger{n}", node, has_session=False), Sentry(self, f"sentry{n}", node, has_session=False)]
         self.spawn(*clients)
 
     def spawn(self, *clients):

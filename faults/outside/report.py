@@ -20,6 +20,8 @@ def report(entries):
           f"{len(history.refused)} refused and given up")
     print(f"reads: {len(history.reads)} of {sum(len(read['keys']) for read in history.reads)} rows, "
           f"{sum(read['stale'] for read in history.reads)} marked stale")
+    if ages := promises.ages_of_old_reads(history):
+        print(f"unmarked reads that lack an event sent over two intervals before: {len(ages)}, by up to {max(ages) * 1000:.0f} ms")
     cut_off = collections.Counter(call["status"] for _, call in promises.tries_while_cut_off(history))
     print(f"writes through cut-off nodes, by status (0 not sent, 1 no answer): {dict(sorted(cut_off.items()))}")
     commits = sorted(batch.acked for batch in history.batches)
@@ -48,6 +50,7 @@ def coverage(history):
         "P2": {"updates acknowledged": len(history.updates),
                "tries by the Redis protocol": sum("connected" in call for call in entries["update"])},
         "P3": {"reads": len(history.judged_reads), "of hot rows": sum("hot" in read for read in history.judged_reads)},
+        "P6": {"reads not marked stale": sum(not read["stale"] for read in history.reads)},
         "P7": {"tries": sum(1 for _ in promises.tries_while_cut_off(history))},
         "books": {"reads": len(ledger.audits),
                   "entries by HTTP": sum(len(book.entries) for name, book in ledger.books.items() if name not in fed),
