@@ -156,7 +156,7 @@ C was added because most of B's later power cuts hit a cluster that had not comm
 ## The fourth round: loans, shadows and Ratis 3.3.0
 
 The checker gained hot readers, JSON in several spellings, and a topic that is made again. For this round its keeper, a model that wrote none
-of the product, also read the product's source, to follow up the three findings below. These runs of `c1afa15` had five processes on four cores, with data in memory.
+of the product, also read the product's source, to follow up the findings below. These runs of `c1afa15` had five processes on four cores, with data in memory.
 
 | faults | beside them | longest time without a commit | result |
 | --- | --- | --- | --- |
@@ -166,11 +166,13 @@ of the product, also read the product's source, to follow up the three findings 
 | 6 pauses and 2 kills | `bench` at 0.15 | 13 s | passed |
 | a mix of 15 | `kafka`, `topic`, `dice`, and `bench` at 0.02 | 23 s | passed |
 
+One more run, of `2690911` on seven processes with TLS, passed every drill, a restore and the loss of three machines, under 11 faults of nodes.
 `backup` of `249f487`, run against new nodes, gave the same four rows and three streams as the new command.
 
 | finding | state |
 | --- | --- |
-| In an earlier run, three nodes were noted as gone after a pause. Its logs and command are lost. | **Unexplained.** No process exited by itself in the runs above, with 23 pauses. A run now names such a process and its exit code. |
+| In an earlier run, three nodes were noted as gone after a pause. Its logs and command are lost. | **Unexplained.** No process exited by itself in the runs above, with 22 pauses. A run's record now names such a process and its exit code. |
+| After a pause of over 60 s, Ratis closes its server. Three voters did so at once, and the cluster had to found a new generation of the control log. | It came back by itself in 5 s. That way needs [every voter](../docs/control-log.md#when-no-quorum-is-left), so with a further one down it should wait, which was not tried. |
 | **The check of P6 missed a node that marks reads 78 ms late**, at 1,053 ms. When epochs stall, most readers are waiting for the silent node, so few reads fell near the limit. | Sentries now read through that moment. The same mutant and faults then gave 16 violations. In the product's own runs, the oldest unmarked read of the three records measured lacked a write acknowledged 947 ms before. |
 | Under faults, unmarked reads lack events that were *sent* up to 10.7 s before, and acknowledged later. `bench` was reported to have seen one of 1,053 ms, whose record is lost too. | No violation is shown, since P6 counts from arrival. The longest waited in a paused node's socket. But some, of up to 5.2 s, had gone to the HTTP port of a node that ran throughout. That port is a client, which may try other nodes, and its waiting does not make reads stale. |
 
