@@ -36,6 +36,8 @@ final class RatisSettings {
         Rpc.setSleepTime(properties, millis(100));
         // With the default of 10 s, a deposed leader that has the longest log would block elections for that long.
         LeaderElection.setLeaderStepDownWaitTime(properties, millis(1000));
+        // By default a server closes itself after a pause of a minute, and three such would cost the quorum.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
         RaftServerConfigKeys.setStagingTimeout(properties, millis(5000));
         RaftServerConfigKeys.setStagingCatchupGap(properties, 8);
 
