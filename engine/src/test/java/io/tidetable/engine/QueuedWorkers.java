@@ -13,6 +13,7 @@ final class QueuedWorkers implements Workers {
     private final Executor executor;
     private final int count;
     private int pending;
+    int longestTasks;
 
     QueuedWorkers(int count, Executor executor) {
         this.count = count;
@@ -37,6 +38,12 @@ final class QueuedWorkers implements Workers {
                 });
             }
         });
+    }
+
+    @Override
+    public <T> void runLongest(Supplier<T> work, Consumer<T> then) {
+        longestTasks++;
+        run(Urgency.BARRIER, work, then);
     }
 
     void finish() {

@@ -70,6 +70,21 @@ class TidewaterTest {
     }
 
     @Test
+    void aHotViewersSliceGetsATaskOfItsOwnAndEveryEventCountsOnce() {
+        try (Rig rig = new Rig(new Tidewater(), 16, 1)) {
+            byte[][] events = IntStream.range(0, 120_000)
+                    .mapToObj(i -> event(i % 2 == 0 ? "bot" : "viewer-" + i, "cats", VIEW, 0, i))
+                    .toArray(byte[][]::new);
+            rig.send("events", events).commit();
+            assertThat(rig.workers.longestTasks).isZero();
+            rig.send("events", events).commit();
+            assertThat(rig.workers.longestTasks).isPositive();
+            assertThat(rig.read("viewers", "bot")).startsWith(120_000L);
+            assertThat(rig.read("videos", "cats")).startsWith(240_000L);
+        }
+    }
+
+    @Test
     void loadsFromAJarWithItsParameters() throws IOException {
         byte[] jar = jar(Tidewater.class.getName());
         try (OffHeapEngine engine = new OffHeapEngine()) {

@@ -19,6 +19,11 @@ public interface Workers {
     /** Runs {@code work} on a worker, the most urgent first, and then {@code then} on the protocol thread. */
     <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then);
 
+    /** The same, for the one task of a round that will take far longer than the others. */
+    default <T> void runLongest(Supplier<T> work, Consumer<T> then) {
+        run(Urgency.BARRIER, work, then);
+    }
+
     /** The same, for rare work that touches no rows, and must run even while user code hangs on every worker. */
     default <T> void runApart(Supplier<T> work, Consumer<T> then) {
         run(Urgency.BARRIER, work, then);

@@ -4,8 +4,11 @@ import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Routing;
 import io.tidetable.core.port.Workers;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -51,21 +54,24 @@ final class RunningEpoch implements EpochRun {
         if (running > 0 || rounds == program.rounds()) throw new IllegalStateException("no round is due");
         int round = rounds++;
         Inbox inbox = new Inbox(blocks, program.plan.version());
-        AtomicInteger nextSlice = new AtomicInteger();
+        Queue<Slices.Slice> waiting = new ConcurrentLinkedQueue<>(slices);
         int count = Math.min(workers.count(), slices.size());
         List<Share> shares = new ArrayList<>();
         running = count;
-        for (int i = 0; i < count; i++) {
-            workers.run(
-                    Workers.Urgency.BARRIER,
-                    () -> program.inLane(lane -> work(lane, round, inbox, nextSlice)),
-                    share -> {
-                        shares.add(share);
-                        if (--running > 0) return;
-                        if (aborted) dropVersions();
-                        else then.accept(join(shares));
-                    });
+        Consumer<Share> collect = share -> {
+            shares.add(share);
+            if (--running > 0) return;
+            if (aborted) dropVersions();
+            else then.accept(join(shares));
+        };
+        if (count > 1 && Slices.firstDominates(slices)) {
+            Queue<Slices.Slice> longest = new ArrayDeque<>(List.of(waiting.remove()));
+            workers.runLongest(() -> program.inLane(lane -> work(lane, round, inbox, longest)), collect);
+            count--;
         }
+        for (int i = 0; i < count; i++)
+            workers.run(
+                    Workers.Urgency.BARRIER, () -> program.inLane(lane -> work(lane, round, inbox, waiting)), collect);
     }
 
     @Override
@@ -92,10 +98,11 @@ final class RunningEpoch implements EpochRun {
         if (running == 0) dropVersions();
     }
 
-    private Share work(Lane lane, int round, Inbox inbox, AtomicInteger nextSlice) {
+    private Share work(Lane lane, int round, Inbox inbox, Queue<Slices.Slice> waiting) {
         lane.folder.checkNext();
-        for (int next; !aborted && (next = nextSlice.getAndIncrement()) < slices.size(); ) {
-            Slices.Slice slice = slices.get(next);
+        while (!aborted) {
+            Slices.Slice slice = waiting.poll();
+            if (slice == null) break;
             for (Inbox.Runs runs : lane.runs) runs.clear();
             inbox.pick(
                     slice.firstBucket(), slice.bucketLimit(), bucket -> lane.runs[slice.placeOf(bucket)], lane.warmer);

@@ -9,6 +9,8 @@ final class Slices {
     static final int MOST_TASKS = 16;
 
     private static final int PER_WORKER = 8;
+    /** Some 20 ms of work. A shorter slice holds no epoch up. */
+    private static final int LEAST_DOMINANT_RECORDS = 50_000;
 
     /** Some tasks, and the buckets that are theirs or nobody's. */
     record Slice(List<TaskState> tasks, int firstBucket, int bucketLimit, long expectedRecords) {
@@ -36,6 +38,13 @@ final class Slices {
         }
         slices.sort(Comparator.comparingLong(Slice::expectedRecords).reversed());
         return slices;
+    }
+
+    /** Whether the first slice is large and has over a third of the records, as with a hot key. */
+    static boolean firstDominates(List<Slice> slices) {
+        long first = slices.getFirst().expectedRecords();
+        return first >= LEAST_DOMINANT_RECORDS
+                && 3 * first > slices.stream().mapToLong(Slice::expectedRecords).sum();
     }
 
     private static int firstBucket(List<TaskState> tasks, int index) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A thread without privileges cannot raise its priority again, so there is a crew for each priority from the chosen one
  * up, and each takes the work while those below it starve. The idle class is for calm times, and gets no recovery.
+ * Nor does it get a round's longest task: Linux wakes other threads on an idle worker's core as readily as on an empty one.
  */
 public final class WorkerPool implements Workers {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -45,6 +46,8 @@ public final class WorkerPool implements Workers {
             .toList();
     private final List<Crew> crews = new ArrayList<>();
     private final Semaphore forSpares = new Semaphore(0);
+    private final Queue<Runnable> longest = new ConcurrentLinkedQueue<>();
+    private final Semaphore forLongest = new Semaphore(0);
     private final AtomicBoolean watching = new AtomicBoolean();
     private final int spares;
     private final List<Thread> threads = new ArrayList<>();
@@ -70,8 +73,11 @@ public final class WorkerPool implements Workers {
                 boolean spare = first && i >= steady;
                 Runnable turn = spare ? this::awaitAsSpare : crew.permits::acquireUninterruptibly;
                 WorkerPriority own = spare && level == WorkerPriority.IDLE ? WorkerPriority.LOW : level;
-                threads.add(builder.unstarted(() -> work(crew, own, turn)));
+                threads.add(builder.unstarted(() -> work(crew, own, turn, this::mostUrgent)));
             }
+            if (level == WorkerPriority.IDLE)
+                threads.add(builder.unstarted(
+                        () -> work(crew, WorkerPriority.LOW, forLongest::acquireUninterruptibly, longest::poll)));
         }
         threads.forEach(Thread::start);
     }
@@ -94,6 +100,16 @@ public final class WorkerPool implements Workers {
         watchLater();
     }
 
+    @Override
+    public <T> void runLongest(Supplier<T> work, Consumer<T> then) {
+        if (onDuty().priority == WorkerPriority.IDLE) {
+            longest.add(reporting(work, then));
+            forLongest.release();
+        } else {
+            run(Urgency.BARRIER, work, then);
+        }
+    }
+
     /** The lowest crew that needs no relief. It takes over what waits for those below it. */
     private Crew onDuty() {
         int level = 0;
@@ -107,6 +123,7 @@ public final class WorkerPool implements Workers {
     private void wakeAll() {
         crews.forEach(crew -> crew.permits.release(count));
         forSpares.release(count);
+        forLongest.release();
     }
 
     private void watchLater() {
@@ -152,18 +169,19 @@ public final class WorkerPool implements Workers {
     public CompletableFuture<Void> stop() {
         stopped = true;
         queues.forEach(Queue::clear);
+        longest.clear();
         threads.forEach(Thread::interrupt);
         wakeAll();
         return CompletableFuture.runAsync(this::join, Thread::startVirtualThread);
     }
 
-    private void work(Crew crew, WorkerPriority priority, Runnable awaitTurn) {
+    private void work(Crew crew, WorkerPriority priority, Runnable awaitTurn, Supplier<@Nullable Runnable> next) {
         try {
             priority.applyToThisThread();
             while (!stopped) {
                 awaitTurn.run();
                 Thread.interrupted(); // user code may have left the flag set
-                Runnable task = mostUrgent();
+                Runnable task = next.get();
                 if (task != null) runWatched(crew, task);
             }
         } catch (Throwable e) {

@@ -22,6 +22,9 @@ import org.junit.jupiter.api.condition.OS;
 
 @Timeout(30)
 class WorkerPoolTest {
+    private static final int NICENESS = 16;
+    private static final int POLICY = 38;
+
     private final ProtocolThread host = new ProtocolThread(_ -> {});
     private final WorkerPool pool = new WorkerPool(host, 1, 1, WorkerPriority.LOW);
     private final CompletableFuture<Void> release = new CompletableFuture<>();
@@ -120,6 +123,20 @@ class WorkerPoolTest {
         idle.stop().join();
     }
 
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theLongestTaskRunsOutsideTheIdleClassWhicheverCrewIsOnDuty() throws InterruptedException {
+        WorkerPool idle = new WorkerPool(host, 1, 1, WorkerPriority.IDLE);
+        BlockingQueue<String> policies = new LinkedBlockingQueue<>();
+        // Until the relief of its start has passed.
+        for (int second = 0; second < 7; second++) {
+            idle.runLongest(() -> statField(POLICY), policies::add);
+            assertThat(policies.take()).isEqualTo("0");
+            Thread.sleep(1000);
+        }
+        idle.stop().join();
+    }
+
     private void occupy() {
         CompletableFuture<Void> running = new CompletableFuture<>();
         pool.run(Urgency.BACKGROUND, () -> running.complete(null) && release.join() == null, _ -> {});
@@ -127,9 +144,13 @@ class WorkerPoolTest {
     }
 
     private static String niceness() {
+        return statField(NICENESS);
+    }
+
+    private static String statField(int afterName) {
         try {
             String stat = Files.readString(Path.of("/proc/thread-self/stat"));
-            return stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16];
+            return stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[afterName];
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
