@@ -25,3 +25,18 @@ A member that does not report keeps its old value, so a late read task makes rea
 - "Wait until everything acknowledged so far has committed" is "wait until the horizon passes now". New Redis connections, exports and backups use it.
 - A batch that seems to leave a gap may only have reached a node that is behind. It is refused once the horizon has passed its arrival.
 - The lease travels in the same message. It counts from the older of the member's heartbeat and the controller's last contact with a majority of voters. Without the second, a controller that is cut off would go on renewing its side's leases until Ratis made it step down, and P7's second would be two.
+
+## Input that lies in a socket
+
+A node counts from when it reads a batch. In both runs of `slow-node`, where a node runs for 5 ms in every 50, the load generator found one unmarked read that lacked an event sent 1,011 or 1,016 ms earlier.
+The event had waited for the node's next turn, which is longer than the 25 ms allowed for the way.
+
+| option | so |
+| --- | --- |
+| A larger allowance for all | It comes out of the 420 ms that an epoch has, also when nothing is wrong. |
+| The kernel's time of arrival | Netty does not give it for TCP. |
+| Answer a tick only after the client loops have polled again | It covers what the epoch takes, but not the age of what it leaves behind. |
+| **Add the node's longest recent stall, as its timers show it** | Free, and nothing on a healthy node. It is an estimate: a stall of one client loop alone is not seen. |
+
+The independent check also found events that had been posted to a living node's HTTP port 5 s before an unmarked read, across a pause of three voters. The port is a producer, and had turned to another node.
+No member held those events, so none could report them. We narrowed the manual's wording, and did not change that.

@@ -251,6 +251,8 @@ public final class Intake {
             else oldest = Math.min(oldest, attempt.arrivalNanos);
             bytes += attempt.bytes;
         }
+        long stalledNanos = context.host().stalledNanos();
+        if (stalledNanos > 0) queuedNanos = Math.max(queuedNanos, now - oldest) + stalledNanos;
         context.tellController(new ToController.Report(
                 answered.tick(),
                 ranges,

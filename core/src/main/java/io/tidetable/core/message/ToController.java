@@ -63,7 +63,7 @@ public sealed interface ToController extends Message {
      *
      * @param ranges input whose blocks are on their way to the owners
      * @param backlogNanos the age of the oldest input that is in no range; 0 if there is none
-     * @param queuedNanos the age of the oldest input that a producer has been made to hold back
+     * @param queuedNanos the age of the oldest input that a producer has been made to hold back, or that lay unread in a stall
      * @param outside what may still wait outside, in Kafka
      * @param hasUpdates whether logged updates wait for an epoch
      * @param full whether its memory is at the limit

@@ -22,6 +22,11 @@ public interface Host {
 
     void after(long delayNanos, Runnable task);
 
+    /** For how long this process has lately been kept from running at a time. Input may have lain unread for as long. */
+    default long stalledNanos() {
+        return 0;
+    }
+
     /**
      * Ends this incarnation: no later task or callback of it runs, and its client connections close. A new one starts on
      * the same disk and control log. An exception on the protocol thread, a worker or the disk has the same effect.

@@ -25,6 +25,7 @@ public final class ProtocolThread implements Host, AutoCloseable {
     private final EventLoop loop = group.next();
     private final CompletableFuture<Ending> ending = new CompletableFuture<>();
     private final SecureRandom random = new SecureRandom();
+    private final Stalls stalls = new Stalls();
 
     /** @param longTasks told the nanoseconds of each task that kept updates waiting for over a millisecond */
     public ProtocolThread(LongConsumer longTasks) {
@@ -75,7 +76,16 @@ public final class ProtocolThread implements Host, AutoCloseable {
         Executor delayed = due -> {
             var _ = loop.schedule(due, delayNanos, TimeUnit.NANOSECONDS);
         };
-        Transport.submit(delayed, () -> run(task));
+        long dueNanos = nanos() + delayNanos;
+        Transport.submit(delayed, () -> {
+            stalls.timerRan(dueNanos, nanos());
+            run(task);
+        });
+    }
+
+    @Override
+    public long stalledNanos() {
+        return stalls.longestNanos(nanos());
     }
 
     @Override

@@ -1,0 +1,46 @@
+package io.tidetable.node.threads;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class StallsTest {
+    private final Stalls stalls = new Stalls();
+
+    @Test
+    void remembersTheLongestStallForUpToASecond() {
+        stalls.timerRan(millis(100), millis(145));
+        stalls.timerRan(millis(200), millis(220));
+        assertThat(stalls.longestNanos(millis(300))).isEqualTo(millis(45));
+        assertThat(stalls.longestNanos(millis(999))).isEqualTo(millis(45));
+        assertThat(stalls.longestNanos(millis(1000))).isZero();
+    }
+
+    @Test
+    void ignoresOrdinaryLateness() {
+        stalls.timerRan(millis(100), millis(109));
+        assertThat(stalls.longestNanos(millis(110))).isZero();
+    }
+
+    @Test
+    @Timeout(30)
+    void theProtocolThreadReportsATimerThatWasHeldUp() {
+        try (ProtocolThread host = new ProtocolThread(_ -> {})) {
+            CompletableFuture<Long> stalled = new CompletableFuture<>();
+            host.execute(() -> {
+                host.after(0, () -> stalled.complete(host.stalledNanos()));
+                new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, 50, TimeUnit.MILLISECONDS)
+                        .join();
+            });
+            assertThat(stalled.join()).isGreaterThanOrEqualTo(millis(50));
+        }
+    }
+
+    private static long millis(long count) {
+        return TimeUnit.MILLISECONDS.toNanos(count);
+    }
+}
