@@ -1,7 +1,14 @@
 # The fleet run
 
-[docs/fleet.md](../docs/fleet.md) has the results. All runs were made in two hours on one set of 100 virtual machines. Most changes below were made several at a time
-and measured once, so the evidence for each is the symptom that it removed, and not a comparison.
+[docs/fleet.md](../docs/fleet.md) has the results, which are from [a second set](#the-second-fleet) of 100 virtual machines. The changes below were made in two hours on the first set,
+most of them several at a time, and measured once. So the evidence for each is the symptom that it removed, and not a comparison.
+
+| the first set, at 1x | read p50, p99 | update p50, p99 | stale reads | cores on the median server |
+| --- | --- | --- | --- | --- |
+| standard, near `3345b3d` | 22, 122 ms | 45, 177 ms | 63% | 1.34, of which the tunnel 0.67 and the node 0.45 |
+| viral, at `e4f8ca3` | collapsed after 85 s: 45 expulsions, and one server killed for lack of memory | | | |
+
+Its hosts stopped a server for up to 30 ms at a time, and the p99 of a ping under load was 27 ms.
 
 ## Checking 85 GB of answers
 
@@ -31,7 +38,7 @@ The last was the one that mattered, and was found last. With the first three cha
 The wrong guesses before it were deep queues of bulk bytes, and safepoints behind starved workers. Pings during a load took 63 ms at most, and safepoints 255.
 [peer-links.md](peer-links.md) had called a needless redial free, which it is among five nodes without TLS.
 
-The viral load at 1x still collapses. The first step is the viral video's owner, which must take 15,000 updates a second with no processor time to spare; that is inferred, and was not profiled.
+The viral load at 1x still collapsed there. The first step is the viral video's owner, which must take 15,000 updates a second with no processor time to spare; that is inferred, and was not profiled.
 The rest is the controller's doing. It limits how often it sets nodes aside, but not how many it expels for silence, and each expulsion makes a dozen saturated heirs load rows.
 
 ## Hot rows
@@ -56,11 +63,40 @@ With rows of 2 KB, the replay debt kept five servers checkpointing all the time:
 Parts of 64 KiB took update p99 from 260 ms to 100 in one pair of runs, and doubled the bulk thread's time. So a checkpoint in no hurry now goes at a 32nd of `bulk-rate` in parts of 128 KiB, and both grow with the debt.
 Twenty servers with no checkpoints at all still had an update p99 of 78 ms, so they were not the main cause.
 
+## The second fleet
+
+At `8f9f445` both loads were carried at the first try. **How much of that is the code, and how much the hosts, is not known**: the old commit was not run again.
+The node's processor time fell from 0.45 cores to 0.34, and the whole machine's from 1.34 to 1.02, by the same ratio, which points to the hosts.
+They changed within the hour, too. Five servers held the service levels, and an hour later five others used 40% more processor time for the same load and missed them.
+
+At 1x nothing fell silent, so [the limit of silence](silence-limit.md) was not tested. At 3x, two minutes of overload expelled nobody for silence, where the first fleet had lost 45 in 80 s.
+The limit's value is not logged, so this does not show that it rose. Five nodes were expelled for stalled links or disks instead. Their recoveries took 6 to 17 s each, and are the likely reason that fewer events
+were committed than at 1x. No server ran out of memory, so the first fleet's death by 4.9 GB off the heap is neither explained nor fixed.
+
+### The wide node's collapse while loading
+
+An earlier try on 16 machines had collapsed while loading rows, and its logs were lost. With the scenario's settings, the large node's weight makes it an heir of all 16 other partitions, so it stores 17 GB,
+and more while lineage turns into checkpoints. Its 24 GB disk filled after 85 s. The node restarted and was sidelined, the heirs took its partitions, and all rows were loaded.
+That is as designed, and leaves no large node to kill. It is the likely cause of the earlier failure, but nothing worse was seen, so nothing was fixed. Four other loads, without those seats, ran cleanly.
+
+### A slower repair
+
+A repair aims to end in 20 s, and the target allows 120. With wide rows, reads and lag suffered for all of it, so 60 s was tried on the same machines.
+
+| 16 heirs | three copies after | read p99 during repair: median second, worst | seconds of it with lag over two intervals |
+| --- | --- | --- | --- |
+| 20 s | 28 s | 47, 79 ms | 11 of 21 |
+| 60 s, on crowded hosts | 77 s | 26, 210 ms | 10 of the last 39 |
+
+The hosts spoilt the comparison. The slower pace still missed 10 ms, and leaves two copies for twice as long, so 20 s stays.
+
 ## What to try next
 
-1. Machines with a real network. The node itself used under a quarter of its two cores.
-2. Wait longer before expelling for silence once two nodes have just gone that way.
-3. Count the rows being loaded, and the network's buffers, against `memory-limit`. One server died with 4.9 GB off the heap.
-4. One connection for both directions of a lane. Bare acknowledgements between nodes are a fifth of all packets.
-5. Fewer heirs for the update log than for the history, so that appends share packets again.
-6. Spread one stream over several connections or nodes, for a producer whose connection is slow.
+1. Machines with a real network and cores of their own. The node itself used a sixth of its two cores.
+2. Under overload, wait longer before expelling for a stall, as for silence.
+3. Load one partition on several workers, or on both of its heirs at once. The slowest of 16 heirs took twice the median's time in one run, and five times in the other.
+4. Send a repair's base only to the new heir. The surviving one has the history already.
+5. Count the network's buffers and other memory outside the rows against `memory-limit`.
+6. One connection for both directions of a lane. On the first fleet, bare acknowledgements between nodes were a fifth of all packets.
+7. Fewer heirs for the update log than for the history, so that appends share packets again.
+8. Spread one stream over several connections or nodes, for a producer whose connection is slow.
