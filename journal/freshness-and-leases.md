@@ -38,5 +38,11 @@ The event had waited for the node's next turn, which is longer than the 25 ms al
 | Answer a tick only after the client loops have polled again | It covers what the epoch takes, but not the age of what it leaves behind. |
 | **Add the node's longest recent stall, as its timers show it** | Free, and nothing on a healthy node. It is an estimate: a stall of one client loop alone is not seen. |
 
+## Input that goes with a member
+
+In a rolling restart, one unmarked read lacked an event sent 1,170 ms before. A node that owns nothing needs no recovery, so the next epoch began before its producers had sent again, and no member had anything old to report.
+Now an epoch that begins within half an interval of an expulsion or sidelining does not move the time from which reads count as fresh. After a death the recovery takes longer than that anyway.
+A planned stop costs up to half a second of stale reads. A draining node could avoid that by refusing input first, which was not built.
+
 The independent check also found events that had been posted to a living node's HTTP port 5 s before an unmarked read, across a pause of three voters. The port is a producer, and had turned to another node.
 No member held those events, so none could report them. We narrowed the manual's wording, and did not change that.

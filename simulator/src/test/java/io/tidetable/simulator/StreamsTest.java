@@ -1,5 +1,7 @@
 package io.tidetable.simulator;
 
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.ToRunner;
@@ -37,6 +39,29 @@ class StreamsTest extends Script {
 
         assertThat(deserted).singleElement().isInstanceOf(Reply.Unknown.class);
         assertThat(awaited).singleElement().isInstanceOf(Reply.Committed.class);
+    }
+
+    @Test
+    void inputThatWentWithAMemberLeavesReadsStaleUntilItCanHaveBeenSentAgain() {
+        Server owner = owner(partition(ACCOUNT));
+        Server taker = world.servers.stream()
+                .filter(server -> !server.equals(owner) && !server.equals(leader()))
+                .findFirst()
+                .orElseThrow();
+        untilSent(ToRunner.Tick.class, () -> {});
+        world.timeline.runFor(10 * MILLI);
+        ask(taker, move(0));
+        world.timeline.runFor(350 * MILLI);
+        taker.kill();
+        world.timeline.runFor(630 * MILLI);
+
+        var read = (Reply.Row) answer(owner, new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0));
+        assertThat(state.member(taker.name)).isNull();
+        assertThat(read.found()).isFalse();
+        assertThat(read.stale()).isTrue();
+        within(2, () -> state.layout().settled());
+        world.timeline.runFor(SECOND);
+        assertThat(status().serving()).isTrue();
     }
 
     @Test

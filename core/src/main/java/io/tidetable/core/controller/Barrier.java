@@ -226,7 +226,7 @@ final class Barrier {
         Map<Peer, Long> covered = new HashMap<>();
         manifest.leftBehindNanos().forEach((peer, age) -> covered.put(peer, tickNanos - age));
         reports.forEach((peer, report) -> roster.fetched(peer, report, tickNanos));
-        roster.covered(covered);
+        roster.covered(covered, tickNanos);
     }
 
     /** Gives up the tick or epoch under way, and tries again as soon as it can. Returns whether an epoch was open. */

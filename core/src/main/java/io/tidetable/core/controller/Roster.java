@@ -28,6 +28,9 @@ final class Roster {
     /** A member has fallen silent after this part of the limit. Heartbeats come at least once in a quarter of it. */
     private static final int SILENT_DIVISOR = 3;
 
+    /** Producers get this part of an interval to send again what a member held when it was expelled or sidelined. */
+    private static final int RESEND_DIVISOR = 2;
+
     private static final class Contact {
         ToController.@Nullable Heartbeat heartbeat;
         long heardNanos;
@@ -57,6 +60,10 @@ final class Roster {
     private long heldUpSinceNanos = Long.MAX_VALUE;
     private long horizonNanos;
     private long freshNanos;
+    /** No member can report input that went with another, so an epoch that began before this is not fresh. */
+    private long resentNanos;
+
+    private List<String> sidelined = List.of();
     private long horizonEpoch;
     private int heardFrom;
     private boolean first = true;
@@ -69,11 +76,16 @@ final class Roster {
         lookedNanos = office.now();
         horizonNanos = Lease.never(lookedNanos);
         freshNanos = horizonNanos;
+        resentNanos = horizonNanos;
     }
 
     /** Call after each decision. */
     void follow() {
-        boolean changed = contacts.keySet().removeIf(peer -> !state.isMember(peer)) || first;
+        boolean changed = contacts.keySet().removeIf(peer -> !state.isMember(peer));
+        if (changed || (!first && !sidelined.containsAll(state.sidelined())))
+            resentNanos = office.now() + state.intervalNanos() / RESEND_DIVISOR;
+        sidelined = List.copyOf(state.sidelined());
+        changed |= first;
         for (Member member : state.members()) {
             if (contacts.containsKey(member.peer())) continue;
             Contact contact = new Contact();
@@ -206,7 +218,7 @@ final class Roster {
     }
 
     /** R11: the committed epoch holds each of these members' input up to that moment. The horizon is the earliest of all. */
-    void covered(Map<Peer, Long> upToNanos) {
+    void covered(Map<Peer, Long> upToNanos, long tickNanos) {
         long earliest = office.now();
         for (Map.Entry<Peer, Contact> entry : contacts.entrySet()) {
             Contact contact = entry.getValue();
@@ -218,7 +230,7 @@ final class Roster {
         long fetched = contacts.values().stream()
                 .mapToLong(contact -> contact.fetchedNanos)
                 .reduce(horizonNanos, Math::min);
-        if (sharesAddUp()) freshNanos = Math.max(freshNanos, fetched);
+        if (sharesAddUp() && tickNanos >= resentNanos) freshNanos = Math.max(freshNanos, fetched);
         horizonEpoch = state.committed();
         long majority = majorityHeardNanos();
         contacts.forEach((peer, contact) -> grant(peer, contact, majority));
