@@ -18,3 +18,19 @@ What is left is work, or needed:
 - The first epoch, which holds all the input of the lapse.
 - In a restart of all: the JVMs' start, the verification of each disk, the regroup with cold code, and loading every partition.
 - Each heir walks a partition's chain of pieces when a segment starts, a tenth of that thread's samples. It is what finds a damaged copy (R13).
+
+## Under load: the compilers
+
+At a quarter of Tidewater, loading is 2.0 of a failover's 2.6 s. A profile of one heir across a death gave the compilers 40% of its samples, the client loops 18%, the protocol thread 14%, and the workers 12%.
+A first failure takes branches that the hot code has never taken, so that code is thrown away and compiled again. A second death in the same cluster, 40 s later, loaded more rows in 1.3 s against 1.9.
+
+| option | so |
+| --- | --- |
+| Compile untaken branches too (`PerMethodTrapLimit=0`) | Tried and taken out: it costs healthy workers 15 to 22% ([slow-wake-ups.md](slow-wake-ups.md)). |
+| Lower the compilers' priority | Tried: [experiments/yielding-compilers](../experiments/yielding-compilers). |
+| Rehearse: have each node load one of its heir's partitions now and then | Not built. It could save at most those 0.6 s, and would also find damaged copies early. |
+| Halve `replay-debt` | Not done. By arithmetic it saves 0.5 s, and adds 130 MB/s of checkpoints at 2x, where the disk is the limit. |
+| Have heirs load ahead once an owner has been silent for a third of the limit | Kept. On separate machines they start 0.4 s after a silent death, and not 1.5. |
+
+Shadows for a late node were meant to make sidelining rarer and softer, and did stop nodes that were only compiling from being moved twice. But they wait five intervals, and
+the `slow-node` scenario now takes 14 s to be on time for good, where an earlier run on another machine took 9. The two were not run side by side.
