@@ -179,6 +179,32 @@ One more run, of `2690911` on seven processes with TLS, passed every drill, a re
 So from outside, P6 is checked for whole epochs, to within the time that an update takes to be acknowledged. One event that a node holds back while epochs go on
 is checked only by the simulator, which sees arrivals (`ignore-the-backlog`).
 
+### On separate machines
+
+Seven two-core virtual machines (AMD EPYC) with TLS and 256 partitions, five of which also ran the cluster that took the restore, and an eighth for the clients.
+Each run had all six drills, the Redis protocol, a restore and `bench`, and ended with the loss of three machines.
+
+| commit | timetable | `bench` | faults | power cuts of all; of one | partitions | harmed disks | longest times without a commit | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `b7664e2` | B, buffered | 0.02 | 54 | 4; 11 | 6 | 12 | 46 s, 39 s | passed |
+| `7c011f9` | A, direct | 0.02 | 52 | 3; 7 | 6 | 6 | 35 s, 34 s | **failed**: P6, by `bench`'s old reads |
+
+The scripts of the third round's timetables are lost. These two are like them, but a fault that harms a disk gets 6 s more run-up, and there is no foreign disk.
+So a pass does not show that the old B's failure is mended. A disk was harmed, or a node retired, only while status was whole, and the counts are of the faults that struck.
+The three lost machines held no partition's only copies, so no refusal was seen.
+
+| finding | state |
+| --- | --- |
+| **Reads were not marked stale while producers were 109 s behind.** After an outage, `bench`'s producers had 2.8 million events to catch up, and were being committed epoch by epoch. About 2,900 reads in three epochs were unmarked. [The manual](../docs/clients.md) says that they are stale until the producer has caught up. | Open at `7c011f9`. A node forgets a producer's lag once all batches that it holds of the stream have committed, and after a late epoch the next tick comes before the next batch. A simulator script with one late epoch gave 959 ms of unmarked reads, and none without it. |
+| **The checker printed `held` for that run.** `bench` lists old reads apart from wrong answers, and the checker read only the latter. | Found by reading the record. Earlier runs may have hidden the same. The run of `b7664e2` had no old read. |
+
+### Does the manual's P6 still say what the design promised?
+
+Without a fault it does. Under faults it says less. The design marks a read stale if it may lack anything that *reached the cluster* two intervals before. The manual counts only what a member holds.
+Nobody can count input that went with a dead or cut-off node. But an HTTP port is part of a living node, and its waiting could count.
+On the machines, unmarked reads lacked events that had been posted 9.2 s before to a cut-off node, and 2.0 s before to a node that no fault had hit. None of those had been acknowledged.
+For acknowledged writes P6 held: the oldest that an unmarked read lacked had been acknowledged 942 ms before.
+
 ## What this does not show
 
 - **Torn or reordered writes.** These power cuts drop unsynced buffered writes, but keep direct ones and tear no block. So the store's own fsyncs were tested only

@@ -37,3 +37,8 @@ and asked of each whether it was right, and whether the test is as strict as bef
 | `865f429`: `PlainJsonTest` has more noise and deeper nesting | Stricter, with the same default seed. | |
 | `JsonTest`, `PlannerTest`, `RecoveryUnderLoadTest`, `RealFolderTest`, `Station`, both `Rig`s, `SteadyEngine`, the outside check's `judges` and two mutants follow changed signatures | As strict. Other test files that changed since `249f487` only gained tests. | |
 | `ManifestTest`, `BacklogTest`, `RequestLedgerTest`, `ProgressTest`, `MeetingTest`, `PipelineTest`, `TlsTest`, `RealFolderTest`, the engine's `Packing`, `P7Majority` and four mutants follow changed signatures | As strict: no assertion was dropped or loosened. | |
+| `5d25084`: `TidewaterTest`, `WorkerPoolTest` and `QueuedWorkers` | They only gained tests, and `niceness` reads the same field. The new one in `WorkerPoolTest` does not assert that the idle crew was ever on duty. | |
+| `937b38d`: `StallsTest` | New. It covers the measuring of a stall, but not its use: the simulator's host reports none, so no test needs the two lines in `Intake`. | |
+| `ecb37b8`: a control seat outlasts a long pause | It came with no test. | |
+| `7c011f9`: input that went with a member, in `StreamsTest` | New, and it fails with the fix taken out. It covers an expulsion, but not a sidelining. | |
+| `b7664e2`: `bench/per-core` skips a sample when status is refused | No verdict changes, since that comes from `bench`. It does not say how many samples it skipped. | |
