@@ -61,7 +61,8 @@ def true_record():
         "foreign": {"op": "foreign", "node": "n1", "exit": 1, "log": "its folder belongs to another cluster"},
         "survey": {"op": "survey", "stage": "then", "rows": {KEYS[0]: rows()[0]},
                    "statuses": {"a": {"healthy": False, "problems": [LOST]}}},
-        "bench": {"op": "command", "words": ["bench"], "ok": True, "answer": {"wrong_answers": 0}, "error": ""},
+        "bench": {"op": "command", "words": ["bench"], "ok": True, "error": "",
+                  "answer": {"wrong_answers": 0, "old_reads": {"examples": []}}},
     })
 
 
@@ -182,3 +183,4 @@ class DrillsTest(unittest.TestCase):
 
     def test_a_wrong_answer_to_the_load_generator(self):
         self.assertEqual(doctored("bench", answer={"wrong_answers": 1}), {"bench"})
+        self.assertEqual(doctored("bench", answer={"wrong_answers": 0, "old_reads": {"examples": ["a read"]}}), {"bench"})

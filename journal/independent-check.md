@@ -182,21 +182,22 @@ is checked only by the simulator, which sees arrivals (`ignore-the-backlog`).
 ### On separate machines
 
 Seven two-core virtual machines (AMD EPYC) with TLS and 256 partitions, five of which also ran the cluster that took the restore, and an eighth for the clients.
-Each run had all six drills, the Redis protocol, a restore and `bench`, and ended with the loss of three machines.
+Each full run had all six drills, the Redis protocol, a restore and `bench`, and ended with the loss of three machines.
 
 | commit | timetable | `bench` | faults | power cuts of all; of one | partitions | harmed disks | longest times without a commit | result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `b7664e2` | B, buffered | 0.02 | 54 | 4; 11 | 6 | 12 | 46 s, 39 s | passed |
 | `7c011f9` | A, direct | 0.02 | 52 | 3; 7 | 6 | 6 | 35 s, 34 s | **failed**: P6, by `bench`'s old reads |
+| `7c011f9` | B, buffered | 0.02 | | | | | | broken off to check the fix, with no verdict |
 
 The scripts of the third round's timetables are lost. These two are like them, but a fault that harms a disk gets 6 s more run-up, and there is no foreign disk.
 So a pass does not show that the old B's failure is mended. A disk was harmed, or a node retired, only while status was whole, and the counts are of the faults that struck.
-The three lost machines held no partition's only copies, so no refusal was seen.
+With three machines lost, all 206 rows were still served, so no refusal was seen.
 
 | finding | state |
 | --- | --- |
 | **Reads were not marked stale while producers were 109 s behind.** After an outage, `bench`'s producers had 2.8 million events to catch up, and were being committed epoch by epoch. About 2,900 reads in three epochs were unmarked. [The manual](../docs/clients.md) says that they are stale until the producer has caught up. | Open at `7c011f9`. A node forgets a producer's lag once all batches that it holds of the stream have committed, and after a late epoch the next tick comes before the next batch. A simulator script with one late epoch gave 959 ms of unmarked reads, and none without it. |
-| **The checker printed `held` for that run.** `bench` lists old reads apart from wrong answers, and the checker read only the latter. | Found by reading the record. Earlier runs may have hidden the same. The run of `b7664e2` had no old read. |
+| **The checker printed `held` for that run.** `bench` lists old reads apart from wrong answers, and the checker read only the latter. | An old read now fails a run, and that record with it. Earlier runs may have hidden the same. The run of `b7664e2` had no old read. |
 
 ### Does the manual's P6 still say what the design promised?
 

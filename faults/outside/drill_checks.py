@@ -86,10 +86,12 @@ def three_lost(history):
 
 
 def bench(history):
-    """The load generator, which checks its own rows through the Java client, checked every answer and found none wrong."""
+    """The load generator, which checks its own rows through the Java client, checked every answer and found none wrong or old."""
     for call in history.entries["command"]:
         if call["words"][0] == "bench" and (not call["ok"] or call["answer"]["wrong_answers"]):
             yield f"bench failed: {call['answer'].get('check')} {call['error'][-500:]}"
+        elif call["words"][0] == "bench":
+            yield from call["answer"]["old_reads"]["examples"]
 
 
 def offset_of(history, book, offsets):
