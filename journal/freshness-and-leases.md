@@ -44,5 +44,13 @@ In a rolling restart, one unmarked read lacked an event sent 1,170 ms before. A 
 Now an epoch that begins within half an interval of an expulsion or sidelining does not move the time from which reads count as fresh. After a death the recovery takes longer than that anyway.
 A planned stop costs up to half a second of stale reads. A draining node could avoid that by refusing input first, which was not built.
 
+## A producer between two windows
+
+The independent check found reads that were not marked while producers were 109 s behind. A producer says with each batch how long that has waited, but the node kept the figure only while it held a batch of the stream.
+A small window commits whole, and after a late epoch the next tick comes before the next window. The node now remembers the figure for half an interval after its last answer, and that of a refused batch too.
+A producer that has really finished costs at most one more epoch of stale reads. No test had ever set that figure.
+
+## The HTTP port
+
 The independent check also found events that had been posted to a living node's HTTP port 5 s before an unmarked read, across a pause of three voters. The port is a producer, and had turned to another node.
 No member held those events, so none could report them. We narrowed the manual's wording, and did not change that.

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ public final class Intake {
     private final Programs programs;
     private final BooleanSupplier hasUpdates;
     private final Witness witness;
+    private final ProducersLag producersLag = new ProducersLag();
     private final Map<StreamId, Backlog> streams = new LinkedHashMap<>();
     private final Set<StreamId> checked = new LinkedHashSet<>();
     private final List<Attempt> sealed = new ArrayList<>();
@@ -76,18 +78,30 @@ public final class Intake {
         if (stream == null) stream = new Backlog(position, context.tuning().rangeBytes());
         Optional<Reply.Refused> refusal = refusal(request, position, stream);
         if (refusal.isPresent()) {
+            if (refusal.get().reason() != Refusal.INVALID) noteLag(request);
             caller.reply(refusal.get());
             return;
         }
         var submission = new Submission(request, caller, arrivalNanos);
         stream.compare(submission, position);
-        if (request.from() < position.next() && stream.answer(submission, position, state.committed(), false)) return;
+        if (request.from() < position.next() && stream.answer(submission, position, state.committed(), false)) {
+            noteLag(request);
+            return;
+        }
         streams.put(position.stream(), stream);
         heldBytes += request.events().length;
         heldBatches++;
         stream.add(submission);
         if (submission.inDoubt(position.next())) witness.inquire(submission, position.next());
         route(stream, false);
+    }
+
+    private void noteLag(Request.Produce request) {
+        noteLag(TimeUnit.MILLISECONDS.toNanos(request.queuedMillis()));
+    }
+
+    private void noteLag(long queuedNanos) {
+        producersLag.note(queuedNanos, context.now() + state.intervalNanos() / 2);
     }
 
     public void receive(Peer from, ToWitness message) {
@@ -168,6 +182,7 @@ public final class Intake {
             stream.inquire(witness);
             heldBytes += stream.heldBytes();
             heldBatches += stream.heldBatches();
+            if (stream.heldBatches() == 0) noteLag(stream.queuedNanos());
         });
         streams.values().removeIf(stream -> stream.heldBatches() == 0);
     }
@@ -234,8 +249,9 @@ public final class Intake {
         long now = context.now();
         long oldest = now;
         for (Backlog stream : streams.values()) oldest = Math.min(oldest, stream.unsentSinceNanos(now));
-        long queuedNanos =
-                streams.values().stream().mapToLong(Backlog::queuedNanos).max().orElse(0);
+        long queuedNanos = streams.values().stream()
+                .mapToLong(Backlog::queuedNanos)
+                .reduce(producersLag.greatestNanos(now), Math::max);
         List<ToController.Range> ranges = new ArrayList<>();
         long bytes = 0;
         for (Attempt attempt : sealed) {
