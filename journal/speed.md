@@ -50,6 +50,8 @@ neither. Whether that is its compilers or its slower wake-ups has not been found
 
 ## What stops it short of 2x
 
+This was the forecast. [twice-tidewater.md](twice-tidewater.md) has what happened when 2x was tried.
+
 At 2x the requests' packets grow by a sixth, and everything else doubles. That makes about 7.5 of the 8 cores, by arithmetic.
 
 1. **The epoch's time** gives way first. It must end 420 ms after it opens, and its first round gets only the cores that requests leave: under four at 1x, and about three at 2x.

@@ -48,3 +48,19 @@ A second steady worker had twice been "no better", on machines with no core to s
 
 The disk. Five nodes write 700 MB/s to one device, over three quarters of it lineage. When anything else writes, the last step of an epoch goes from 10 ms to 300, and reads turn stale.
 Compressing lineage would, by estimate, save a third of the bytes and add 50 ms to the first round. It was not built.
+
+## It did not last
+
+With both changes the bot load held 2x for three minutes. The next two runs, standard and viral, missed: they took 6.7 and 6.8 cores in place of 5.6. Half an hour later 1.5x missed, and then 1x, in 6.2 cores where it had taken 3.7.
+
+The first suspect was our own change. But the load generator, whose code and cores were the same throughout, slowed down just as much: at 1x it used 27% of its cores early on, and 49% at the end.
+The machine reported no stolen time, and a chase through memory took 200 to 320 ns a step. So we take it to be the host's memory or caches, which we cannot see.
+
+The wrong guess was that a quiet machine is a steady one. A figure per core from a shared host needs a yardstick beside it, and the benchmarks now give the generator's share as one.
+
+On the Milan, two runs at 1x also stalled every 37 s, and here the runs at 2x that missed did so at about that period too. No timer of ours has it, and it did not change with the load, as a cycle of checkpoints would.
+A host's write-back would fit. That has not been shown.
+
+## Earlier figures
+
+The second release, `58d7249` and the commits just before it, held 1x on an AMD EPYC Genoa in 4.6 to 5.2 cores: the standard load in two runs of three minutes, the viral in one, and the bot in one of five.
