@@ -182,13 +182,14 @@ is checked only by the simulator, which sees arrivals (`ignore-the-backlog`).
 ### On separate machines
 
 Seven two-core virtual machines (AMD EPYC) with TLS and 256 partitions, five of which also ran the cluster that took the restore, and an eighth for the clients.
-Each full run had all six drills, the Redis protocol, a restore and `bench`, and ended with the loss of three machines.
+Each full run had all six drills, the Redis protocol, a restore and `bench`. All but A on `44fe15a` ended with the loss of three machines.
 
 | commit | timetable | `bench` | faults | power cuts of all; of one | partitions | harmed disks | longest times without a commit | result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `b7664e2` | B, buffered | 0.02 | 54 | 4; 11 | 6 | 12 | 46 s, 39 s | passed |
 | `7c011f9` | A, direct | 0.02 | 52 | 3; 7 | 6 | 6 | 35 s, 34 s | **failed**: P6, by `bench`'s old reads |
 | `7c011f9` | B, buffered | 0.02 | | | | | | broken off to check the fix, with no verdict |
+| `44fe15a` | A, direct | 0.02 | 50 | 3; 7 | 6 | 6 | 56 s, 49 s | **failed**: `bench` gave up, and a drill missed its time |
 
 The scripts of the third round's timetables are lost. These two are like them, but a fault that harms a disk gets 6 s more run-up, and there is no foreign disk.
 So a pass does not show that the old B's failure is mended. A disk was harmed, or a node retired, only while status was whole, and the counts are of the faults that struck.
@@ -196,8 +197,10 @@ With three machines lost, all 206 rows were still served, so no refusal was seen
 
 | finding | state |
 | --- | --- |
-| **Reads were not marked stale while producers were 109 s behind.** After an outage, `bench`'s producers had 2.8 million events to catch up, and were being committed epoch by epoch. About 2,900 reads in three epochs were unmarked. [The manual](../docs/clients.md) says that they are stale until the producer has caught up. | Open at `7c011f9`. A node forgets a producer's lag once all batches that it holds of the stream have committed, and after a late epoch the next tick comes before the next batch. A simulator script with one late epoch gave 959 ms of unmarked reads, and none without it. |
+| **Reads were not marked stale while producers were 109 s behind.** After an outage, `bench`'s producers had 2.8 million events to catch up, and were being committed epoch by epoch. About 2,900 reads in three epochs were unmarked. [The manual](../docs/clients.md) says that they are stale until the producer has caught up. | Changed in `44fe15a`. A node forgot a producer's lag once all batches that it held of the stream had committed, and after a late epoch the next tick comes before the next batch. A simulator script with one late epoch gave 959 ms of unmarked reads, and none without it. |
 | **The checker printed `held` for that run.** `bench` lists old reads apart from wrong answers, and the checker read only the latter. | An old read now fails a run, and that record with it. Earlier runs may have hidden the same. The run of `b7664e2` had no old read. |
+| **Faults still come faster than these machines recover.** Under A on `44fe15a`, three power cuts of all and the faults between them left about 20 epochs in 175 s. `bench`'s rate then fell by a tenth, so two of its 20 producers seem to have given up after 120 s, though other streams committed in that time. Its rows and old reads went unchecked. | Open, as in the third round. The cluster came back by itself, and every other answer was right. The same timetable on `7c011f9` had left a producer 115 s behind. |
+| In that run the `dice` drill was failed at the moment that the faults ended. `faults/record` gives a drill that has already waited two minutes none of the two that [the manual](../docs/outside-check.md#on-separate-machines) allows from then. | Open: the checker is stricter than it says. It was not changed, and the run failed anyway. |
 
 ### Does the manual's P6 still say what the design promised?
 

@@ -42,3 +42,5 @@ and asked of each whether it was right, and whether the test is as strict as bef
 | `ecb37b8`: a control seat outlasts a long pause | It came with no test. | |
 | `7c011f9`: input that went with a member, in `StreamsTest` | New, and it fails with the fix taken out. It covers an expulsion, but not a sidelining. | |
 | `b7664e2`: `bench/per-core` skips a sample when status is refused | No verdict changes, since that comes from `bench`. It does not say how many samples it skipped. | |
+| `44fe15a`: `BehindTest` | It is the checker's own script, with the same assertions, and fails without the fix. It does not cover the lag of a refused batch, or that reads turn fresh again. | |
+| `4e826af`: the outside check fails on `bench`'s old reads | Stricter. This is the checker's own change, so not an independent verdict. | |
