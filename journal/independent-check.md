@@ -190,16 +190,17 @@ Each full run had all six drills, the Redis protocol, a restore and `bench`. All
 | `7c011f9` | A, direct | 0.02 | 52 | 3; 7 | 6 | 6 | 35 s, 34 s | **failed**: P6, by `bench`'s old reads |
 | `7c011f9` | B, buffered | 0.02 | | | | | | broken off to check the fix, with no verdict |
 | `44fe15a` | A, direct | 0.02 | 50 | 3; 7 | 6 | 6 | 56 s, 49 s | **failed**: `bench` gave up, and a drill missed its time |
+| `44fe15a` | B, buffered | 0.02 | 49 | 4; 11 | 6 | 10 | 123 s, 70 s | **failed**: `bench` gave up |
 
 The scripts of the third round's timetables are lost. These two are like them, but a fault that harms a disk gets 6 s more run-up, and there is no foreign disk.
 So a pass does not show that the old B's failure is mended. A disk was harmed, or a node retired, only while status was whole, and the counts are of the faults that struck.
-With three machines lost, all 206 rows were still served, so no refusal was seen.
+With three machines lost, one run refused four of the 206 rows, and every row that was served was right.
 
 | finding | state |
 | --- | --- |
 | **Reads were not marked stale while producers were 109 s behind.** After an outage, `bench`'s producers had 2.8 million events to catch up, and were being committed epoch by epoch. About 2,900 reads in three epochs were unmarked. [The manual](../docs/clients.md) says that they are stale until the producer has caught up. | Changed in `44fe15a`. A node forgot a producer's lag once all batches that it held of the stream had committed, and after a late epoch the next tick comes before the next batch. A simulator script with one late epoch gave 959 ms of unmarked reads, and none without it. |
 | **The checker printed `held` for that run.** `bench` lists old reads apart from wrong answers, and the checker read only the latter. | An old read now fails a run, and that record with it. Earlier runs may have hidden the same. The run of `b7664e2` had no old read. |
-| **Faults still come faster than these machines recover.** Under A on `44fe15a`, three power cuts of all and the faults between them left about 20 epochs in 175 s. `bench`'s rate then fell by a tenth, so two of its 20 producers seem to have given up after 120 s, though other streams committed in that time. Its rows and old reads went unchecked. | Open, as in the third round. The cluster came back by itself, and every other answer was right. The same timetable on `7c011f9` had left a producer 115 s behind. |
+| **Faults still come faster than these machines recover.** Under A on `44fe15a`, three power cuts of all and the faults between them left about 20 epochs in 175 s. `bench`'s rate then fell by a tenth, so two of its 20 producers seem to have given up after 120 s, though other streams committed in that time. Under B nothing committed for 123 s, across the `dice` drill's halt and two power cuts of all. In both runs `bench`'s rows and old reads went unchecked. | Open, as in the third round. The cluster came back by itself, and every other answer was right. The likely cause is that the machines slowed down: from run to run, a node took a median of 3.8, 4.8, 5.4 and 5.6 s from its start to listening. `44fe15a` changes only when reads are stale, but the two commits were not run alternately. |
 | In that run the `dice` drill was failed at the moment that the faults ended. `faults/record` gives a drill that has already waited two minutes none of the two that [the manual](../docs/outside-check.md#on-separate-machines) allows from then. | Open: the checker is stricter than it says. It was not changed, and the run failed anyway. |
 
 ### Does the manual's P6 still say what the design promised?
@@ -207,6 +208,7 @@ With three machines lost, all 206 rows were still served, so no refusal was seen
 Without a fault it does. Under faults it says less. The design marks a read stale if it may lack anything that *reached the cluster* two intervals before. The manual counts only what a member holds.
 Nobody can count input that went with a dead or cut-off node. But an HTTP port is part of a living node, and its waiting could count.
 On the machines, unmarked reads lacked events that had been posted 9.2 s before to a cut-off node, and 2.0 s before to a node that no fault had hit. None of those had been acknowledged.
+Before any fault, the figure was at most 1.14 s, for the first batches of a run. It includes the time to connect, so it shows no violation.
 For acknowledged writes P6 held: the oldest that an unmarked read lacked had been acknowledged 942 ms before.
 
 ## What this does not show
