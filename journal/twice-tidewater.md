@@ -44,6 +44,13 @@ Another cluster used the same disk and caused stalls of up to 3 s, so only media
 Sending the input first was left out: a record that throws changes the input, and a piece is immutable, so 17 ms would have needed a new format.
 A second steady worker had twice been "no better", on machines with no core to spare. Their number is now rounded up among nodes that share a machine, and a node that has its own is as before.
 
+On a Milan that ran nothing else, alternately, with the bot at 0.75x for three minutes. The host withheld its cores in the third pair, and only those two runs missed.
+
+| | epoch's run, ms | update p99 | read p99 | cores |
+| --- | --- | --- | --- | --- |
+| before, `c1afa15` | 229, 222, 230 | 17.8, 19.2, 38.1 | 7.6, 7.4, stale | 5.1, 5.0, 5.3 |
+| after, `7c011f9` | 182, 187, 197 | 16.4, 15.9, 24.6 | 7.8, 7.7, 15.4 | 5.3, 5.1, 5.3 |
+
 ## What stops it now
 
 The disk. Five nodes write 700 MB/s to one device, over three quarters of it lineage. When anything else writes, the last step of an epoch goes from 10 ms to 300, and reads turn stale.
@@ -54,7 +61,8 @@ Compressing lineage would, by estimate, save a third of the bytes and add 50 ms 
 With both changes the bot load held 2x for three minutes. The next two runs, standard and viral, missed: they took 6.7 and 6.8 cores in place of 5.6. Half an hour later 1.5x missed, and then 1x, in 6.2 cores where it had taken 3.7.
 
 The first suspect was our own change. But the load generator, whose code and cores were the same throughout, slowed down just as much: at 1x it used 27% of its cores early on, and 49% at the end.
-The machine reported no stolen time, and a chase through memory took 200 to 320 ns a step. So we take it to be the host's memory or caches, which we cannot see.
+The machine reported no stolen time, and a chase through memory took 200 to 320 ns a step. At last the first run was repeated with its own build, and took 5.8 cores in place of 3.7, and missed.
+So it is the machine, probably the host's memory or caches, which we cannot see.
 
 The wrong guess was that a quiet machine is a steady one. A figure per core from a shared host needs a yardstick beside it, and the benchmarks now give the generator's share as one.
 
