@@ -182,7 +182,9 @@ is checked only by the simulator, which sees arrivals (`ignore-the-backlog`).
 ### On separate machines
 
 Seven two-core virtual machines (AMD EPYC) with TLS and 256 partitions, five of which also ran the cluster that took the restore, and an eighth for the clients.
-Each full run had all six drills, the Redis protocol, a restore and `bench`. All but A on `44fe15a` ended with the loss of three machines.
+Each full run had all six drills, the Redis protocol, a restore and `bench`. Three machines were lost at the end of the first two, and of B on `44fe15a`.
+
+**No wrong row and no lost or doubled write in 212 faults. But four of the five full runs failed, and none of `44fe15a` passed.**
 
 | commit | timetable | `bench` | faults | power cuts of all; of one | partitions | harmed disks | longest times without a commit | result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -191,8 +193,11 @@ Each full run had all six drills, the Redis protocol, a restore and `bench`. All
 | `7c011f9` | B, buffered | 0.02 | | | | | | broken off to check the fix, with no verdict |
 | `44fe15a` | A, direct | 0.02 | 50 | 3; 7 | 6 | 6 | 56 s, 49 s | **failed**: `bench` gave up, and a drill missed its time |
 | `44fe15a` | B, buffered | 0.02 | 49 | 4; 11 | 6 | 10 | 123 s, 70 s | **failed**: `bench` gave up |
+| `44fe15a` | faults 35 s or more apart, buffered | 0.05 | 7 | 1; 1 | 1 | 1 | 81 s, 35 s | **failed**: old reads, by up to 54 ms |
 
-The scripts of the third round's timetables are lost. These two are like them, but a fault that harms a disk gets 6 s more run-up, and there is no foreign disk.
+The last run also paused three voters for 75 s. They kept their seats in the same generation of the control log, and input committed again some 5 s after they woke.
+
+The scripts of the third round's timetables are lost. A and B are like them, but a fault that harms a disk gets 6 s more run-up, and there is no foreign disk.
 So a pass does not show that the old B's failure is mended. A disk was harmed, or a node retired, only while status was whole, and the counts are of the faults that struck.
 With three machines lost, one run refused four of the 206 rows, and every row that was served was right.
 
@@ -202,13 +207,15 @@ With three machines lost, one run refused four of the 206 rows, and every row th
 | **The checker printed `held` for that run.** `bench` lists old reads apart from wrong answers, and the checker read only the latter. | An old read now fails a run, and that record with it. Earlier runs may have hidden the same. The run of `b7664e2` had no old read. |
 | **Faults still come faster than these machines recover.** Under A on `44fe15a`, three power cuts of all and the faults between them left about 20 epochs in 175 s. `bench`'s rate then fell by a tenth, so two of its 20 producers seem to have given up after 120 s, though other streams committed in that time. Under B nothing committed for 123 s, across the `dice` drill's halt and two power cuts of all. In both runs `bench`'s rows and old reads went unchecked. | Open, as in the third round. The cluster came back by itself, and every other answer was right. The likely cause is that the machines slowed down: from run to run, a node took a median of 3.8, 4.8, 5.4 and 5.6 s from its start to listening. `44fe15a` changes only when reads are stale, but the two commits were not run alternately. |
 | In that run the `dice` drill was failed at the moment that the faults ended. `faults/record` gives a drill that has already waited two minutes none of the two that [the manual](../docs/outside-check.md#on-separate-machines) allows from then. | Open: the checker is stricter than it says. It was not changed, and the run failed anyway. |
+| In the last run, unmarked reads of three epochs lacked events that `bench` had sent 1,005, 1,017 and 1,054 ms before. All its rows were right. Its producers were up to 99 s behind, and those reads were all marked. | Open. The servers and the clients' machine had no processor time to spare. The way to a node may have taken more than the 25 ms allowed for it, which cannot be seen from outside. It misses the service level, which counts from sending. |
 
 ### Does the manual's P6 still say what the design promised?
 
 Without a fault it does. Under faults it says less. The design marks a read stale if it may lack anything that *reached the cluster* two intervals before. The manual counts only what a member holds.
 Nobody can count input that went with a dead or cut-off node. But an HTTP port is part of a living node, and its waiting could count.
 On the machines, unmarked reads lacked events that had been posted 9.2 s before to a cut-off node, and 2.0 s before to a node that no fault had hit. None of those had been acknowledged.
-Before any fault, the figure was at most 1.14 s, for the first batches of a run. It includes the time to connect, so it shows no violation.
+Before any fault of a node, the figure was at most 1.15 s. It includes the time to connect on crowded machines, so it shows no violation.
+Nothing seen on `44fe15a` contradicts the manual's wording, but its opening "at all times" holds only with the exceptions below it. It also does not say that a stall is estimated, from one thread's timers.
 For acknowledged writes P6 held: the oldest that an unmarked read lacked had been acknowledged 942 ms before.
 
 ## What this does not show

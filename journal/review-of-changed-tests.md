@@ -39,7 +39,7 @@ and asked of each whether it was right, and whether the test is as strict as bef
 | `ManifestTest`, `BacklogTest`, `RequestLedgerTest`, `ProgressTest`, `MeetingTest`, `PipelineTest`, `TlsTest`, `RealFolderTest`, the engine's `Packing`, `P7Majority` and four mutants follow changed signatures | As strict: no assertion was dropped or loosened. | |
 | `5d25084`: `TidewaterTest`, `WorkerPoolTest` and `QueuedWorkers` | They only gained tests, and `niceness` reads the same field. The new one in `WorkerPoolTest` does not assert that the idle crew was ever on duty. | |
 | `937b38d`: `StallsTest` | New. It covers the measuring of a stall, but not its use: the simulator's host reports none, so no test needs the two lines in `Intake`. | |
-| `ecb37b8`: a control seat outlasts a long pause | It came with no test. | |
+| `ecb37b8`: a control seat outlasts a long pause | It came with no test. | [The outside check](independent-check.md#on-separate-machines) saw it work once. |
 | `7c011f9`: input that went with a member, in `StreamsTest` | New, and it fails with the fix taken out. It covers an expulsion, but not a sidelining. | |
 | `b7664e2`: `bench/per-core` skips a sample when status is refused | No verdict changes, since that comes from `bench`. It does not say how many samples it skipped. | |
 | `44fe15a`: `BehindTest` | It is the checker's own script, with the same assertions, and fails without the fix. It does not cover the lag of a refused batch, or that reads turn fresh again. | |
