@@ -218,6 +218,31 @@ Before any fault of a node, the figure was at most 1.15 s. It includes the time 
 Nothing seen on `44fe15a` contradicts the manual's wording, but its opening "at all times" holds only with the exceptions below it. It also does not say that a stall is estimated, from one thread's timers.
 For acknowledged writes P6 held: the oldest that an unmarked read lacked had been acknowledged 942 ms before.
 
+## The fifth round: recovery under repeated faults
+
+The machines and the load are those of the fourth round. Its scripts were lost too, so [the timetables](../faults/timetables/README.md) were rebuilt from the records
+of its five runs, and are now kept in the repository. C is its run with faults far apart.
+
+- **Read from the records:** the order, kinds and victims of the faults, the seeds, and the options of `bench`. Times and lengths are right to about a second, and each fault has the earlier time of its two runs.
+  Slow steps delay the rest of a run by up to 5 s, then as now.
+- **Inferred from logs:** the sides of the splits, the single links, the slow disk's victim, the second cluster's 64 partitions, and `memory-limit`, from the rows that the `memory` drill had made.
+- **Guessed:** 20 operations a second for the slow disk, the direction of the one-way cuts, `checkpoint-age` (as in `faults/run`), and half a second before a restart.
+- **Perhaps harder:** five faults were plain kills in both old runs, but had the run-up of a harmed disk (A at 398, 488 and 500 s, B at 474 and 528 s). They now harm it if status is whole.
+  That makes 12 in A and 14 in B, as in the third round.
+- **Not the same:** B's empty disk at 107 s was meant as an old one, but struck as an empty one in both runs. Which file is damaged is drawn anew, and the hosts differ from run to run.
+
+`faults/record` was left as strict as it was, and the manual now says what it does: a drill's two minutes count from the start of its wait, but do not run out before the faults end.
+
+| commit | timetable | faults | harmed disks | median start of a node | longest times without a commit | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `71307f6` | A, with `memory-limit` wrongly at 16 MiB | 46 | 6 | 4.3 s | 164 s, 32 s | **failed**: `bench` gave up |
+
+The counts leave out the kills of the broker.
+
+| finding | state |
+| --- | --- |
+| In the run with 16 MiB, input was pushed back on for the first 68 s of the 164. In the rest, after a power cut of all, one node was given 147 of the 256 partitions. While it loaded them it was expelled again and again as stalled or silent, and each time began anew. | Reported. |
+
 ## What this does not show
 
 - **Torn or reordered writes.** These power cuts drop unsynced buffered writes, but keep direct ones and tear no block. So the store's own fsyncs were tested only
