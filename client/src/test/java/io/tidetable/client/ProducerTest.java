@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -90,6 +91,27 @@ class ProducerTest {
         commit(cluster.next(), new Reply.Mark(11, 0, 2));
         await(epoch);
         assertThat(producer.hasRoomFor(batch(producer.newBatch()))).isTrue();
+    }
+
+    @Test
+    void aBatchSaysHowLongTheNetworkThreadKeptItWaiting() throws Exception {
+        var reporting = new CountDownLatch(1);
+        var given = new CompletableFuture<Void>();
+        Producer producer = cluster.connect().producer(options.withOnCommit(mark -> {
+            reporting.countDown();
+            given.join();
+        }));
+        var first = send(producer);
+        commit(cluster.next(), new Reply.Mark(11, 0, 2));
+        reporting.await();
+        var second = send(producer);
+        Thread.sleep(100);
+        given.complete(null);
+
+        var late = cluster.next();
+        assertThat(late.produce().queuedMillis()).isGreaterThanOrEqualTo(100);
+        commit(late, new Reply.Mark(12, 2, 4));
+        assertThat(List.of(await(first), await(second))).containsExactly(11L, 12L);
     }
 
     @Test

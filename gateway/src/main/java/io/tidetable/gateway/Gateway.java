@@ -6,6 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.gateway.http.HttpProtocol;
 import io.tidetable.gateway.http.NodeView;
+import io.tidetable.gateway.http.PostedBatches;
 import io.tidetable.gateway.resp.RespProtocol;
 import io.tidetable.gateway.serve.Budgets;
 import io.tidetable.gateway.serve.Clients;
@@ -22,6 +23,7 @@ public final class Gateway implements AutoCloseable {
 
     private final EventLoopGroup loops;
     private final Budgets budgets = new Budgets();
+    private final PostedBatches posted = new PostedBatches();
     private final HeavyWork work;
     private final Clients clients;
     private final Listener listener;
@@ -49,7 +51,8 @@ public final class Gateway implements AutoCloseable {
                 config.registry());
         NodeView node = new NodeView(config.node().address(), config.ready(), config.registry());
         try {
-            httpAddress = listener.listen(config.http(), new HttpProtocol(config.accounts(), clients, work, node));
+            httpAddress =
+                    listener.listen(config.http(), new HttpProtocol(config.accounts(), clients, work, node, posted));
             respAddress = listener.listen(config.resp(), new RespProtocol(config.accounts(), clients, work));
         } catch (IOException e) {
             close();
@@ -68,6 +71,10 @@ public final class Gateway implements AutoCloseable {
 
     public InetSocketAddress respAddress() {
         return respAddress;
+    }
+
+    public PostedBatches posted() {
+        return posted;
     }
 
     Budgets budgets() {

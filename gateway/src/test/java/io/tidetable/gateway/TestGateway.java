@@ -3,6 +3,7 @@ package io.tidetable.gateway;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidetable.gateway.access.Accounts;
+import io.tidetable.gateway.http.PostedBatches;
 import io.tidetable.gateway.serve.Budgets;
 import io.tidetable.gateway.serve.Sockets;
 import java.io.IOException;
@@ -105,6 +106,10 @@ public final class TestGateway implements AutoCloseable {
         return Arrays.stream(words)
                 .map(word -> "$" + word.getBytes(StandardCharsets.UTF_8).length + "\r\n" + word + "\r\n")
                 .collect(Collectors.joining("", "*" + words.length + "\r\n", ""));
+    }
+
+    public PostedBatches posted() {
+        return gateway.posted();
     }
 
     public Budgets budgets() {

@@ -52,7 +52,7 @@ public final class Server {
     }
 
     /** Serves until {@link #stop}, or throws the reason why it cannot. */
-    @SuppressWarnings("try") // the lock, the watcher and the gateway only need to be open
+    @SuppressWarnings("try") // the lock and the watcher only need to be open
     public void run() throws IOException {
         SecretsFolder secrets = config.secrets().checked();
         Optional<Tls> tls = config.isSecured() ? Optional.of(Tls.load(secrets)) : Optional.empty();
@@ -72,7 +72,8 @@ public final class Server {
                 KafkaSources kafka = new KafkaSources(
                         config.id(), own.clientOptions(config.advertised(), tls).withHome(home()), registry)) {
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
-            var around = new Incarnation.Surroundings(config, trust, policy, controlLog, kafka);
+            var sources = new NodeSources(kafka, gateway.posted());
+            var around = new Incarnation.Surroundings(config, trust, policy, controlLog, sources);
             supervisor = Optional.of(new Supervisor(around, doorway, stopped, registry));
             supervisor.get().run();
         }

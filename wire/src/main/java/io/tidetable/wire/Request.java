@@ -49,7 +49,7 @@ public sealed interface Request {
      * A batch that covers no offsets asks for the stream's position. One that covers more offsets than it has events
      * cannot be trimmed, so an overlap is a conflict.
      *
-     * @param queuedMillis for how long back-pressure kept the batch at its producer, which makes reads stale as a backlog does
+     * @param queuedMillis for how long its producer has had the batch, which makes reads stale as a backlog does
      */
     record Produce(
             long id,

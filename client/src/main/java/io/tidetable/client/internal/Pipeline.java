@@ -62,7 +62,8 @@ final class Pipeline {
         committedOffset = options.firstOffset();
     }
 
-    void add(StreamBatch batch, CompletableFuture<Long> committed) {
+    /** @param givenNanos when the caller handed it over */
+    void add(StreamBatch batch, CompletableFuture<Long> committed, long givenNanos) {
         if (failure != null) {
             committed.completeExceptionally(failure);
             return;
@@ -71,7 +72,7 @@ final class Pipeline {
             progressNanos = System.nanoTime();
             tickSoon();
         }
-        unsent.add(new Slot(batch, committed));
+        unsent.add(new Slot(batch, committed, givenNanos));
         pump();
     }
 
@@ -208,7 +209,7 @@ final class Pipeline {
     private static final class Slot {
         final StreamBatch batch;
         final CompletableFuture<Long> committed;
-        final long addedNanos = System.nanoTime();
+        final long givenNanos;
         /** Set just while the slot is among the sent. */
         @Nullable
         Try current;
@@ -220,9 +221,10 @@ final class Pipeline {
         /** Tries that no node has refused. */
         int openTries;
 
-        Slot(StreamBatch batch, CompletableFuture<Long> committed) {
+        Slot(StreamBatch batch, CompletableFuture<Long> committed, long givenNanos) {
             this.batch = batch;
             this.committed = committed;
+            this.givenNanos = givenNanos;
         }
     }
 
@@ -236,7 +238,7 @@ final class Pipeline {
 
         @Override
         public Request request(long id) {
-            return slot.batch.request(id, dispatcher.view().topology().cluster(), slot.sentNanos - slot.addedNanos);
+            return slot.batch.request(id, dispatcher.view().topology().cluster(), System.nanoTime() - slot.givenNanos);
         }
 
         @Override

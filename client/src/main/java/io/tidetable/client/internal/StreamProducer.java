@@ -68,11 +68,13 @@ final class StreamProducer implements Producer {
             Thread.currentThread().interrupt();
             throw new RefusedException(Refusal.BUSY, "interrupted while waiting for earlier events to commit");
         }
+        // A wait for room is no lag, or a small window would make a healthy cluster stale.
+        long givenNanos = System.nanoTime();
         CompletableFuture<Long> committed = new CompletableFuture<>();
         last = committed.whenComplete((epoch, failure) -> room.release(charge));
         nextOffset = to;
         if (closed) committed.completeExceptionally(Dispatcher.closedRefusal());
-        else dispatcher.loop().execute(() -> pipeline.add(packed, committed));
+        else dispatcher.loop().execute(() -> pipeline.add(packed, committed, givenNanos));
         return last.copy();
     }
 

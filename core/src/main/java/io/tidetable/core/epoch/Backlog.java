@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,6 @@ final class Backlog {
 
     void add(Submission submission) {
         waiting.add(submission);
-        queuedNanos = TimeUnit.MILLISECONDS.toNanos(submission.request().queuedMillis());
         heldBytes += submission.request().events().length;
         furthest = Math.max(furthest, submission.to());
         if (take(submission)) takeAll();
@@ -69,6 +67,7 @@ final class Backlog {
         }
         unrouted.getLast().add(submission);
         taken = submission.to();
+        queuedNanos = submission.queuedNanos();
         return true;
     }
 
@@ -195,7 +194,18 @@ final class Backlog {
         return attempts.isEmpty();
     }
 
-    /** R11: about how old the input is that the producer has been made to hold back. */
+    /** R11: the age of the oldest input from that offset on that could be committed, with its time at the producer. */
+    long ageNanos(long offset, long now) {
+        long age = 0;
+        for (Submission submission : waiting) {
+            long first = Math.max(submission.from(), Math.max(offset, committed));
+            if (first < submission.to() && submission.from() <= taken)
+                age = Math.max(age, now - submission.arrivalNanos() + submission.queuedNanos());
+        }
+        return age;
+    }
+
+    /** R11: about how old the input is that the producer still holds. A batch that cannot be taken says nothing of it. */
     long queuedNanos() {
         return queuedNanos;
     }

@@ -3,6 +3,7 @@ package io.tidetable.core.epoch;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
+import io.tidetable.core.member.RecentPeak;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.message.ToWitness;
@@ -21,6 +22,7 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,13 @@ public final class Intake {
     private final Programs programs;
     private final BooleanSupplier hasUpdates;
     private final Witness witness;
-    private final ProducersLag producersLag = new ProducersLag();
+
+    /**
+     * R11: how far behind the producers were whose batches this node no longer holds. One that is pushed back on sends more
+     * only after an answer, and a tick in between must not take it to have caught up.
+     */
+    private final RecentPeak producersLag = new RecentPeak();
+
     private final Map<StreamId, Backlog> streams = new LinkedHashMap<>();
     private final Set<StreamId> checked = new LinkedHashSet<>();
     private final List<Attempt> sealed = new ArrayList<>();
@@ -76,16 +83,16 @@ public final class Intake {
         StreamPosition position = state.stream(new StreamId(request.source(), request.stream()));
         Backlog stream = streams.get(position.stream());
         if (stream == null) stream = new Backlog(position, context.tuning().rangeBytes());
+        var submission = new Submission(request, caller, arrivalNanos);
         Optional<Reply.Refused> refusal = refusal(request, position, stream);
         if (refusal.isPresent()) {
-            if (refusal.get().reason() != Refusal.INVALID) noteLag(request);
+            if (refusal.get().reason() != Refusal.INVALID) noteLag(submission.queuedNanos());
             caller.reply(refusal.get());
             return;
         }
-        var submission = new Submission(request, caller, arrivalNanos);
         stream.compare(submission, position);
         if (request.from() < position.next() && stream.answer(submission, position, state.committed(), false)) {
-            noteLag(request);
+            if (request.to() <= position.next() && !submission.differs()) noteLag(submission.queuedNanos());
             return;
         }
         streams.put(position.stream(), stream);
@@ -94,10 +101,6 @@ public final class Intake {
         stream.add(submission);
         if (submission.inDoubt(position.next())) witness.inquire(submission, position.next());
         route(stream, false);
-    }
-
-    private void noteLag(Request.Produce request) {
-        noteLag(TimeUnit.MILLISECONDS.toNanos(request.queuedMillis()));
     }
 
     private void noteLag(long queuedNanos) {
@@ -249,9 +252,6 @@ public final class Intake {
         long now = context.now();
         long oldest = now;
         for (Backlog stream : streams.values()) oldest = Math.min(oldest, stream.unsentSinceNanos(now));
-        long queuedNanos = streams.values().stream()
-                .mapToLong(Backlog::queuedNanos)
-                .reduce(producersLag.greatestNanos(now), Math::max);
         List<ToController.Range> ranges = new ArrayList<>();
         long bytes = 0;
         for (Attempt attempt : sealed) {
@@ -267,17 +267,28 @@ public final class Intake {
             else oldest = Math.min(oldest, attempt.arrivalNanos);
             bytes += attempt.bytes;
         }
-        long stalledNanos = context.host().stalledNanos();
-        if (stalledNanos > 0) queuedNanos = Math.max(queuedNanos, now - oldest) + stalledNanos;
         context.tellController(new ToController.Report(
                 answered.tick(),
                 ranges,
                 now - oldest,
-                queuedNanos,
-                SourcePlanner.outside(context),
+                lagNanos(ranges, now),
+                OutsideLag.of(context),
                 hasUpdates.getAsBoolean(),
                 context.memoryFull(),
                 context.host().wallMillis()));
+    }
+
+    /** R11: how long ago producers may have been given input that these ranges lack. Some may have lain unread in a stall. */
+    private long lagNanos(List<ToController.Range> ranges, long now) {
+        Map<StreamId, Long> offered = new HashMap<>();
+        ranges.forEach(range -> offered.merge(range.stream(), range.span().to(), Math::max));
+        long lag = producersLag.greatestNanos(now);
+        for (Map.Entry<StreamId, Backlog> entry : streams.entrySet()) {
+            Backlog stream = entry.getValue();
+            long leftBehind = stream.ageNanos(offered.getOrDefault(entry.getKey(), 0L), now);
+            lag = Math.max(lag, Math.max(leftBehind, stream.queuedNanos()));
+        }
+        return lag + context.host().stalledNanos();
     }
 
     public long backlogBytes() {

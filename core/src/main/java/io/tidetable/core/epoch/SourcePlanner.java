@@ -1,7 +1,6 @@
 package io.tidetable.core.epoch;
 
 import io.tidetable.core.member.Context;
-import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Sources;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
@@ -31,11 +30,6 @@ public final class SourcePlanner implements Sources.Positions {
         var plan = new Sources.Plan(
                 state.job().spec().parameters(), state.job().catalog(), state.fetchers(), state.intervalMillis());
         context.ports().sources().follow(plan, this);
-    }
-
-    static ToController.Outside outside(Context context) {
-        Sources.Lag lag = context.ports().sources().lag();
-        return lag.fetches() ? new ToController.Outside(context.state().deal(), lag) : ToController.Outside.NONE;
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** A producer's batch that has not been answered, and how far it is known to agree with what is committed (R1). */
 final class Submission {
@@ -35,6 +36,11 @@ final class Submission {
 
     long arrivalNanos() {
         return arrivalNanos;
+    }
+
+    /** For how long its producer had held it when it was sent. */
+    long queuedNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(request.queuedMillis());
     }
 
     long from() {

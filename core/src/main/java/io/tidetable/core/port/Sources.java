@@ -5,7 +5,7 @@ import io.tidetable.wire.JobSpec;
 import java.util.List;
 import java.util.function.LongConsumer;
 
-/** Input that this node fetches from outside and sends in as a producer. No call may block. The defaults fetch nothing. */
+/** Input that this node fetches or is given, and sends in as a producer. No call may block. The defaults have none. */
 public interface Sources {
     Sources NONE = new Sources() {};
 
@@ -28,6 +28,9 @@ public interface Sources {
     /** While the stream stands before that offset, input of that age may be lacking. */
     record Step(long offset, long ageNanos) {}
 
+    /** A batch that has come in whole at the HTTP port and has no answer yet, whichever node it was passed to. */
+    record Posted(int source, String stream, long from, long to, long ageNanos) {}
+
     /** Committed offsets as this node knows them, without the wait for a tick that makes a client's answer exact. */
     interface Positions {
         /** Any thread. */
@@ -46,6 +49,10 @@ public interface Sources {
 
     default Lag lag() {
         return Lag.NONE;
+    }
+
+    default List<Posted> posted() {
+        return List.of();
     }
 
     default List<String> problems() {

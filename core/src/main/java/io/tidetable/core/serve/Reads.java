@@ -27,15 +27,13 @@ public final class Reads {
     private static final int MOST_WAITING = 50_000;
     private static final int LONGEST_WAIT_MILLIS = 60_000;
 
-    /** Reads are marked stale this share of an interval early: a producer counts from sending, and a node from arrival. */
-    private static final int TRANSIT_DIVISOR = 20;
-
     private record Waiter(Request request, Caller caller, BooleanSupplier ready, Runnable then, long deadlineNanos) {}
 
     private final Context context;
     private final ClusterState state;
     private final Lease lease;
     private final Replicas replicas;
+    private final StaleMark staleMark;
     private List<Waiter> waiters = new ArrayList<>();
     private List<Replica> serving = List.of();
     private View.@Nullable Served[] served;
@@ -46,6 +44,7 @@ public final class Reads {
         this.state = context.state();
         this.lease = lease;
         this.replicas = replicas;
+        staleMark = new StaleMark(lease.freshNanos());
         served = new View.Served[state.partitions()];
         view = current();
     }
@@ -85,7 +84,7 @@ public final class Reads {
                 served,
                 layout.routing().nodeOfPartition(),
                 layout.owners().indexOf(context.self()),
-                lease.freshNanos() + 2 * state.intervalNanos() - state.intervalNanos() / TRANSIT_DIVISOR);
+                staleMark.freshUntilNanos(lease.freshNanos(), state.intervalNanos(), context.now()));
     }
 
     public long oldestReadable() {

@@ -16,7 +16,7 @@ import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads, updates and events. */
-record DataEndpoints(HeavyWork work) {
+record DataEndpoints(HeavyWork work, PostedBatches posted) {
     CompletableFuture<Response> get(Tidetable client, Exchange request, RowKey key) {
         return request.openSession(client)
                 .getAsync(key)
@@ -61,7 +61,14 @@ record DataEndpoints(HeavyWork work) {
         Session session = request.openSession(client);
         return Clients.withFreshNames(client, () -> client.source(events.source()))
                 .thenCompose(source -> work.runIf(request.hasLargeBody(), () -> pack(source, request.takeBody())))
-                .thenCompose(batch -> client.send(events.stream(), events.offset(), batch))
+                .thenCompose(batch -> posted.holdUntil(
+                        client.send(events.stream(), events.offset(), batch),
+                        new PostedBatches.Batch(
+                                batch.source().number(),
+                                events.stream(),
+                                events.offset(),
+                                events.offset() + batch.count(),
+                                request.arrivalNanos())))
                 .thenApply(committed -> {
                     session.advanceTo(committed.epoch());
                     return Response.json(200, out -> {

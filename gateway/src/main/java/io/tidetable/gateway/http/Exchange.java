@@ -49,6 +49,7 @@ final class Exchange implements Call {
     private @Nullable Session session;
     private @Nullable String madeUpKey;
     private boolean keepAlive;
+    private long arrivalNanos;
 
     Exchange(HttpRequest head, Channel channel, Budget uploads, Endpoints endpoints) {
         this.head = head;
@@ -90,7 +91,12 @@ final class Exchange implements Call {
 
     void arrived(boolean connectionStays) {
         keepAlive = connectionStays;
+        arrivalNanos = System.nanoTime();
         upload.complete();
+    }
+
+    long arrivalNanos() {
+        return arrivalNanos;
     }
 
     Route route() {

@@ -23,9 +23,9 @@ public final class HttpProtocol implements Protocol {
     private final Admission admission;
     private final Endpoints endpoints;
 
-    public HttpProtocol(Accounts accounts, Clients clients, HeavyWork work, NodeView node) {
+    public HttpProtocol(Accounts accounts, Clients clients, HeavyWork work, NodeView node, PostedBatches posted) {
         admission = new Admission(accounts);
-        endpoints = new Endpoints(clients, new DataEndpoints(work), new StatusEndpoints(work, node));
+        endpoints = new Endpoints(clients, new DataEndpoints(work, posted), new StatusEndpoints(work, node));
     }
 
     @Override

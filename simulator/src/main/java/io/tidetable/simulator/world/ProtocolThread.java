@@ -56,6 +56,11 @@ final class ProtocolThread implements Host {
     }
 
     @Override
+    public long stalledNanos() {
+        return server.handicaps.stalledNanos;
+    }
+
+    @Override
     public void restart(String reason) {
         stopThen(() -> server.restart(reason));
     }

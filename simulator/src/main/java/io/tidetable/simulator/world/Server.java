@@ -46,6 +46,8 @@ public final class Server {
         public int workSlowdown = 1;
         public long wallStepMillis;
         public boolean memoryFull;
+        /** What its host reports as its longest recent stall. */
+        public long stalledNanos;
         /** Added to all that it sends in one lane, so that the other lanes overtake it. */
         public final long[] laneDelayNanos = new long[Lane.values().length];
         /** Others are told that it is gone, though it is not. */

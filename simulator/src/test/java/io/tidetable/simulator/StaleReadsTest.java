@@ -1,0 +1,196 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.message.Envelope;
+import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Sources;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** P6: which input makes reads stale although no epoch is late, and which must not. */
+class StaleReadsTest extends Script {
+    private static final int OLD_MILLIS = 100_000;
+
+    private List<Sources.Posted> atPort = List.of();
+    private Server reader;
+    private Server taker;
+    private ToController.Heartbeat lastHeartbeat;
+
+    @BeforeEach
+    void begin() {
+        for (Server server : world.servers) {
+            server.sources = new Sources() {
+                @Override
+                public List<Posted> posted() {
+                    return server.equals(taker) ? atPort : List.of();
+                }
+            };
+        }
+        serve();
+        world.timeline.runFor(6 * SECOND);
+        reader = owner(partition(ACCOUNT));
+        taker = world.servers.stream()
+                .filter(server -> !server.equals(reader) && !server.equals(leader()))
+                .findFirst()
+                .orElseThrow();
+        world.watch(new Watcher() {
+            @Override
+            public void sent(Server from, Server to, Message message) {
+                if (from.equals(taker) && message instanceof ToController.Heartbeat heartbeat)
+                    lastHeartbeat = heartbeat;
+            }
+        });
+    }
+
+    @AfterEach
+    void end() {
+        trial.close();
+    }
+
+    @Test
+    void eventsAtAnHttpPortCountUntilTheyAreCommittedThroughAnyNode() {
+        atPort = List.of(posted(1), posted(0));
+        assertThat(staleShare()).isOne();
+        answer(reader, move(0));
+        assertThat(staleShare()).isOne();
+        answer(reader, move(1));
+        assertThat(staleShare()).isZero();
+    }
+
+    @Test
+    void eventsAtAnHttpPortDoNotCountBehindAGap() {
+        atPort = List.of(posted(1), posted(2));
+        assertThat(staleShare()).isZero();
+    }
+
+    @Test
+    void aStallAgesWhatItsNodeReports() {
+        taker.handicaps.stalledNanos = 725 * MILLI;
+        assertThat(staleShare()).isGreaterThan(0.5).isLessThan(1);
+        taker.handicaps.stalledNanos = 0;
+        assertThat(staleShare()).isZero();
+    }
+
+    /** No worker routes the batch in time. The last one of its stream was not held up at the producer. */
+    @ParameterizedTest
+    @CsvSource({"0, 0, false", "300, 0, true", "0, 300, true"})
+    void inputThatIsLeftBehindIsOlderByItsTimeOnTheWay(int queuedMillis, int stalledMillis, boolean stale) {
+        untilSent(ToRunner.Tick.class, () -> {});
+        world.timeline.runFor(300 * MILLI);
+        taker.handicaps.workSlowdown = 10_000;
+        taker.handicaps.stalledNanos = stalledMillis * MILLI;
+        ask(taker, queued(move(0), queuedMillis));
+        ask(taker, move(1));
+        world.timeline.runFor(700 * MILLI);
+
+        assertThat(read().found()).isFalse();
+        assertThat(read().stale()).isEqualTo(stale);
+    }
+
+    @Test
+    void theLagOfARefusedBatchCounts() {
+        Request.Produce first = move(0);
+        int events = 3 << 20; // Each is a length of zero, and together they overfill the backlog.
+        var behindGap = new Request.Produce(0, 0, first.source(), "other", 1, 1 + events, events, new byte[events]);
+        Runnable refused = () -> {
+            ask(taker, behindGap);
+            assertThat(answer(taker, queued(first, OLD_MILLIS)))
+                    .isInstanceOfSatisfying(
+                            Reply.Refused.class, no -> assertThat(no.reason()).isEqualTo(Refusal.BUSY));
+        };
+        assertThat(staleShare(refused)).isOne();
+    }
+
+    @Test
+    void theLagOfABatchThatCannotCommitDoesNotCount() {
+        assertThat(staleShare(() -> ask(taker, queued(move(5), OLD_MILLIS)))).isZero();
+
+        answer(taker, move(0));
+        Request.Produce other = move(1);
+        var differing = new Request.Produce(0, 0, other.source(), other.stream(), 0, 1, 1, other.events(), OLD_MILLIS);
+        assertThat(answer(taker, differing)).isInstanceOf(Reply.Conflict.class);
+        assertThat(staleShare(() -> ask(taker, differing))).isZero();
+    }
+
+    /** The node owns nothing, so no recovery delays the next epoch. */
+    @Test
+    void inputThatASidelinedNodeHandsBackLeavesReadsStaleUntilItCanHaveBeenSentAgain() {
+        answer(leader(), new Request.Drain(0, taker.name, true));
+        world.timeline.runFor(10 * SECOND);
+        assertThat(owned(taker)).isZero();
+        untilSent(ToRunner.Tick.class, () -> {});
+        world.timeline.runFor(10 * MILLI);
+        List<Reply> replies = ask(taker, move(0));
+        world.timeline.runFor(350 * MILLI);
+        reportFullDisk();
+        world.timeline.runFor(630 * MILLI);
+
+        assertThat(state.sidelined()).containsExactly(taker.name);
+        assertThat(state.member(taker.name)).isNotNull();
+        assertThat(replies).singleElement().isInstanceOf(Reply.Unknown.class);
+        assertThat(read().found()).isFalse();
+        assertThat(read().stale()).isTrue();
+        assertThat(staleShare()).isZero();
+    }
+
+    private void reportFullDisk() {
+        var usual = Objects.requireNonNull(lastHeartbeat);
+        var full = new ToController.Heartbeat(
+                usual.sentNanos(),
+                List.of(),
+                false,
+                false,
+                new ToController.Disk(true, 0, 0, 0),
+                usual.warm(),
+                List.of(),
+                usual.load(),
+                List.of());
+        Objects.requireNonNull(leader().incarnation())
+                .node()
+                .receive(state.member(taker.name).peer(), new Envelope(state.generation(), full));
+    }
+
+    private double staleShare() {
+        return staleShare(() -> {});
+    }
+
+    /** Of the reads in the second that begins 1.5 s from now. The step is taken every 50 ms throughout. */
+    private double staleShare(Runnable step) {
+        int stale = 0;
+        for (int turn = -30; turn < 20; turn++) {
+            step.run();
+            world.timeline.runFor(50 * MILLI);
+            if (turn >= 0 && read().stale()) stale++;
+        }
+        return stale / 20.0;
+    }
+
+    private Reply.Row read() {
+        return (Reply.Row) answer(reader, new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0));
+    }
+
+    private Sources.Posted posted(long offset) {
+        Request.Produce batch = move(offset);
+        return new Sources.Posted(batch.source(), batch.stream(), batch.from(), batch.to(), OLD_MILLIS * MILLI);
+    }
+
+    private static Request.Produce queued(Request.Produce batch, int millis) {
+        return new Request.Produce(
+                0, 0, batch.source(), batch.stream(), batch.from(), batch.to(), batch.count(), batch.events(), millis);
+    }
+}
