@@ -236,12 +236,15 @@ of its five runs, and are now kept in the repository. C is its run with faults f
 | commit | timetable | faults | harmed disks | median start of a node | longest times without a commit | result |
 | --- | --- | --- | --- | --- | --- | --- |
 | `71307f6` | A, with `memory-limit` wrongly at 16 MiB | 46 | 6 | 4.3 s | 164 s, 32 s | **failed**: `bench` gave up |
+| `71307f6` | A | 45 | 6 | 4.2 s | 56 s, 52 s | **failed**: old reads in two epochs, of 1,013 and 1,276 ms |
 
 The counts leave out the kills of the broker.
 
 | finding | state |
 | --- | --- |
 | In the run with 16 MiB, input was pushed back on for the first 68 s of the 164. In the rest, after a power cut of all, one node was given 147 of the 256 partitions. While it loaded them it was expelled again and again as stalled or silent, and each time began anew. | Reported. |
+| `71307f6` has the code of `44fe15a`, and was run as a control. After one power cut of all, nodes listened 4 to 8 s after their start, had a controller at 16 s and their rows at 28 s, and committed at 37 s, with a SIGTERM in between. | Reported. |
+| Its old reads came in the first epochs after a recovery: once from a cut of two nodes, and once from a kill of the controller. | Reported. |
 
 ## What this does not show
 
