@@ -145,7 +145,7 @@ Duration cpu() {
 Storage open(Path folder) throws Exception {
     Executor readers = Executors.newFixedThreadPool(16);
     var threads = new Threads(protocol, Executors.newSingleThreadExecutor(), Executors.newSingleThreadExecutor(),
-            Executors.newSingleThreadExecutor(), readers, readers, Throwable::printStackTrace);
+            Executors.newSingleThreadExecutor(), readers, readers, readers, Throwable::printStackTrace);
     Disk disk = FileDisk.lock(folder, direct ? DiskIo.DIRECT : DiskIo.BUFFERED);
     Storage store = Storage.open(disk, new Sizes(Sizes.DEFAULTS.journalBytes(), Sizes.DEFAULTS.fileBytes(), stepBytes), threads, 1);
     store.mark().claim(1);

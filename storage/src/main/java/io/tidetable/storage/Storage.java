@@ -56,9 +56,11 @@ public final class Storage implements Closeable {
         ExecutorService lineage = pool("lineage", 1, () -> {});
         ExecutorService checkpoints = pool("checkpoints", 1, () -> {});
         ExecutorService readers = pool("piece-reader", READERS, readerStarts);
-        var threads = new Threads(protocol, journal, lineage, checkpoints, readers, readers, failed);
+        ExecutorService checks = pool("disk-check", READERS, () -> {});
+        var threads = new Threads(protocol, journal, lineage, checkpoints, readers, checks, checks, failed);
         long seed = new SecureRandom().nextLong();
-        return new Storage(disk, Sizes.DEFAULTS, threads, seed, List.of(journal, lineage, checkpoints, readers));
+        return new Storage(
+                disk, Sizes.DEFAULTS, threads, seed, List.of(journal, lineage, checkpoints, readers, checks));
     }
 
     /**

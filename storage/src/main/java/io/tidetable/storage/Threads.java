@@ -10,6 +10,7 @@ import java.util.function.Consumer;
  * @param protocol the one thread that calls the ports, and gets their callbacks
  * @param journal given one task at a time, as are {@code lineage} and {@code checkpoints}
  * @param readers given many tasks at once
+ * @param trials given one trial write at a time, which must not wait behind other work, or it would time that
  * @param opening verifies files while {@link Storage#open} waits; {@code Runnable::run} will do
  * @param failed told once, on the protocol thread, of a failed read, write or sync; no callback comes after it
  */
@@ -19,5 +20,6 @@ public record Threads(
         Executor lineage,
         Executor checkpoints,
         Executor readers,
+        Executor trials,
         Executor opening,
         Consumer<Throwable> failed) {}

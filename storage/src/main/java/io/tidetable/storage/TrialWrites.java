@@ -26,7 +26,7 @@ record TrialWrites(Folder folder) {
     }
 
     private void attempt(Tasks.Io io, Consumer<Boolean> worked) {
-        folder.tasks().run(folder.threads().readers(), () -> {
+        folder.tasks().run(folder.threads().trials(), () -> {
             try {
                 io.run();
             } catch (IOException unwell) {

@@ -11,10 +11,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -45,6 +47,21 @@ class RealFolderTest {
 
     private void await(BooleanSupplier condition) throws InterruptedException {
         while (!condition.getAsBoolean()) protocol.take().run();
+    }
+
+    @Test
+    void aTrialWriteDoesNotWaitForStarvedReaders() throws Exception {
+        var readersMayRun = new CompletableFuture<Void>();
+        var worked = new CompletableFuture<Boolean>();
+        try (Storage storage = Storage.open(
+                folder, DiskIo.BUFFERED, protocol::add, worked::completeExceptionally, readersMayRun::join)) {
+            storage.pieces().trySync(worked::complete);
+            try {
+                assertThat(worked).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(true);
+            } finally {
+                readersMayRun.complete(null);
+            }
+        }
     }
 
     @ParameterizedTest

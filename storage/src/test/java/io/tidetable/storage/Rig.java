@@ -50,7 +50,8 @@ final class Rig {
 
     void open() throws IOException {
         failures.clear();
-        var threads = new Threads(protocol::add, io::add, io::add, io::add, io::add, Runnable::run, failures::add);
+        var threads =
+                new Threads(protocol::add, io::add, io::add, io::add, io::add, io::add, Runnable::run, failures::add);
         storage = Storage.open(disk, sizes, threads, random.nextLong());
     }
 

@@ -40,6 +40,7 @@ final class Admissions {
     private final Map<String, ToController.Join> joining = new TreeMap<>();
     private final Set<String> retiring = new TreeSet<>();
     private final Probation quarantine;
+    private final Reprieves reprieves;
     private long setAsideNanos;
     private long invitedNanos;
     private boolean reviewDue = true;
@@ -50,6 +51,7 @@ final class Admissions {
         this.roster = roster;
         state = office.state();
         quarantine = new Probation(office.tuning().stallAfter());
+        reprieves = new Reprieves(office, roster);
         setAsideNanos = office.now() - office.tuning().stallAfter().toNanos();
         invitedNanos = Lease.never(office.now());
     }
@@ -78,6 +80,7 @@ final class Admissions {
         }
         retire(join.retiring());
         roster.alive(peer.name());
+        roster.joining(peer);
         boolean needed =
                 awaited.contains(peer.name()) || state.members().size() < Trio.SIZE || peer.equals(office.self());
         if (state.retired().contains(peer.name()))
@@ -127,17 +130,29 @@ final class Admissions {
     }
 
     private void expel(List<Decision> decisions) {
-        Set<Peer> leaving = new LinkedHashSet<>(roster.suspects());
+        Map<Peer, String> leaving = new LinkedHashMap<>();
+        for (Peer peer : roster.silent()) {
+            if (!reprieves.spare(peer)) leaving.put(peer, "it is silent");
+        }
+        roster.gone().forEach(peer -> leaving.put(peer, "its process is gone"));
         for (String node : state.retired()) {
             Member member = state.member(node);
-            if (member != null && mayExpel(member.peer())) leaving.add(member.peer());
+            if (member != null && mayExpel(member.peer())) leaving.put(member.peer(), "it is retired");
         }
-        String why = leaving.isEmpty() ? "its links or disk have stalled" : "it is gone, silent or retired";
-        if (leaving.isEmpty()) culprit().filter(this::setAside).ifPresent(leaving::add);
-        for (Peer peer : leaving) {
+        if (leaving.isEmpty())
+            culprit()
+                    .filter(peer -> !reprieves.spare(peer) && setAside(peer))
+                    .ifPresent(peer ->
+                            leaving.put(peer, diskStalled(peer) ? "its disk has stalled" : "its links have stalled"));
+        leaving.forEach((peer, why) -> {
             LOG.warn("expelling {}: {}", peer, why);
             decisions.add(new Decision.Expel(peer));
-        }
+        });
+    }
+
+    private boolean diskStalled(Peer peer) {
+        ToController.Heartbeat last = roster.heartbeats().get(peer);
+        return last != null && last.diskStalled();
     }
 
     private boolean mayExpel(Peer peer) {
@@ -150,8 +165,7 @@ final class Admissions {
         setAsideNanos = office.now();
         if (!mayExpel(peer)) return false;
         quarantine.begin(peer.name(), office.now());
-        ToController.Heartbeat last = roster.heartbeats().get(peer);
-        if (last != null && last.diskStalled()) sidelines.diskFailed(peer.name());
+        if (diskStalled(peer)) sidelines.diskFailed(peer.name());
         else office.tally().nodesSetAside++;
         return true;
     }

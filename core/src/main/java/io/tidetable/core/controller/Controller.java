@@ -228,8 +228,8 @@ final class Controller {
             activationsDueNanos = office.now() + ACTIVATION_PERIOD.toNanos();
         }
         decisions.addAll(admissions.changes());
-        // After a restart of all, the first node found gone would lose its seats to others that are just as gone.
-        if (decisions.isEmpty() && roster.heardFromMost()) decisions.addAll(planner.repairs());
+        // After a restart of all, the last node to be found gone would pass for a survivor, and inherit all its trios.
+        if (decisions.isEmpty() && roster.allAccountedFor()) decisions.addAll(planner.repairs());
         if (decisions.isEmpty()) decisions.addAll(admin.next());
         return decisions;
     }

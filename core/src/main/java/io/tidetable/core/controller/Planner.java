@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Gives a new term to each partition whose trio has lost a member, and the first term to a new cluster's partitions. */
 final class Planner {
@@ -57,10 +58,8 @@ final class Planner {
         return decisions;
     }
 
-    /** R12: with no member of the active trio left that has run without a break, the log's tail needs all three. */
     private List<String> absent(Placement placement) {
-        if (placement.active().peers().stream().anyMatch(state::isMember)) return List.of();
-        return placement.active().names().stream()
+        return state.neededForTail(placement).stream()
                 .filter(name -> state.member(name) == null && !state.retired().contains(name))
                 .toList();
     }
@@ -91,6 +90,12 @@ final class Planner {
                 .filter(placement.whole()::contains)
                 .toList();
         if (whole.contains(placement.successor())) return placement.successor();
-        return whole.isEmpty() ? seated.getFirst() : seating.owner(whole);
+        if (!whole.isEmpty()) return seating.owner(whole);
+        // Whoever takes it starts from its disk. Loading lasts as long as the largest share, so those are evened out.
+        return seating.owner(Stream.of(placement.whole(), placement.active().names())
+                .map(holders -> seated.stream().filter(holders::contains).toList())
+                .filter(holders -> !holders.isEmpty())
+                .findFirst()
+                .orElse(seated));
     }
 }

@@ -8,13 +8,13 @@ import io.tidetable.core.port.Sources;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.StreamId;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the controller has heard from each member, and the leases that it grants in return. */
@@ -33,6 +33,12 @@ final class Roster {
 
     private static final class Contact {
         ToController.@Nullable Heartbeat heartbeat;
+
+        /** Whether it was a member before this term of office, and has not been heard since. */
+        boolean inDoubt;
+
+        boolean replaced;
+
         long heardNanos;
         long silentNanos;
 
@@ -65,7 +71,6 @@ final class Roster {
 
     private List<String> sidelined = List.of();
     private long horizonEpoch;
-    private int heardFrom;
     private boolean first = true;
 
     Roster(Office office) {
@@ -89,6 +94,8 @@ final class Roster {
         for (Member member : state.members()) {
             if (contacts.containsKey(member.peer())) continue;
             Contact contact = new Contact();
+            contact.inDoubt = first;
+            contact.replaced = member.name().equals(office.self().name());
             // A newcomer has taken no input yet. Of the others nothing is known.
             contact.coveredNanos = first ? horizonNanos : office.now();
             contact.fetchedNanos = contact.coveredNanos;
@@ -103,7 +110,6 @@ final class Roster {
             changed = true;
         }
         first = false;
-        heardFrom = heartbeats().size();
         if (changed) office.ports().controlLog().candidates(List.copyOf(contacts.keySet()));
     }
 
@@ -116,11 +122,7 @@ final class Roster {
         // A predecessor that has only handed over its office is about to be heard.
         if (office.sinceNanos() < LONGEST_LOOK_NANOS) return;
         long limit = silenceLimit.nanos(now) / SILENT_DIVISOR;
-        fallenSilent = contacts.entrySet().stream()
-                .filter(entry -> entry.getValue().silentNanos > limit)
-                .map(Map.Entry::getKey)
-                .filter(peer -> !peer.equals(office.self()))
-                .toList();
+        fallenSilent = others((_, contact) -> contact.silentNanos > limit);
     }
 
     /** The members that had missed several heartbeats at the last look. */
@@ -133,6 +135,7 @@ final class Roster {
         if (contact.heartbeat == null) heardFirst();
         else silenceLimit.cameBack(from.name(), contact.silentNanos, office.now());
         contact.heartbeat = heartbeat;
+        contact.inDoubt = false;
         contact.heardNanos = office.now();
         contact.silentNanos = 0;
         alive(from.name());
@@ -147,7 +150,6 @@ final class Roster {
 
     /** A large cluster takes seconds to reach a new controller. While members are still arriving, the rest may be behind them. */
     private void heardFirst() {
-        heardFrom++;
         contacts.forEach((peer, contact) -> {
             if (contact.heartbeat == null && !peer.equals(predecessor))
                 contact.silentNanos = Math.min(contact.silentNanos, 0);
@@ -161,19 +163,34 @@ final class Roster {
         signOfLife.merge(node, Math.min(surelyAfter, heldUpSinceNanos), Math::max);
     }
 
-    /** The members that are dead or have been silent for too long. */
-    List<Peer> suspects() {
-        long limit = silenceLimit.nanos(office.now());
-        List<Peer> suspects = new ArrayList<>(0);
-        contacts.forEach((peer, contact) -> {
-            if (contact.silentNanos > limit) silenced.put(peer.name(), peer);
-            boolean replaced = peer.name().equals(office.self().name());
-            if (!peer.equals(office.self())
-                    && (replaced
-                            || contact.silentNanos > limit
-                            || office.ports().links().gone(peer))) suspects.add(peer);
-        });
-        return suspects;
+    /** A later process has the address of a member in doubt. Dialling it would tell the same, but a slow starter answers late. */
+    void joining(Peer newcomer) {
+        Member member = state.member(newcomer.name());
+        if (member == null || member.peer().equals(newcomer) || !inDoubt(member.peer())) return;
+        if (member.peer().address().equals(newcomer.address()) && !state.wasExpelled(newcomer))
+            Objects.requireNonNull(contacts.get(member.peer())).replaced = true;
+    }
+
+    /** The members whose processes have ended. */
+    List<Peer> gone() {
+        return others(
+                (peer, contact) -> contact.replaced || office.ports().links().gone(peer));
+    }
+
+    /** The members that have been silent for too long. */
+    List<Peer> silent() {
+        long common = silenceLimit.nanos(office.now());
+        List<Peer> silent = others(
+                (peer, contact) -> contact.silentNanos > common && contact.silentNanos > silenceLimit.own(peer.name()));
+        silent.forEach(peer -> silenced.put(peer.name(), peer));
+        return silent;
+    }
+
+    private List<Peer> others(BiPredicate<Peer, Contact> test) {
+        return contacts.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(office.self()) && test.test(entry.getKey(), entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** The latest heartbeat of each member that has sent one since that moment. */
@@ -185,8 +202,14 @@ final class Roster {
         return latest;
     }
 
-    boolean heardFromMost() {
-        return heardFrom * 2 > contacts.size();
+    /** Whether each member of the last term of office has been heard or expelled. */
+    boolean allAccountedFor() {
+        return contacts.values().stream().noneMatch(contact -> contact.inDoubt);
+    }
+
+    boolean inDoubt(Peer member) {
+        Contact contact = contacts.get(member);
+        return contact != null && contact.inDoubt;
     }
 
     Map<Peer, ToController.Heartbeat> heartbeats() {

@@ -45,4 +45,10 @@ final class SilenceLimit {
                 .orElse(0L);
         return Math.clamp(MARGIN * common, leastNanos, MOST_TIMES * leastNanos);
     }
+
+    /** What one node's own silences allow it, as of the last {@link #nanos}. A cold or starved node has short ones before a long one. */
+    long own(String node) {
+        Silence silence = longest.get(node);
+        return MARGIN * (silence == null ? 0 : Math.min(silence.nanos, leastNanos));
+    }
 }

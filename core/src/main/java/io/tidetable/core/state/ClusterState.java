@@ -208,6 +208,12 @@ public final class ClusterState implements ControlLog.Machine {
         return nodes.members.get(name);
     }
 
+    /** R12: with no member of the active trio left that has run without a break, the log's tail needs all three. */
+    public List<String> neededForTail(Placement placement) {
+        Trio active = placement.active();
+        return active.peers().stream().anyMatch(this::isMember) ? List.of() : active.names();
+    }
+
     public boolean isMember(Peer peer) {
         return nodes.incarnations.contains(peer.incarnation());
     }

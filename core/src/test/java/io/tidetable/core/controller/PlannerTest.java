@@ -105,6 +105,28 @@ class PlannerTest {
     }
 
     @Test
+    void aRestartOfAllEvensOutTheOwners() {
+        found(7);
+        decide(IntStream.range(0, PARTITIONS)
+                .mapToObj(p -> new Decision.Assign(p, trio(p).stream().sorted().toList()))
+                .toList());
+        decide(IntStream.range(0, PARTITIONS)
+                .mapToObj(p -> new Decision.Activate(p, 2, trio(p)))
+                .toList());
+        assertThat(ownedBy("n0").size()).isGreaterThan(PARTITIONS / 2);
+        List<Member> members = List.copyOf(state.members());
+
+        expel(members.stream().map(Member::name).toList());
+        decide(members.stream()
+                .map(old -> new Decision.Admit(new Member(
+                        new Peer(old.name(), old.peer().incarnation() + 100, old.name()), 1, old.domain(), false)))
+                .toList());
+        decide(planner.repairs());
+
+        assertThat(members).allMatch(member -> ownedBy(member.name()).size() < PARTITIONS / 5);
+    }
+
+    @Test
     void waitsForAWholeTrioAndNamesIt() {
         found(7);
         List<String> lost = trio(0);

@@ -29,6 +29,15 @@ class SilenceLimitTest {
     }
 
     @Test
+    void aNodesOwnSilenceCountsForItAloneAndForAtMostThreeLimits() {
+        limit.cameBack("a", 900 * MILLI, 0);
+        limit.cameBack("b", 60_000 * MILLI, 0);
+        assertThat(limit.nanos(0)).isEqualTo(LEAST);
+        assertThat(List.of(limit.own("a"), limit.own("b"), limit.own("c")))
+                .containsExactly(2700 * MILLI, 3 * LEAST, 0L);
+    }
+
+    @Test
     void itIsBounded() {
         for (String node : List.of("a", "b", "c")) limit.cameBack(node, 60_000 * MILLI, 0);
         assertThat(limit.nanos(0)).isEqualTo(8 * LEAST);

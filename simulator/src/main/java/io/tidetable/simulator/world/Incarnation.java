@@ -106,7 +106,7 @@ public final class Incarnation {
 
     private static Storage open(World world, Mount mount, ProtocolThread protocol, SideThreads side) {
         Executor disk = side::onDisk;
-        Threads threads = new Threads(protocol::execute, disk, disk, disk, disk, Runnable::run, failure -> {
+        Threads threads = new Threads(protocol::execute, disk, disk, disk, disk, disk, Runnable::run, failure -> {
             if (!Mount.injected(failure)) throw new IllegalStateException("storage failed by itself", failure);
             protocol.restart("its disk failed");
         });
