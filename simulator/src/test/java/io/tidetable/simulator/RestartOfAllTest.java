@@ -11,6 +11,8 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A power cut of all, after which one machine is slower than the rest. */
 class RestartOfAllTest extends Script {
@@ -64,11 +66,41 @@ class RestartOfAllTest extends Script {
         slow.setPaused(false);
     }
 
+    @Test
+    void oneWhoseDiskHangsGetsNoReprieve() {
+        Peer awaited = admit();
+        slow.handicaps.diskDelayNanos = 20 * SECOND;
+
+        within(5, () -> !state.isMember(awaited));
+        slow.handicaps.diskDelayNanos = 0;
+    }
+
+    /** A node that cannot reach the controller cannot join, and is waited for like one that is down. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void aLinkThatFailsOneWayBetweenTwoOtherNodesIsGotAround(int index) {
+        admit();
+        long epoch = state.committed();
+        Server other = world.servers.stream()
+                .filter(server -> !server.equals(leader()))
+                .toList()
+                .get(index);
+        world.network.cut(slow, other);
+
+        within(40, () -> state.committed() > epoch);
+        world.network.mend(slow, other);
+    }
+
     private Peer freezeOnceAdmitted() {
+        Peer admitted = admit();
+        slow.setPaused(true);
+        return admitted;
+    }
+
+    private Peer admit() {
         Peer before = state.member(slow.name).peer();
         world.servers.forEach(Server::start);
         within(30, () -> state.member(slow.name) != null && !state.isMember(before));
-        slow.setPaused(true);
         return state.member(slow.name).peer();
     }
 }

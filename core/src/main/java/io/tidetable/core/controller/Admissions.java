@@ -39,13 +39,15 @@ final class Admissions {
     private final Sidelines sidelines;
     private final Map<String, ToController.Join> joining = new TreeMap<>();
     private final Set<String> retiring = new TreeSet<>();
+    private final BrokenLinks brokenLinks;
     private final Probation quarantine;
     private final Reprieves reprieves;
     private long setAsideNanos;
     private long invitedNanos;
     private boolean reviewDue = true;
 
-    Admissions(Office office, Roster roster, Sidelines sidelines) {
+    Admissions(Office office, Roster roster, Sidelines sidelines, BrokenLinks brokenLinks) {
+        this.brokenLinks = brokenLinks;
         this.sidelines = sidelines;
         this.office = office;
         this.roster = roster;
@@ -132,7 +134,7 @@ final class Admissions {
     private void expel(List<Decision> decisions) {
         Map<Peer, String> leaving = new LinkedHashMap<>();
         for (Peer peer : roster.silent()) {
-            if (!reprieves.spare(peer)) leaving.put(peer, "it is silent");
+            if (!reprieves.spareSilent(peer)) leaving.put(peer, "it is silent");
         }
         roster.gone().forEach(peer -> leaving.put(peer, "its process is gone"));
         for (String node : state.retired()) {
@@ -141,7 +143,7 @@ final class Admissions {
         }
         if (leaving.isEmpty())
             culprit()
-                    .filter(peer -> !reprieves.spare(peer) && setAside(peer))
+                    .filter(peer -> (diskFails(peer) || !reprieves.spareStalled(peer)) && setAside(peer))
                     .ifPresent(peer ->
                             leaving.put(peer, diskStalled(peer) ? "its disk has stalled" : "its links have stalled"));
         leaving.forEach((peer, why) -> {
@@ -155,6 +157,12 @@ final class Admissions {
         return last != null && last.diskStalled();
     }
 
+    /** A starved node's disk seems stalled too, but its trial writes are quick. */
+    private boolean diskFails(Peer peer) {
+        ToController.Heartbeat last = roster.heartbeats().get(peer);
+        return last != null && last.diskStalled() && last.disk().worstSyncNanos() > state.intervalNanos();
+    }
+
     private boolean mayExpel(Peer peer) {
         if (!peer.equals(office.self())) return true;
         office.ports().controlLog().resign();
@@ -164,6 +172,7 @@ final class Admissions {
     private boolean setAside(Peer peer) {
         setAsideNanos = office.now();
         if (!mayExpel(peer)) return false;
+        brokenLinks.note(roster.heartbeats());
         quarantine.begin(peer.name(), office.now());
         if (diskStalled(peer)) sidelines.diskFailed(peer.name());
         else office.tally().nodesSetAside++;

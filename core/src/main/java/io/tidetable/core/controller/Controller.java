@@ -54,7 +54,8 @@ final class Controller {
         activationsDueNanos = office.now();
         roster = new Roster(office);
         sidelines = new Sidelines(office, roster);
-        admissions = new Admissions(office, roster, sidelines);
+        BrokenLinks brokenLinks = new BrokenLinks();
+        admissions = new Admissions(office, roster, sidelines, brokenLinks);
         planned = new PlannedMoves(state);
         standby = new Standby(office, roster);
         Stragglers stragglers = new Stragglers(office, sidelines, standby);
@@ -62,6 +63,7 @@ final class Controller {
         balancer = new Balancer(office, roster, stragglers, planned, standby);
         planner = new Planner(
                 state,
+                brokenLinks,
                 office.tuning().heirSpread(),
                 Math.max(Planner.LEAST_NODES, office.config().seeds().size()));
         admin = new AdminDesk(office, this::step);

@@ -17,13 +17,15 @@ final class Planner {
     static final int LEAST_NODES = 5;
 
     private final ClusterState state;
+    private final BrokenLinks brokenLinks;
     private final int spread;
     private final int founders;
     private final Set<String> awaited = new TreeSet<>();
     private long plannedFor = -1;
 
     /** @param founders how many members a new cluster waits for */
-    Planner(ClusterState state, int spread, int founders) {
+    Planner(ClusterState state, BrokenLinks brokenLinks, int spread, int founders) {
+        this.brokenLinks = brokenLinks;
         this.state = state;
         this.spread = spread;
         this.founders = founders;
@@ -38,7 +40,10 @@ final class Planner {
         if (plannedFor == state.version()) return List.of();
         plannedFor = state.version();
         awaited.clear();
-        if (state.layout().settled()) return List.of();
+        if (state.layout().settled()) {
+            brokenLinks.forget();
+            return List.of();
+        }
         boolean enough = state.members().size() >= (state.layout().owners().isEmpty() ? founders : Trio.SIZE);
         Seating seating = null;
         List<Decision> decisions = new ArrayList<>();
@@ -82,6 +87,12 @@ final class Planner {
     private String owner(Placement placement, List<String> seated, Seating seating) {
         if (seated.isEmpty())
             return seating.owner(state.members().stream().map(Member::name).toList());
+        // No end of a broken link can be left out while all three tails are needed, but the third node reaches both.
+        List<String> needed = state.neededForTail(placement);
+        List<String> reaching = seated.stream()
+                .filter(node -> brokenLinks.reachesAll(node, needed))
+                .toList();
+        if (reaching.size() == 1 && seated.size() > 1) return reaching.getFirst();
         if (state.isMember(placement.assigned().owner()))
             return placement.assigned().owner().name();
         List<String> whole = placement.assigned().peers().stream()

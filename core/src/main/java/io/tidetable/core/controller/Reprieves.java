@@ -24,20 +24,26 @@ final class Reprieves {
         state = office.state();
     }
 
-    /** Ask about a member that would be expelled for its silence or a stall. The first time starts its reprieve. */
-    boolean spare(Peer member) {
-        sinceNanos.keySet().removeIf(peer -> !state.isMember(peer));
-        // One in doubt is probably dead, and no partition gets a new owner until that is settled.
-        if (roster.inDoubt(member) || !needed(member.name())) return false;
-        long since = sinceNanos.computeIfAbsent(member, _ -> office.now());
-        return office.now() - since
-                < STALL_LIMITS * office.tuning().stallAfter().toNanos();
+    /** One in doubt is probably dead, and no partition gets a new owner until that is settled. */
+    boolean spareSilent(Peer member) {
+        return roster.silentNanos(member) < lengthNanos() && !roster.inDoubt(member) && needed(member);
     }
 
-    private boolean needed(String node) {
+    /** The first call for a member starts its time. */
+    boolean spareStalled(Peer member) {
+        sinceNanos.keySet().removeIf(peer -> !state.isMember(peer));
+        if (roster.inDoubt(member) || !needed(member)) return false;
+        return office.now() - sinceNanos.computeIfAbsent(member, _ -> office.now()) < lengthNanos();
+    }
+
+    private long lengthNanos() {
+        return STALL_LIMITS * office.tuning().stallAfter().toNanos();
+    }
+
+    private boolean needed(Peer member) {
         return !state.layout().settled()
                 && IntStream.range(0, state.partitions())
                         .mapToObj(state::placement)
-                        .anyMatch(placement -> state.neededForTail(placement).contains(node));
+                        .anyMatch(placement -> state.neededForTail(placement).contains(member.name()));
     }
 }

@@ -38,6 +38,7 @@ final class Roster {
         boolean inDoubt;
 
         boolean replaced;
+        long joinedAtEpoch;
 
         long heardNanos;
         long silentNanos;
@@ -95,6 +96,7 @@ final class Roster {
             if (contacts.containsKey(member.peer())) continue;
             Contact contact = new Contact();
             contact.inDoubt = first;
+            contact.joinedAtEpoch = first ? -1 : state.committed();
             contact.replaced = member.name().equals(office.self().name());
             // A newcomer has taken no input yet. Of the others nothing is known.
             contact.coveredNanos = first ? horizonNanos : office.now();
@@ -180,8 +182,9 @@ final class Roster {
     /** The members that have been silent for too long. */
     List<Peer> silent() {
         long common = silenceLimit.nanos(office.now());
-        List<Peer> silent = others(
-                (peer, contact) -> contact.silentNanos > common && contact.silentNanos > silenceLimit.own(peer.name()));
+        List<Peer> silent = others((peer, contact) -> contact.silentNanos > common
+                // Until its first commit a member runs cold code, and has short silences before a long one.
+                && (contact.joinedAtEpoch != state.committed() || contact.silentNanos > silenceLimit.own(peer.name())));
         silent.forEach(peer -> silenced.put(peer.name(), peer));
         return silent;
     }
@@ -205,6 +208,10 @@ final class Roster {
     /** Whether each member of the last term of office has been heard or expelled. */
     boolean allAccountedFor() {
         return contacts.values().stream().noneMatch(contact -> contact.inDoubt);
+    }
+
+    long silentNanos(Peer member) {
+        return Objects.requireNonNull(contacts.get(member)).silentNanos;
     }
 
     boolean inDoubt(Peer member) {

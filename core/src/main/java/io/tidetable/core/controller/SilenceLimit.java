@@ -46,7 +46,7 @@ final class SilenceLimit {
         return Math.clamp(MARGIN * common, leastNanos, MOST_TIMES * leastNanos);
     }
 
-    /** What one node's own silences allow it, as of the last {@link #nanos}. A cold or starved node has short ones before a long one. */
+    /** What one node's own silences allow it, as of the last {@link #nanos}. */
     long own(String node) {
         Silence silence = longest.get(node);
         return MARGIN * (silence == null ? 0 : Math.min(silence.nanos, leastNanos));

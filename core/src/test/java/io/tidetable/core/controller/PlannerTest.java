@@ -21,7 +21,7 @@ class PlannerTest {
     private static final int SPREAD = 12;
 
     private final ClusterState state = new ClusterState();
-    private Planner planner = new Planner(state, SPREAD, 5);
+    private Planner planner = new Planner(state, new BrokenLinks(), SPREAD, 5);
 
     private void decide(List<? extends Decision> decisions) {
         assertThat(state.apply(new Proposal(state.version(), 0, List.copyOf(decisions))))
@@ -80,7 +80,7 @@ class PlannerTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4, 5})
     void aNarrowSpreadIsKeptExactly(int spread) {
-        planner = new Planner(state, spread, 5);
+        planner = new Planner(state, new BrokenLinks(), spread, 5);
         found(20, _ -> "");
 
         assertThat(ownedBy("n1").stream().flatMap(p -> trio(p).stream().skip(1)).distinct())
