@@ -1,0 +1,58 @@
+# Recovering from a restart of all, on slow machines
+
+## The problem
+
+In three rounds of [the outside check](independent-check.md), two minutes could pass without a commit while faults struck seven two-core machines. Each time we wrote down
+that faults came faster than cold JVMs recover, and changed nothing that helped. That guess was half wrong. The merged logs of those two minutes showed work that was thrown away:
+
+| seen | cause |
+| --- | --- |
+| One node loaded 147 or 158 of 256 partitions, and others a handful. | The slowest machine's old process was the last to be found gone. Until then it passed for the one member of its trios that had never stopped, and was made owner of them all. Its successor kept those seats. |
+| That node was expelled for stalled links three times in 12 s, and in another run seven times in a minute. | A cold, crowded process takes seconds over its handshakes. Its log tails were needed (R12), so the cluster then waited for its next incarnation, which began again. |
+| Nodes were sidelined for a slow disk while they loaded, even with their data in memory. | Trial writes queued behind the recovery's reads, on threads that yield to everything else. |
+
+## Reproducing it
+
+Seven nodes with TLS, 256 partitions and one core each, under `bench --scale 0.02 --viewers 100000 --videos 10000`. All are killed and started, and the time runs to the first commit.
+That alone showed none of the above, since the nodes start in step. Four busy loops on each of three nodes' cores showed all of it in the first run.
+The host's speed moved by a factor of two within the hour, so only runs of the same minute compare, and there are few of each.
+
+| with the busy loops | to the first commit, s | of that, from the election | most partitions on a node | live nodes expelled |
+| --- | --- | --- | --- | --- |
+| `71307f6` | 72 | 42 | 110 | 3 |
+| the same, with the optimising compiler at nice 19 | 42 | 15 | 37 | 0 |
+| with the controller's changes | 41, 48 | 14, 17 | 37 | 0 |
+| and the optimising compiler at nice 10 | 39, 44 | 13, 17 | 37 | 0 |
+
+The second row looked like a gain from the compiler's priority. It was luck: in that run the old processes were found gone together.
+
+## What changed
+
+- No partition gets a new owner until every member of the last term of office has been heard or expelled. A new process that joins from a member's address settles that at once.
+- Where every holder has restarted, the one that owns least takes the partition. Nobody has rows in memory then, so evening out is free.
+- A node whose tail is needed gets five stall limits before it is expelled for silence or stalls, unless its trial writes show a failing disk.
+- Until its first commit, a node's own short silences raise its limit.
+- Trial writes, and the verification of a disk at start, have their own threads at normal priority.
+
+A review with scripted faults found four recoveries that the first version had made slower. Two were mended: a hung disk got the reprieve, and a node that kept pausing kept its partitions.
+Two are the price. An awaited node that loses power is named as missing after 15 s and not 1.5; no epoch could have committed meanwhile. And if a second node falls silent with the controller,
+the controller's partitions get owners 1.5 s later, with the first commit about as before.
+
+The review also found an older flaw: with a link cut one way inside a trio, a restart of all never ended. Now the trio's third node becomes the owner. If the cut is between an awaited node and the controller,
+the cluster still waits and names the node. Passing the office round whenever a node is awaited would cure that, at the cost of constant elections while a machine is simply down.
+
+## The cold JVM
+
+Without the busy loops, a node spends 18 s of processor time: 6 in the optimising compiler, 2.4 in the quick one, 2.4 on clients, 2 on starting and 1.6 on the protocol. Workers take under one.
+
+| option | s, against 18 to 21 | so |
+| --- | --- | --- |
+| No optimising compiler | 9, 10 | It cannot be turned on later, and the node is built for it. |
+| Its thresholds raised 10 times; 30 times | 18, 35; 19, 34 | No gain: profiled code is slow too. |
+| That compiler at nice 10; at nice 19 | 19, 11; 17, 15 | Within the host's changes. A thread cannot raise its priority again, so a crowded node would stay slow. Left. |
+| A class-data archive | 15.5, 16 | Left, as the next row. |
+| An ahead-of-time cache | 20.5, 18, beside 21, 26 | A sixth or so. It must be made anew for each JDK and build from a running cluster, and on Java 25 it holds no objects under ZGC. Left for Java 26. |
+| **Not stretching an empty password** | listening after 5.3 and 4.8 s, against 6.4 and 6.8 | Kept. Netty passes the TLS key through PKCS12 stores in memory, at 10,000 rounds each, and the JVM then optimises that loop. The whole recovery took 29 and 23 s against 28 and 29. |
+
+Naming another store type to Netty's builder missed one that it makes while loading a class, so the JDK's property is set instead.
+A small first epoch was considered and not built: it would commit sooner, but only for some of the producers.
