@@ -20,16 +20,21 @@ public final class ProtocolThread implements Host, AutoCloseable {
 
     private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** A stall is seen only from when a timer falls due. What this leaves out is within the allowance for the way (P6). */
+    private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final LongConsumer longTasks;
     private final EventLoopGroup group = Transport.loops("protocol", 1);
     private final EventLoop loop = group.next();
     private final CompletableFuture<Ending> ending = new CompletableFuture<>();
     private final SecureRandom random = new SecureRandom();
     private final Stalls stalls = new Stalls();
+    private long probeDueNanos;
 
     /** @param longTasks told the nanoseconds of each task that kept updates waiting for over a millisecond */
     public ProtocolThread(LongConsumer longTasks) {
         this.longTasks = longTasks;
+        execute(this::probe);
     }
 
     public EventLoop loop() {
@@ -85,7 +90,10 @@ public final class ProtocolThread implements Host, AutoCloseable {
 
     @Override
     public long stalledNanos() {
-        return stalls.longestNanos(nanos());
+        // After a stall, messages are handled before the timers that would show it.
+        long now = nanos();
+        stalls.timerRan(probeDueNanos, now);
+        return stalls.longestNanos(now);
     }
 
     @Override
@@ -102,6 +110,11 @@ public final class ProtocolThread implements Host, AutoCloseable {
     public void close() {
         restart("closed");
         Transport.stop(group);
+    }
+
+    private void probe() {
+        probeDueNanos = nanos() + PROBE_NANOS;
+        after(PROBE_NANOS, this::probe);
     }
 
     private void run(Runnable task) {

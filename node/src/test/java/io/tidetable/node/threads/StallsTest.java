@@ -32,12 +32,29 @@ class StallsTest {
             CompletableFuture<Long> stalled = new CompletableFuture<>();
             host.execute(() -> {
                 host.after(0, () -> stalled.complete(host.stalledNanos()));
-                new CompletableFuture<Boolean>()
-                        .completeOnTimeout(true, 50, TimeUnit.MILLISECONDS)
-                        .join();
+                holdUp(50);
             });
             assertThat(stalled.join()).isGreaterThanOrEqualTo(millis(50));
         }
+    }
+
+    @Test
+    @Timeout(30)
+    void aStallShowsBeforeAnyTimerHasRun() {
+        try (ProtocolThread host = new ProtocolThread(_ -> {})) {
+            CompletableFuture<Long> stalled = new CompletableFuture<>();
+            host.execute(() -> {
+                holdUp(100);
+                stalled.complete(host.stalledNanos());
+            });
+            assertThat(stalled.join()).isGreaterThanOrEqualTo(millis(80));
+        }
+    }
+
+    private static void holdUp(long millis) {
+        new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private static long millis(long count) {
