@@ -237,8 +237,11 @@ of its five runs, and are now kept in the repository. C is its run with faults f
 | --- | --- | --- | --- | --- | --- | --- |
 | `71307f6` | A, with `memory-limit` wrongly at 16 MiB | 46 | 6 | 4.3 s | 164 s, 32 s | **failed**: `bench` gave up |
 | `71307f6` | A | 45 | 6 | 4.2 s | 56 s, 52 s | **failed**: old reads in two epochs, of 1,013 and 1,276 ms |
+| `9f41682` | B | 45 † | 10 | 4.1 s | 80 s, 68 s | passed, with three machines lost at the end |
 
-The counts leave out the kills of the broker.
+The counts leave out the kills of the broker. A fault for the controller does not strike while there is none.
+
+† The script missed one kill of the controller, whose own status did not name it within 2 s. Later commits' runs ask three nodes.
 
 | finding | state |
 | --- | --- |
