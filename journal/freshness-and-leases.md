@@ -53,4 +53,4 @@ A producer that has really finished costs at most one more epoch of stale reads.
 ## The HTTP port
 
 The independent check also found events that had been posted to a living node's HTTP port 5 s before an unmarked read, across a pause of three voters. The port is a producer, and had turned to another node.
-No member held those events, so none could report them. We narrowed the manual's wording, and did not change that.
+No member held those events, so none could report them. We first narrowed the manual's wording, and [later made them count](stale-under-faults.md).
