@@ -238,6 +238,7 @@ of its five runs, and are now kept in the repository. C is its run with faults f
 | `71307f6` | A, with `memory-limit` wrongly at 16 MiB | 46 | 6 | 4.3 s | 164 s, 32 s | **failed**: `bench` gave up |
 | `71307f6` | A | 45 | 6 | 4.2 s | 56 s, 52 s | **failed**: old reads in two epochs, of 1,013 and 1,276 ms |
 | `9f41682` | B | 45 † | 10 | 4.1 s | 80 s, 68 s | passed, with three machines lost at the end |
+| `9f41682` | A | 44 | 7 | 4.0 s | 96 s, 51 s | **failed**: `bench` gave up |
 
 The counts leave out the kills of the broker. A fault for the controller does not strike while there is none.
 
@@ -248,6 +249,7 @@ The counts leave out the kills of the broker. A fault for the controller does no
 | In the run with 16 MiB, input was pushed back on for the first 68 s of the 164. In the rest, after a power cut of all, one node was given 147 of the 256 partitions. While it loaded them it was expelled again and again as stalled or silent, and each time began anew. | Reported. |
 | `71307f6` has the code of `44fe15a`, and was run as a control. After one power cut of all, nodes listened 4 to 8 s after their start, had a controller at 16 s and their rows at 28 s, and committed at 37 s, with a SIGTERM in between. | Reported. |
 | Its old reads came in the first epochs after a recovery: once from a cut of two nodes, and once from a kill of the controller. | Reported. |
+| Under A on `9f41682`, one of `bench`'s 20 producers had no commit for 120 s. The first epochs after an outage held 500,000 to 900,000 events, where 20,000 are usual, and took 4 s or more on nodes that had just started. So the next fault often aborted them. Twice a node that no fault had hit was expelled just after loading. | Reported. |
 
 ## What this does not show
 
