@@ -31,6 +31,9 @@ final class Roster {
     /** Producers get this part of an interval to send again what a member held when it was expelled or sidelined. */
     private static final int RESEND_DIVISOR = 2;
 
+    /** After an unplanned loss they must first notice it and dial busy nodes, so they get this many from the end of the recovery. */
+    private static final int RESEND_INTERVALS = 2;
+
     private static final class Contact {
         ToController.@Nullable Heartbeat heartbeat;
 
@@ -38,6 +41,7 @@ final class Roster {
         boolean inDoubt;
 
         boolean replaced;
+        boolean draining;
         long joinedAtEpoch;
 
         long heardNanos;
@@ -70,6 +74,8 @@ final class Roster {
     /** No member can report input that went with another, so an epoch that began before this is not fresh. */
     private long resentNanos;
 
+    private boolean recovering;
+
     private List<String> sidelined = List.of();
     private long horizonEpoch;
     private boolean first = true;
@@ -87,9 +93,13 @@ final class Roster {
 
     /** Call after each decision. */
     void follow() {
+        recovering |= contacts.entrySet().stream()
+                .anyMatch(entry -> !entry.getValue().draining && !state.isMember(entry.getKey()));
         boolean changed = contacts.keySet().removeIf(peer -> !state.isMember(peer));
         if (changed || (!first && !sidelined.containsAll(state.sidelined())))
-            resentNanos = office.now() + state.intervalNanos() / RESEND_DIVISOR;
+            resentNanos = Math.max(resentNanos, office.now() + state.intervalNanos() / RESEND_DIVISOR);
+        if (recovering) resentNanos = office.now() + RESEND_INTERVALS * state.intervalNanos();
+        recovering &= !state.layout().settled();
         sidelined = List.copyOf(state.sidelined());
         changed |= first;
         for (Member member : state.members()) {
@@ -111,6 +121,8 @@ final class Roster {
             contacts.put(member.peer(), contact);
             changed = true;
         }
+        state.members()
+                .forEach(member -> Objects.requireNonNull(contacts.get(member.peer())).draining = member.draining());
         first = false;
         if (changed) office.ports().controlLog().candidates(List.copyOf(contacts.keySet()));
     }

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One stream's unanswered batches on this node, and the attempts made of them (R1). */
@@ -19,6 +20,7 @@ final class Backlog {
     private final Deque<Attempt> attempts = new ArrayDeque<>();
     private final Deque<Attempt> unrouted = new ArrayDeque<>();
     private final int rangeBytes;
+    private final LongSupplier windowBytes;
     private long committed;
 
     /** The offset that this node's attempts reach. */
@@ -30,7 +32,9 @@ final class Backlog {
     private long heldBytes;
     private long queuedNanos;
 
-    Backlog(StreamPosition position, int rangeBytes) {
+    /** @param windowBytes no further batch is taken while the attempts hold this much */
+    Backlog(StreamPosition position, int rangeBytes, LongSupplier windowBytes) {
+        this.windowBytes = windowBytes;
         this.rangeBytes = rangeBytes;
         id = position.stream();
         committed = position.next();
@@ -56,7 +60,7 @@ final class Backlog {
 
     /** An overlap is trimmed only against what is committed and checked, so that a resend that differs is found before any of it is used. */
     private boolean take(Submission submission) {
-        if (!continuedBy(submission.request())) return false;
+        if (!continuedBy(submission.request()) || windowFull()) return false;
         if (submission.from() < taken
                 && (taken != committed || !submission.dense() || submission.differs() || submission.inDoubt(committed)))
             return false;
@@ -69,6 +73,12 @@ final class Backlog {
         taken = submission.to();
         queuedNanos = submission.queuedNanos();
         return true;
+    }
+
+    private boolean windowFull() {
+        long bytes = 0;
+        for (Attempt attempt : attempts) bytes += attempt.bytes;
+        return bytes >= windowBytes.getAsLong();
     }
 
     /** Whether enough has gathered to pay for a block to every owner. */
@@ -172,8 +182,11 @@ final class Backlog {
         for (Attempt attempt : attempts) {
             if (attempt.sent == null) oldest = Math.min(oldest, attempt.arrivalNanos);
         }
+        long reached = taken;
         for (Submission submission : waiting) {
-            if (continuedBy(submission.request())) oldest = Math.min(oldest, submission.arrivalNanos());
+            if (submission.from() > reached || submission.to() <= taken) continue;
+            oldest = Math.min(oldest, submission.arrivalNanos());
+            reached = Math.max(reached, submission.to());
         }
         return oldest;
     }

@@ -50,6 +50,7 @@ public final class Intake {
     private final Programs programs;
     private final BooleanSupplier hasUpdates;
     private final Witness witness;
+    private final SlowStart slowStart;
 
     /**
      * R11: how far behind the producers were whose batches this node no longer holds. One that is pushed back on sends more
@@ -77,12 +78,13 @@ public final class Intake {
         this.programs = programs;
         this.hasUpdates = hasUpdates;
         witness = new Witness(context, this::checked);
+        slowStart = new SlowStart(context);
     }
 
     public void submit(Request.Produce request, Caller caller, long arrivalNanos) {
         StreamPosition position = state.stream(new StreamId(request.source(), request.stream()));
         Backlog stream = streams.get(position.stream());
-        if (stream == null) stream = new Backlog(position, context.tuning().rangeBytes());
+        if (stream == null) stream = new Backlog(position, context.tuning().rangeBytes(), slowStart::windowBytes);
         var submission = new Submission(request, caller, arrivalNanos);
         Optional<Reply.Refused> refusal = refusal(request, position, stream);
         if (refusal.isPresent()) {
@@ -156,6 +158,7 @@ public final class Intake {
             version = state.version();
             boolean rewind = generation != state.generation();
             generation = state.generation();
+            if (rewind) slowStart.rewound();
             streams.forEach((id, stream) -> stream.follow(state.stream(id), rewind, witness::remember));
             if (state.spares(context.self().name())) streams.values().forEach(stream -> stream.abandon(SIDELINED));
             // In an outage producers go from node to node. Routing all that they left behind would prolong it.
@@ -223,6 +226,7 @@ public final class Intake {
     public void tick(ToRunner.Tick tick) {
         if (tick.version() > state.version()) return;
         this.tick = tick;
+        if (slowStart.tick()) streams.values().forEach(Backlog::takeAll);
         streams.values().forEach(stream -> route(stream, true));
         sealedByTick = nextAttempt;
         context.host().after((long) (state.intervalNanos() * ROUTING_AHEAD), this::routeAhead);
