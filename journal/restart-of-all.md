@@ -55,4 +55,24 @@ Without the busy loops, a node spends 18 s of processor time: 6 in the optimisin
 | **Not stretching an empty password** | listening after 5.3 and 4.8 s, against 6.4 and 6.8 | Kept. Netty passes the TLS key through PKCS12 stores in memory, at 10,000 rounds each, and the JVM then optimises that loop. The whole recovery took 29 and 23 s against 28 and 29. |
 
 Naming another store type to Netty's builder missed one that it makes while loading a class, so the JDK's property is set instead.
-A small first epoch was considered and not built: it would commit sooner, but only for some of the producers.
+
+Probes of the control log give up after a second, which can cut a cold TLS handshake short. Letting them finish in the background gained nothing:
+4.6 and 3.7 s from the last node's listening to the new generation, against 3.7 and 4.3. It was taken out.
+
+## A slow start
+
+We first decided against a small first epoch: it would commit sooner, but only for some producers. The outside check of `9f41682` showed that to be wrong. With the loads even and no
+expulsions, the epochs after an outage held 530,000 to 910,000 events in place of 20,000, and took 4 to 9 s in cold code. Faults 6 to 12 s apart aborted most of them.
+The two that committed had nothing of one producer, and it gave up.
+
+| option | so |
+| --- | --- |
+| The controller admits less | Nodes still route the whole backlog after each abort, and that flood stalls cold links. |
+| A limit for each node | The first streams use it up, and the rest starve. |
+| **A window for each stream, which doubles with each epoch** | Every producer moves in every epoch, and only what fits is routed. |
+
+It applies only after 6 s without an epoch, since an ordinary failover catches up sooner in one step. It grows with ticks and not with commits, so an idle cluster is not left with a small window.
+In one pair of runs side by side, without the busy loops, the first commit came about as soon (24.0 s against 24.8). The next five took 8 s against 14, and fresh reads returned 5 s sooner.
+
+The same check found unmarked reads just after a recovery, when producers were between nodes and nobody held their input. Half an interval from the expulsion had been allowed for that.
+It is now two intervals from the end of the recovery, unless the node had drained. That costs up to a second of stale marks in a failover.
