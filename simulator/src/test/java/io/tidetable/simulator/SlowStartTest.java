@@ -50,6 +50,21 @@ class SlowStartTest extends Script {
         assertThat(firstEpochWithBacklog()).containsOnly((long) BATCHES);
     }
 
+    @Test
+    void oneCommitBetweenEachTwoFaultsIsNoLongOutage() {
+        commitOnce();
+        for (int round = 1; round <= 20; round++) {
+            answer(leader(), move(round));
+            long generation = state.generation();
+            Server victim = follower();
+            victim.kill();
+            victim.start();
+            within(5, () -> state.generation() > generation);
+        }
+
+        assertThat(firstEpochWithBacklog()).containsOnly((long) BATCHES);
+    }
+
     private void commitOnce() {
         serve();
         answer(leader(), move(0));

@@ -165,6 +165,16 @@ class StaleReadsTest extends Script {
                 .receive(state.member(taker.name).peer(), new Envelope(state.generation(), full));
     }
 
+    @Test
+    void producersGetTwoIntervalsFromTheEndOfARecoveryToFindANewNode() {
+        taker.kill();
+        within(5, () -> state.member(taker.name) == null && state.layout().settled());
+
+        world.timeline.runFor(980 * MILLI);
+        assertThat(read().stale()).isTrue();
+        assertThat(staleShare()).isZero();
+    }
+
     private double staleShare() {
         return staleShare(() -> {});
     }

@@ -95,6 +95,7 @@ final class Roster {
     void follow() {
         recovering |= contacts.entrySet().stream()
                 .anyMatch(entry -> !entry.getValue().draining && !state.isMember(entry.getKey()));
+        recovering |= first && state.committed() > 0 && !state.layout().settled();
         boolean changed = contacts.keySet().removeIf(peer -> !state.isMember(peer));
         if (changed || (!first && !sidelined.containsAll(state.sidelined())))
             resentNanos = Math.max(resentNanos, office.now() + state.intervalNanos() / RESEND_DIVISOR);

@@ -158,7 +158,7 @@ public final class Intake {
             version = state.version();
             boolean rewind = generation != state.generation();
             generation = state.generation();
-            if (rewind) slowStart.rewound();
+            slowStart.follow(rewind);
             streams.forEach((id, stream) -> stream.follow(state.stream(id), rewind, witness::remember));
             if (state.spares(context.self().name())) streams.values().forEach(stream -> stream.abandon(SIDELINED));
             // In an outage producers go from node to node. Routing all that they left behind would prolong it.

@@ -19,33 +19,40 @@ final class SlowStart {
     private final ClusterState state;
     private long windowBytes = UNLIMITED;
     private long progressNanos;
-    private boolean started;
-    private boolean ticked;
+    private long committed = -1;
+    private boolean tickUnderWay;
 
     SlowStart(Context context) {
         this.context = context;
         state = context.state();
     }
 
-    /** Call when the generation has changed, and for the first one. */
-    void rewound() {
+    /** Call after each change of the state. The first is a rewind. */
+    void follow(boolean rewind) {
         long now = context.now();
-        if (!started) progressNanos = state.layout().settled() ? now : Lease.never(now);
-        started = true;
-        ticked = false;
+        if (committed < 0) progressNanos = state.layout().settled() ? now : Lease.never(now);
+        else if (committed != state.committed()) endTick();
+        committed = state.committed();
+        if (!rewind) return;
+        tickUnderWay = false;
         long limit = LONG_OUTAGE_STALLS * context.tuning().stallAfter().toNanos();
-        if (state.committed() > 0 && now - progressNanos > limit)
+        if (committed > 0 && now - progressNanos > limit)
             windowBytes = Math.ceilDiv(context.tuning().rangeBytes(), FIRST_SHARE_OF_RANGE);
     }
 
-    /** A generation's second tick shows that its first has ended. Returns whether the window has grown. */
+    /** A tick that needed no epoch ends with the next. Returns whether the window has grown. */
     boolean tick() {
-        boolean progress = ticked;
-        ticked = true;
-        if (progress) progressNanos = context.now();
-        if (!progress || windowBytes == UNLIMITED) return false;
+        long before = windowBytes;
+        endTick();
+        tickUnderWay = true;
+        return windowBytes != before;
+    }
+
+    private void endTick() {
+        if (!tickUnderWay) return;
+        tickUnderWay = false;
+        progressNanos = context.now();
         windowBytes = windowBytes < context.tuning().epochBytes() ? 2 * windowBytes : UNLIMITED;
-        return true;
     }
 
     long windowBytes() {
