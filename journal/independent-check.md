@@ -239,6 +239,7 @@ of its five runs, and are now kept in the repository. C is its run with faults f
 | `71307f6` | A | 45 | 6 | 4.2 s | 56 s, 52 s | **failed**: old reads in two epochs, of 1,013 and 1,276 ms |
 | `9f41682` | B | 45 † | 10 | 4.1 s | 80 s, 68 s | passed, with three machines lost at the end |
 | `9f41682` | A | 44 | 7 | 4.0 s | 96 s, 51 s | **failed**: `bench` gave up |
+| `b664ba3` | A | 46 | 10 | 3.2 s | 52 s, 34 s | passed |
 
 The counts leave out the kills of the broker. A fault for the controller does not strike while there is none.
 
