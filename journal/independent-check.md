@@ -240,6 +240,7 @@ of its five runs, and are now kept in the repository. C is its run with faults f
 | `9f41682` | B | 45 † | 10 | 4.1 s | 80 s, 68 s | passed, with three machines lost at the end |
 | `9f41682` | A | 44 | 7 | 4.0 s | 96 s, 51 s | **failed**: `bench` gave up |
 | `b664ba3` | A | 46 | 10 | 3.2 s | 52 s, 34 s | passed |
+| `8f432d6` | A | 46 | 12 | 3.0 s | 34 s, 34 s | passed |
 
 The counts leave out the kills of the broker. A fault for the controller does not strike while there is none.
 
