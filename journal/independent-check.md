@@ -241,6 +241,7 @@ of its five runs, and are now kept in the repository. C is its run with faults f
 | `9f41682` | A | 44 | 7 | 4.0 s | 96 s, 51 s | **failed**: `bench` gave up |
 | `b664ba3` | A | 46 | 10 | 3.2 s | 52 s, 34 s | passed |
 | `8f432d6` | A | 46 | 12 | 3.0 s | 34 s, 34 s | passed |
+| `8f432d6` | B | 48 | 12 | 2.9 s | 41 s, 37 s | **failed**: the `dice` drill missed its time |
 
 The counts leave out the kills of the broker. A fault for the controller does not strike while there is none.
 
