@@ -233,26 +233,52 @@ of its five runs, and are now kept in the repository. C is its run with faults f
 
 `faults/record` was left as strict as it was, and the manual now says what it does: a drill's two minutes count from the start of its wait, but do not run out before the faults end.
 
+**No wrong row and no lost or doubled write in 326 faults. But five of the eight runs failed, among them two of the three of `8f432d6`, the last commit checked.** No failed run was repeated.
+
 | commit | timetable | faults | harmed disks | median start of a node | longest times without a commit | result |
 | --- | --- | --- | --- | --- | --- | --- |
 | `71307f6` | A, with `memory-limit` wrongly at 16 MiB | 46 | 6 | 4.3 s | 164 s, 32 s | **failed**: `bench` gave up |
 | `71307f6` | A | 45 | 6 | 4.2 s | 56 s, 52 s | **failed**: old reads in two epochs, of 1,013 and 1,276 ms |
-| `9f41682` | B | 45 † | 10 | 4.1 s | 80 s, 68 s | passed, with three machines lost at the end |
+| `9f41682` | B | 45 † | 10 | 4.1 s | 80 s, 68 s | passed |
 | `9f41682` | A | 44 | 7 | 4.0 s | 96 s, 51 s | **failed**: `bench` gave up |
 | `b664ba3` | A | 46 | 10 | 3.2 s | 52 s, 34 s | passed |
 | `8f432d6` | A | 46 | 12 | 3.0 s | 34 s, 34 s | passed |
 | `8f432d6` | B | 48 | 12 | 2.9 s | 41 s, 37 s | **failed**: the `dice` drill missed its time |
+| `8f432d6` | C | 6 | 1 | 3.4 s | 79 s, 27 s | **failed**: old reads in one epoch, of 1,069 ms |
 
-The counts leave out the kills of the broker. A fault for the controller does not strike while there is none.
+The counts leave out the kills of the broker. A fault for the controller does not strike while there is none. Both runs of B ended with three machines lost,
+and served all 206 rows. C's 79 s include its pause of 75 s. The last six runs had the same machines, but the commits were not run alternately.
 
 † The script missed one kill of the controller, whose own status did not name it within 2 s. Later commits' runs ask three nodes.
 
 | finding | state |
 | --- | --- |
-| In the run with 16 MiB, input was pushed back on for the first 68 s of the 164. In the rest, after a power cut of all, one node was given 147 of the 256 partitions. While it loaded them it was expelled again and again as stalled or silent, and each time began anew. | Reported. |
-| `71307f6` has the code of `44fe15a`, and was run as a control. After one power cut of all, nodes listened 4 to 8 s after their start, had a controller at 16 s and their rows at 28 s, and committed at 37 s, with a SIGTERM in between. | Reported. |
-| Its old reads came in the first epochs after a recovery: once from a cut of two nodes, and once from a kill of the controller. | Reported. |
-| Under A on `9f41682`, one of `bench`'s 20 producers had no commit for 120 s. The first epochs after an outage held 500,000 to 900,000 events, where 20,000 are usual, and took 4 s or more on nodes that had just started. So the next fault often aborted them. Twice a node that no fault had hit was expelled just after loading. | Reported. |
+| In the run with 16 MiB, input was pushed back on for the first 68 s of the 164. In the rest, after a power cut of all, one node was given 147 of the 256 partitions. While it loaded them it was expelled again and again as stalled or silent, and each time began anew. | Changed in `9f41682`, in whose runs no node loaded more than 66 at once. |
+| `71307f6` has the code of `44fe15a`, and was run as a control. After one power cut of all, nodes listened 4 to 8 s after their start, had a controller at 16 s and their rows at 28 s, and committed at 37 s, with a SIGTERM in between. | [Worked on](restart-of-all.md). A power cut of all still costs C 26 s without a commit. |
+| Its old reads came in the first epochs after a recovery: once from a cut of two nodes, and once from a kill of the controller. | Reads now stay stale for longer after a recovery. No later run found an old read there. |
+| Under A on `9f41682`, one of `bench`'s 20 producers had no commit for 120 s. The first epochs after an outage held 500,000 to 900,000 events, where 20,000 are usual, and took 4 s or more on nodes that had just started. So the next fault often aborted them. Twice a node that no fault had hit was expelled just after loading. | Since `b664ba3`, epochs start small after an outage, and `bench` has not given up. The expulsions were not looked for again. |
+| **Under B on `8f432d6`, the `dice` drill ran out of time.** It waits for 26 commits, one after another, and began at 440 s. Ten faults followed, two of them power cuts of all, and the last at 548 s. Status was healthy at 566 s. At 567 s the recorder's time was up, and the drill had waited 128 s and had 20 commits. Every other check held. | Open. At its pace then, it lacked about 5 s. The manual's earlier wording would have allowed it two more minutes. The choice to keep the test strict was made before this run, and stands. |
+| **Under C on `8f432d6`, an unmarked read lacked an event that `bench` had sent 1,069 ms before.** It came a second after the warm-up, before any fault, and during a deploy. Reads had a p99 of 290 to 480 ms, and `bench` named itself as a bottleneck, with sends up to 709 ms late in that run. Every other check held, and all its rows were right. | Open. From outside, a delay in the client cannot be told from one in the node. It misses the service level, as in the fourth round. |
+| Faults still leave a long backlog. Under B on `8f432d6`, `bench`'s slowest event took 119 s from sending to readable, and under A 71 s. | Open. |
+| `backup` and `job deploy` waited 56 to 71 s for a node that had been cut off, paused or had lost power, before they said that it did not answer. Run again, they succeeded in the end. | Open. |
+
+### What the three runs of `8f432d6` judged
+
+| promise | judged on | result |
+| --- | --- | --- |
+| P1 saved, P2 once, P5 next batch | 498,025 events and 117,999 updates, with 51,927 tries by the Redis protocol | held |
+| P3 whole, P4 session | 302,251 reads; `bench` checked 1.3 million more, and its 110,000 rows after each run | held |
+| P6 fresh, from the acknowledgement | 131,129 unmarked reads; the oldest write that one lacked had been acknowledged 876 ms before | held |
+| P6 fresh, from sending | `bench`'s reads | **missed** in one epoch |
+| P7 majority | 264 writes through cut-off nodes | held |
+| Kafka's records count once, and a throw is one dead letter | 63,316 records and 2,624 letters | held |
+| a change of job takes effect in one epoch | 9 changes of jar | held |
+| a row expires in the right epoch | 184,066 reads of an expired row | held |
+| a backup is one epoch, and a restore goes on from it | 8 backups and 3 restores | held |
+| recovery within two minutes | the end of each run, and every drill | **missed** by one drill |
+
+The recorder's own unmarked reads lacked events that had been posted up to 7.0 s before to a node that was cut off or paused, which the manual excludes.
+For every other node the most was 1.11 s, against 2.0 s in the fourth round. That includes the way to the node, so it shows no violation.
 
 ## What this does not show
 
