@@ -74,5 +74,15 @@ The two that committed had nothing of one producer, and it gave up.
 It applies only after 6 s without an epoch, since an ordinary failover catches up sooner in one step. It grows with ticks and not with commits, so an idle cluster is not left with a small window.
 In one pair of runs side by side, without the busy loops, the first commit came about as soon (24.0 s against 24.8). The next five took 8 s against 14, and fresh reads returned 5 s sooner.
 
+A review found that the first version missed each generation's last commit, so an overloaded cluster that was moving partitions could throttle itself. That is mended.
+The window is still set only when the generation changes. A single failover that merely loads slowly gets none: one that took 12 s on an overloaded machine began with an epoch of 2.4 million events.
+
 The same check found unmarked reads just after a recovery, when producers were between nodes and nobody held their input. Half an interval from the expulsion had been allowed for that.
 It is now two intervals from the end of the recovery, unless the node had drained. That costs up to a second of stale marks in a failover.
+
+## What is left
+
+On `8f432d6`, the longest times without a commit were 34 s under timetable A and 41 s under B, against 56 and 123 s on `44fe15a`. The machines were also faster: a node listened after 3 s, not 5.5.
+The control on `71307f6`, which listened after 4.2 s, had 56 s under A. B still failed a drill's time limit, by about 5 s. The logs of its last two minutes show little work thrown away.
+A power cut of all costs about 23 s there: 4 to 7 until the last node listens, 3 to found the control group, 5 to elect, 4 to 10 to load, and 2 for the first epoch.
+That is cold code, so the next step is the ahead-of-time cache, or a way to hold back the optimising compiler that can be undone.
