@@ -25,3 +25,18 @@ has held the updates' 20 ms: see [speed.md](speed.md).
 One run of 70 s. The controller and one more node were killed at once and their folders deleted, and both were started again 14 s later.
 Then all five were killed and started again. 461,805 sampled reads and all 11,000,000 rows equalled the model, and no request failed.
 Epochs resumed by themselves about 5 s after the first fault, and 25 s after the second.
+
+## Against `5d25084` at 1x, on Milan
+
+`bench/per-core --scale 1 --warmup 90 --seconds 180`, alternately, on a machine that ran nothing else. **Neither holds 1x there.** The baseline falls behind, and `5d25084` keeps up between stalls.
+
+| | events/s, millions | cores used | update p99 | readable p99.9 | stale reads | MB/s to disk |
+| --- | --- | --- | --- | --- | --- | --- |
+| `baseline` | –, 1.85, 1.98 | –, 7.2, 7.2 | –, 395, 176 | –, 112,198, 45,875 | –, 100%, 89% | –, 605, 620 |
+| `5d25084` | 2.00, 2.00, 2.00 | 6.3, 6.0, 6.1 | 23, 262, 245 | 1,004, 3,064, 2,261 | 0.7%, 2.9%, 13% | 423, 416, 415 |
+
+The baseline's first run broke off after 50 s, when the cluster refused a request for its status.
+
+With `--load bot --scale 0.75 --warmup 60`, `7c011f9` held twice, with an update p99 of 16.4 and 15.9. It missed a third time, with 24.6, while the host withheld its cores.
+
+[docs/benchmarks.md](../docs/benchmarks.md#against-the-baseline-on-milan) has the later runs, at 0.5x.

@@ -42,3 +42,24 @@ At 0.2x it still keeps up, with 69,000 events/s for each core that it uses, whic
 Valkey takes 70% of the processor time: nearly every viewer's event rewrites a whole row in three processes, and requests wait behind those writes and their fsyncs on one thread.
 
 The viral and bot loads were run only for their rows, which were right. With one penalty in the job changed from 10 to 11, the check found 1,156 wrong rows in a five-second run.
+
+## At full size
+
+These ran in this order on one AMD EPYC Milan, at `5d25084`, for 180 s each:
+
+    bench/peer/run --scale 0.1 --warmup 30 --seconds 180
+    bench/per-core --load bot --scale 0.5 --warmup 90 --seconds 180
+
+| system | load | held | read p99, p99.9 | update p99 | readable p99.9 | cores used |
+| --- | --- | --- | --- | --- | --- | --- |
+| peer | standard, 0.1x | no | 90, 1,360 | 479 | 2,736 | 6.2 |
+| Tidetable | bot, 0.5x | yes | 7.4, 14.0 | 17.8 | 950 | 4.5 |
+| peer | standard, 0.05x | no | 8.3, 158 | 30.2 | 954 | 4.4 |
+| Tidetable | viral, 0.5x | yes | 7.3, 11.1 | 19.7 | 840 | 4.9 |
+| peer, while the host withheld its cores | standard, 0.025x | no | 12.4, 143 | 39.7 | 1,065 | 3.3 |
+| Tidetable | standard, 0.5x | yes | 7.0, 9.4 | 13.6 | 700 | 4.3 |
+
+So Tidetable held ten times a load that the peer missed, in about as many cores. Its worst 10 s had an update p99 of 37 ms with the bot, and 30 with the viral load.
+
+We guessed that a lighter load, on a host that gave its cores, would hold. It did not: [down to 0.005x](../docs/benchmarks.md#against-flink-and-valkey-on-milan) the read p99.9 stayed near 124 ms,
+and the longest read took 177 to 205 ms. So the pause does not come from the load. We have not found whether it is in Valkey, in Flink's use of the shared cores, or in the generator.
