@@ -1,6 +1,6 @@
 # The fleet run
 
-[docs/fleet.md](../docs/fleet.md) has the results, which are from [a second set](#the-second-fleet) of 100 virtual machines. The changes below were made in two hours on the first set,
+[docs/fleet.md](../docs/fleet.md) has the results, which are from [a second](#the-second-fleet) and [a third set](#the-third-fleet) of 100 virtual machines. The changes below were made in two hours on the first set,
 most of them several at a time, and measured once. So the evidence for each is the symptom that it removed, and not a comparison.
 
 | the first set, at 1x | read p50, p99 | update p50, p99 | stale reads | cores on the median server |
@@ -73,6 +73,20 @@ At 1x nothing fell silent, so [the limit of silence](silence-limit.md) was not t
 The limit's value is not logged, so this does not show that it rose. Five nodes were expelled for stalled links or disks instead. Their recoveries took 6 to 17 s each, and are the likely reason that fewer events
 were committed than at 1x. No server ran out of memory, so the first fleet's death by 4.9 GB off the heap is neither explained nor fixed.
 
+### Two deaths on the second fleet
+
+At second 603 of the standard run, two servers got SIGKILL and lost their data. They were neighbours, with nearly the same heirs, so twelve heirs took over both.
+
+| after the kill | |
+| --- | --- |
+| both are expelled | 0.1 s |
+| every partition serves again | 3.8 s; the heirs took 1.0 to 3.5 s to load |
+| **longest time without a new epoch** | **7.0 s**; the first epoch held all that time's input, and took 3.0 s |
+| lag is under two intervals again | 10 s; it passed them by up to 0.4 s in seven seconds of the repair |
+| three copies exist again | 52 s |
+| other partitions, p99 of the worst second | reads 43 ms, updates 260 ms |
+| failed requests, wrong answers, other nodes expelled | 0 |
+
 ### The wide node's collapse while loading
 
 An earlier try on 16 machines had collapsed while loading rows, and its logs were lost. With the scenario's settings, the large node's weight makes it an heir of all 16 other partitions, so it stores 17 GB,
@@ -89,6 +103,18 @@ A repair aims to end in 20 s, and the target allows 120. With wide rows, reads a
 | 60 s, on crowded hosts | 77 s | 26, 210 ms | 10 of the last 39 |
 
 The hosts spoilt the comparison. The slower pace still missed 10 ms, and leaves two copies for twice as long, so 20 s stays.
+
+## The third fleet
+
+The standard run was repeated once, at `8f432d6` with seed 864. The hosts withheld a quarter of a core from the median server, and the cluster was behind from the warm-up on.
+No machine was replaced and nothing was rerun. There was no time for the viral load.
+
+- **The slow start met an overload, for which it was not made.** Epochs took seconds, so each expulsion came over 6 s after the last commit, and counted as a long outage. Epochs then took 1 to 2 s however small they were,
+  and eight doublings took 10 to 20 s. The next expulsion came after about 40. One slow start followed no expulsion, but a rejoined node's loading of 67 partitions, which took 20 s.
+- After the two deaths it did not begin, and the first epoch held 6.0 million events. The stale mark after a recovery could not be seen apart, since most reads were stale before it.
+- **One load machine's streams lagged for the whole run**, by 35 million events when nearly all others had caught up. Its host withheld only 0.04 cores. The cause was not found; a stream has one connection to one node.
+- The 327 old reads were not diagnosed. The 20 listed ones shrink from 8 s to 1.3 as those two streams catch up, so they are probably theirs. A producer reports the age of its batches, which should have kept reads stale.
+- Checkpoints wrote 352 GB, against 135 on the second fleet. Replay debt is processor time, so slow processors probably checkpoint more when they can least afford it.
 
 ## What to try next
 
