@@ -107,9 +107,10 @@ The hosts spoilt the comparison. The slower pace still missed 10 ms, and leaves 
 ## The third fleet
 
 The standard run was repeated once, at `8f432d6` with seed 864. The hosts withheld a quarter of a core from the median server, and the cluster was behind from the warm-up on.
-No machine was replaced and nothing was rerun. There was no time for the viral load.
+No machine was replaced and nothing was rerun. There was no time for the viral load, but enough for 150 s of `8f9f445` (seed 865) on the same machines.
+It collapsed, with an expulsion every 3 to 11 s and 82 s without an epoch. So its good runs on the second fleet owed much to the hosts. It had no old read, but nearly all its reads were stale.
 
-- **The slow start met an overload, for which it was not made.** Epochs took seconds, so each expulsion came over 6 s after the last commit, and counted as a long outage. Epochs then took 1 to 2 s however small they were,
+- **The slow start met an overload, for which it was not made.** All five recoveries from expulsions counted as long outages, since epochs and loading each took seconds. Epochs then took 1 to 2 s however small they were,
   and eight doublings took 10 to 20 s. The next expulsion came after about 40. One slow start followed no expulsion, but a rejoined node's loading of 67 partitions, which took 20 s.
 - After the two deaths it did not begin, and the first epoch held 6.0 million events. The stale mark after a recovery could not be seen apart, since most reads were stale before it.
 - **One load machine's streams lagged for the whole run**, by 35 million events when nearly all others had caught up. Its host withheld only 0.04 cores. The cause was not found; a stream has one connection to one node.
