@@ -36,6 +36,7 @@ final class Admissions {
     private final Office office;
     private final ClusterState state;
     private final Roster roster;
+    private final Detector detector;
     private final Sidelines sidelines;
     private final Map<String, ToController.Join> joining = new TreeMap<>();
     private final Set<String> retiring = new TreeSet<>();
@@ -46,14 +47,15 @@ final class Admissions {
     private long invitedNanos;
     private boolean reviewDue = true;
 
-    Admissions(Office office, Roster roster, Sidelines sidelines, BrokenLinks brokenLinks) {
+    Admissions(Office office, Roster roster, Detector detector, Sidelines sidelines, BrokenLinks brokenLinks) {
         this.brokenLinks = brokenLinks;
         this.sidelines = sidelines;
         this.office = office;
         this.roster = roster;
+        this.detector = detector;
         state = office.state();
         quarantine = new Probation(office.tuning().stallAfter());
-        reprieves = new Reprieves(office, roster);
+        reprieves = new Reprieves(office, detector);
         setAsideNanos = office.now() - office.tuning().stallAfter().toNanos();
         invitedNanos = Lease.never(office.now());
     }
@@ -81,8 +83,7 @@ final class Admissions {
             return;
         }
         retire(join.retiring());
-        roster.alive(peer.name());
-        roster.joining(peer);
+        detector.joining(peer);
         boolean needed =
                 awaited.contains(peer.name()) || state.members().size() < Trio.SIZE || peer.equals(office.self());
         if (state.retired().contains(peer.name()))
@@ -133,10 +134,10 @@ final class Admissions {
 
     private void expel(List<Decision> decisions) {
         Map<Peer, String> leaving = new LinkedHashMap<>();
-        for (Peer peer : roster.silent()) {
+        for (Peer peer : detector.silent()) {
             if (!reprieves.spareSilent(peer)) leaving.put(peer, "it is silent");
         }
-        roster.gone().forEach(peer -> leaving.put(peer, "its process is gone"));
+        detector.gone().forEach(peer -> leaving.put(peer, "its process is gone"));
         for (String node : state.retired()) {
             Member member = state.member(node);
             if (member != null && mayExpel(member.peer())) leaving.put(member.peer(), "it is retired");

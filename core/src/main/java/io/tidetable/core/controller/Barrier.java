@@ -43,7 +43,8 @@ final class Barrier {
 
     private final Office office;
     private final ClusterState state;
-    private final Roster roster;
+    private final Freshness freshness;
+    private final Leases leases;
     private final Stragglers stragglers;
     private final Runnable wake;
     private final Map<Peer, ToController.Report> reports = new LinkedHashMap<>();
@@ -61,10 +62,11 @@ final class Barrier {
     private long openNanos;
     private long preparedNanos;
 
-    Barrier(Office office, Roster roster, Stragglers stragglers, Runnable wake) {
+    Barrier(Office office, Freshness freshness, Leases leases, Stragglers stragglers, Runnable wake) {
         this.office = office;
         this.state = office.state();
-        this.roster = roster;
+        this.freshness = freshness;
+        this.leases = leases;
         this.stragglers = stragglers;
         this.wake = wake;
         manifest = Manifest.of(Map.of(), state, false);
@@ -225,8 +227,9 @@ final class Barrier {
         phase = Phase.WAITING;
         Map<Peer, Long> covered = new HashMap<>();
         manifest.leftBehindNanos().forEach((peer, age) -> covered.put(peer, tickNanos - age));
-        reports.forEach((peer, report) -> roster.fetched(peer, report, tickNanos));
-        roster.covered(covered, tickNanos);
+        reports.forEach((peer, report) -> freshness.fetched(peer, report, tickNanos));
+        freshness.covered(covered, tickNanos);
+        leases.renewAll();
     }
 
     /** Gives up the tick or epoch under way, and tries again as soon as it can. Returns whether an epoch was open. */

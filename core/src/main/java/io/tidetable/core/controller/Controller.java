@@ -30,7 +30,11 @@ final class Controller {
 
     private final Office office;
     private final ClusterState state;
+    private final OwnPauses pauses;
     private final Roster roster;
+    private final Detector detector;
+    private final Freshness freshness;
+    private final Leases leases;
     private final Sidelines sidelines;
     private final Admissions admissions;
     private final PlannedMoves planned;
@@ -52,14 +56,18 @@ final class Controller {
         this.office = office;
         state = office.state();
         activationsDueNanos = office.now();
+        pauses = new OwnPauses(office.now());
         roster = new Roster(office);
+        detector = new Detector(office);
+        freshness = new Freshness(office);
+        leases = new Leases(office, roster, freshness, pauses);
         sidelines = new Sidelines(office, roster);
         BrokenLinks brokenLinks = new BrokenLinks();
-        admissions = new Admissions(office, roster, sidelines, brokenLinks);
+        admissions = new Admissions(office, roster, detector, sidelines, brokenLinks);
         planned = new PlannedMoves(state);
-        standby = new Standby(office, roster);
+        standby = new Standby(office, detector);
         Stragglers stragglers = new Stragglers(office, sidelines, standby);
-        barrier = new Barrier(office, roster, stragglers, this::step);
+        barrier = new Barrier(office, freshness, leases, stragglers, this::step);
         balancer = new Balancer(office, roster, stragglers, planned, standby);
         planner = new Planner(
                 state,
@@ -115,6 +123,8 @@ final class Controller {
         inFlight = null;
         state.members().forEach(member -> office.send(member.peer(), decided));
         roster.follow();
+        detector.follow();
+        freshness.follow();
         admissions.review();
         barrier.decided(proposal);
         admin.decided();
@@ -133,7 +143,7 @@ final class Controller {
     }
 
     private void poll() {
-        roster.age();
+        detector.age(pauses.look(office.now()));
         admissions.invite();
         admissions.review();
         step();
@@ -156,9 +166,12 @@ final class Controller {
 
     void receive(Peer from, ToController message) {
         if (!installed) return;
-        if (message instanceof ToController.Join join) admissions.join(join, planner.awaited());
+        if (message instanceof ToController.Join join) {
+            if (join.cluster() == 0 || join.cluster() == state.cluster()) leases.alive(from.name());
+            admissions.join(join, planner.awaited());
+        }
         if (!state.isMember(from)) {
-            roster.heardOutsider(from);
+            detector.heardOutsider(from);
             return;
         }
         switch (message) {
@@ -166,6 +179,9 @@ final class Controller {
             case ToController.WantState _ -> office.send(from, image());
             case ToController.Heartbeat heartbeat -> {
                 roster.heard(from, heartbeat);
+                detector.heard(from);
+                leases.alive(from.name());
+                leases.renew(from);
                 admissions.retire(heartbeat.retiring());
                 return;
             }
@@ -176,7 +192,7 @@ final class Controller {
             case ToController.Checkpointed done -> checkpoints.add(done.checkpoint());
             case ToController.Forward forward
             when forward.request() instanceof Request.GetStatus -> {
-                Status status = new StatusBoard(office, roster, planned)
+                Status status = new StatusBoard(office, roster, freshness, planned)
                         .status(
                                 barrier.waitingFor(),
                                 planner.awaited(),
@@ -231,7 +247,7 @@ final class Controller {
         }
         decisions.addAll(admissions.changes());
         // After a restart of all, the last node to be found gone would pass for a survivor, and inherit all its trios.
-        if (decisions.isEmpty() && roster.allAccountedFor()) decisions.addAll(planner.repairs());
+        if (decisions.isEmpty() && detector.allAccountedFor()) decisions.addAll(planner.repairs());
         if (decisions.isEmpty()) decisions.addAll(admin.next());
         return decisions;
     }

@@ -15,24 +15,24 @@ final class Reprieves {
 
     private final Office office;
     private final ClusterState state;
-    private final Roster roster;
+    private final Detector detector;
     private final Map<Peer, Long> sinceNanos = new HashMap<>();
 
-    Reprieves(Office office, Roster roster) {
+    Reprieves(Office office, Detector detector) {
         this.office = office;
-        this.roster = roster;
+        this.detector = detector;
         state = office.state();
     }
 
     /** One in doubt is probably dead, and no partition gets a new owner until that is settled. */
     boolean spareSilent(Peer member) {
-        return roster.silentNanos(member) < lengthNanos() && !roster.inDoubt(member) && needed(member);
+        return detector.silentNanos(member) < lengthNanos() && !detector.inDoubt(member) && needed(member);
     }
 
     /** The first call for a member starts its time. */
     boolean spareStalled(Peer member) {
         sinceNanos.keySet().removeIf(peer -> !state.isMember(peer));
-        if (roster.inDoubt(member) || !needed(member)) return false;
+        if (detector.inDoubt(member) || !needed(member)) return false;
         return office.now() - sinceNanos.computeIfAbsent(member, _ -> office.now()) < lengthNanos();
     }
 

@@ -30,14 +30,14 @@ final class Standby {
 
     private final Office office;
     private final ClusterState state;
-    private final Roster roster;
+    private final Detector detector;
     private final Map<Integer, String> successors = new TreeMap<>();
     private final Map<Peer, Long> shadowedNanos = new LinkedHashMap<>();
     private List<Peer> covered = List.of();
 
-    Standby(Office office, Roster roster) {
+    Standby(Office office, Detector detector) {
         this.office = office;
-        this.roster = roster;
+        this.detector = detector;
         state = office.state();
     }
 
@@ -72,7 +72,7 @@ final class Standby {
 
     private List<Peer> doubted() {
         long now = office.now();
-        List<Peer> silent = roster.fallenSilent();
+        List<Peer> silent = detector.fallenSilent();
         List<Peer> doubted = new ArrayList<>(silent.size() <= MOST_SILENT ? silent : List.of());
         shadowedNanos.values().removeIf(since -> now - since > SHADOW_PERIOD.toNanos());
         shadowedNanos.forEach((owner, since) -> {
@@ -113,7 +113,7 @@ final class Standby {
             seating.count(List.of(heir), 1);
             successors.put(partition, heir);
             grooms.add(new Decision.Groom(partition, heir));
-            if (!roster.fallenSilent().contains(owner)) office.tally().shadowsStarted++;
+            if (!detector.fallenSilent().contains(owner)) office.tally().shadowsStarted++;
         }
         return grooms;
     }

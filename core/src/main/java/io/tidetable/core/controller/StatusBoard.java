@@ -25,11 +25,13 @@ public final class StatusBoard {
 
     private final Office office;
     private final Roster roster;
+    private final Freshness freshness;
     private final PlannedMoves planned;
 
-    StatusBoard(Office office, Roster roster, PlannedMoves planned) {
+    StatusBoard(Office office, Roster roster, Freshness freshness, PlannedMoves planned) {
         this.office = office;
         this.roster = roster;
+        this.freshness = freshness;
         this.planned = planned;
     }
 
@@ -45,7 +47,7 @@ public final class StatusBoard {
                         .map(ToController.Heartbeat::load)
                         .orElse(NO_LOAD));
         Status.Partitions partitions = partitions(state, planned, nodes, office.tuning());
-        long lagNanos = office.now() - roster.freshNanos();
+        long lagNanos = office.now() - freshness.freshNanos();
         boolean fresh = lagNanos <= 2 * state.intervalNanos();
         List<String> problems = new ArrayList<>();
         if (!awaited.isEmpty())

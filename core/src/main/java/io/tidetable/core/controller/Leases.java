@@ -1,0 +1,65 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.message.ToMember;
+import io.tidetable.core.port.Peer;
+import java.util.HashMap;
+import java.util.Map;
+
+/** P7: grants each member the right to take writes, for as long as the controller hears a majority of the voters. */
+final class Leases {
+    private final Office office;
+    private final Roster roster;
+    private final Freshness freshness;
+    private final OwnPauses pauses;
+    private final Map<String, Long> signOfLife = new HashMap<>();
+
+    Leases(Office office, Roster roster, Freshness freshness, OwnPauses pauses) {
+        this.office = office;
+        this.roster = roster;
+        this.freshness = freshness;
+        this.pauses = pauses;
+    }
+
+    /** Call for each sign of life from a node, whether it is a member or not. */
+    void alive(String node) {
+        signOfLife.merge(node, pauses.earliestArrival(office.now()), Math::max);
+    }
+
+    void renew(Peer member) {
+        grant(member, majorityHeardNanos());
+    }
+
+    /** Call when the horizon has moved, since a lease carries it. */
+    void renewAll() {
+        long majority = majorityHeardNanos();
+        office.state().members().forEach(member -> grant(member.peer(), majority));
+    }
+
+    /** A heartbeat was sent before it was heard, so moving a time by that difference can only make it earlier than it was. */
+    private void grant(Peer peer, long majorityNanos) {
+        Roster.Heard heard = roster.latest(peer);
+        if (heard == null) return;
+        long toMemberClock = heard.heartbeat().sentNanos() - heard.nanos();
+        long until = Math.min(heard.nanos(), majorityNanos) + Lease.LENGTH.toNanos();
+        office.send(
+                peer,
+                new ToMember.Lease(
+                        until + toMemberClock,
+                        freshness.horizonEpoch(),
+                        freshness.horizonNanos() + toMemberClock,
+                        freshness.freshNanos() + toMemberClock));
+    }
+
+    /** A controller that is itself cut off must not keep its side's leases alive. */
+    private long majorityHeardNanos() {
+        long now = office.now();
+        alive(office.self().name());
+        long[] heard = office.ports().controlLog().voters().stream()
+                .distinct()
+                .mapToLong(name -> signOfLife.getOrDefault(name, Lease.never(now)))
+                .sorted()
+                .toArray();
+        return heard.length < Planner.LEAST_NODES / 2 + 1 ? Lease.never(now) : heard[(heard.length - 1) / 2];
+    }
+}
