@@ -22,7 +22,10 @@ public interface MutableTuple extends Tuple {
     /** Copies another tuple's string or bytes, without allocating. */
     void set(BinaryField field, Tuple from, BinaryField fromField);
 
-    /** Adds as Java does, wrapping around at the limits. */
+    /**
+     * A sum past 64 bits throws {@link ArithmeticException}, and makes a fold's record a dead letter even if the fold
+     * catches it. To wrap around, as a hash does, use {@code set(field, get(field) + amount)}.
+     */
     void add(IntegerField field, long amount);
 
     void add(DoubleField field, double amount);

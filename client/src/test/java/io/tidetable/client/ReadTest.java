@@ -106,16 +106,16 @@ class ReadTest {
     }
 
     @Test
-    void anOverlayDeletesAndSaturatesAsANodeDoes() throws Exception {
+    void anOverlayDeletesAndLeavesOutAnOverflowAsANodeDoes() throws Exception {
         save(Update.of(A).delete(), 12, 1);
         cluster.script = got -> {
             if (got.request() instanceof Request.Read) got.row(10, count(-5));
             else got.reply(id -> new Reply.Saved(id, 12, id + 1));
         };
         assertThat(session.withOverlay().get(A).row()).isNull();
-        session.update(Update.of(A).add("count", Long.MAX_VALUE));
-        session.update(Update.of(A).add("count", 1));
-        assertThat(session.withOverlay().get(A).row().getLong("count")).isEqualTo(Long.MAX_VALUE);
+        session.update(Update.of(A).add("count", Long.MAX_VALUE - 1));
+        session.update(Update.of(A).add("count", 2));
+        assertThat(session.withOverlay().get(A).row().getLong("count")).isEqualTo(Long.MAX_VALUE - 1);
     }
 
     @Test

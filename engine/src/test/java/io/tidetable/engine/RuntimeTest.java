@@ -55,7 +55,7 @@ class RuntimeTest {
     }
 
     @Test
-    void updatesMakeRowsSetEveryTypeAndStopAtTheLimits() {
+    void updatesMakeRowsSetEveryTypeAndAdd() {
         try (Rig rig = new Rig(ALL_TYPES, 2, 1)) {
             Object[] values = {Long.MAX_VALUE - 1, 0.5, true, 1, "text", List.of(1f, 2f)};
             rig.update(
@@ -67,7 +67,7 @@ class RuntimeTest {
             rig.update(
                     "rows",
                     "a",
-                    new RowUpdate.Edit(0, true, Packing.pack(5L)),
+                    new RowUpdate.Edit(0, true, Packing.pack(1L)),
                     new RowUpdate.Edit(1, true, Packing.pack(2.0)));
             for (int i = 0; i < 2; i++)
                 rig.update("rows", "b", new RowUpdate.Edit(0, true, Packing.pack(Long.MIN_VALUE)));

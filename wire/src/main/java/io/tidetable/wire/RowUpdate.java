@@ -11,7 +11,7 @@ public record RowUpdate(int table, byte[] key, boolean delete, List<Edit> edits)
     public record Edit(int field, boolean add, byte[] value) {}
 
     /**
-     * After this passes, applying the update cannot fail.
+     * After this passes, applying the update fails only if a sum does not fit in 64 bits.
      *
      * @throws MalformedException naming what is wrong
      */

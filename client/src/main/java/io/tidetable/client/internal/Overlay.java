@@ -24,8 +24,13 @@ final class Overlay {
             if (update.saved().stamp() > pure.epoch()) later.put(update.saved(), update.body());
         if (later.isEmpty()) return pure;
         Row row = pure.row();
-        for (RowUpdate update : later.values())
-            row = update.delete() ? null : edit(new Row(table, row == null ? new byte[0] : row.packed()), update);
+        for (RowUpdate update : later.values()) {
+            try {
+                row = update.delete() ? null : edit(new Row(table, row == null ? new byte[0] : row.packed()), update);
+            } catch (ArithmeticException overflow) {
+                // An update whose sum does not fit changes nothing, and becomes a dead letter.
+            }
+        }
         return new ReadResult(pure.epoch(), pure.stale(), true, row);
     }
 
@@ -41,10 +46,6 @@ final class Overlay {
 
     private static Object sum(Object value, Object amount) {
         if (value instanceof Double number) return number + (Double) amount;
-        try {
-            return Math.addExact((Long) value, (Long) amount);
-        } catch (ArithmeticException e) {
-            return (Long) amount < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
-        }
+        return Math.addExact((Long) value, (Long) amount);
     }
 }

@@ -5,6 +5,7 @@ import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.table.RowEditor;
 import io.tidetable.engine.table.Store;
 import io.tidetable.engine.tuple.Shape;
+import io.tidetable.engine.tuple.Sums;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -13,11 +14,13 @@ import java.util.List;
 final class Editors {
 
     private final Store store;
+    private final Sums sums;
     private final List<RowEditor> editors = new ArrayList<>();
     private final BitSet bound = new BitSet();
     private final BitSet touched = new BitSet();
 
-    Editors(Plan plan, Store store) {
+    Editors(Plan plan, Store store, Sums sums) {
+        this.sums = sums;
 
         this.store = store;
         for (Plan.Target table : plan.tables()) add(table);
@@ -54,6 +57,6 @@ final class Editors {
     }
 
     private void add(Plan.Target table) {
-        editors.add(new RowEditor(store, editors.size(), table.shape(), table.expiryMillis()));
+        editors.add(new RowEditor(store, editors.size(), table.shape(), table.expiryMillis(), sums));
     }
 }

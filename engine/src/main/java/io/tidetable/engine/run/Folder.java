@@ -6,6 +6,7 @@ import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.table.RowEditor;
 import io.tidetable.engine.tuple.Slots;
+import io.tidetable.engine.tuple.Sums;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
 import java.util.List;
@@ -22,7 +23,9 @@ final class Folder {
     private final Activity activity;
     private final Watchdog watchdog;
     private final int version;
+    private final Sums sums = new Sums();
     private final Editors editors;
+    private final FailedUpdates failedUpdates;
     private final RecordBatch batch;
     private final ProbeBatch probes;
     private final StageContext[] contexts;
@@ -40,19 +43,24 @@ final class Folder {
         this.activity = activity;
         watchdog = program.watchdog;
         version = plan.version();
-        editors = new Editors(plan, program.store);
+        editors = new Editors(plan, program.store, sums);
+        failedUpdates = new FailedUpdates(plan, letters);
         batch = new RecordBatch(plan, hotKeys);
         probes = batch.probes;
         contexts = plan.stages().stream()
-                .map(stage -> new StageContext(stage, plan, shuffle))
+                .map(stage -> new StageContext(stage, plan, shuffle, sums))
                 .toArray(StageContext[]::new);
     }
 
     /** Returns the input as a replay must get it. */
     byte[] run(TaskState task, int round, byte[] records) {
         shuffle.sendFrom(task.partition.partition(), round + 1);
-        if (round == 0) for (int from = 0; from < task.updates.size(); from += ProbeBatch.SIZE) update(task, from);
-        input = records;
+        sums.replaying(task.replaying);
+        if (round == 0) {
+            boolean saturating = task.replaying && !failedUpdates.recordedIn(records);
+            for (int from = 0; from < task.updates.size(); from += ProbeBatch.SIZE) update(task, from, saturating);
+        }
+        input = failedUpdates.before(records);
         amended.truncate(0);
         amendedUpTo = 0;
         batch.open(input);
@@ -69,7 +77,7 @@ final class Folder {
         untilCheck = 0;
     }
 
-    private void update(TaskState task, int from) {
+    private void update(TaskState task, int from, boolean saturating) {
         RowUpdate[] updates = new RowUpdate[Math.min(ProbeBatch.SIZE, task.updates.size() - from)];
         List<byte[]> encoded = task.updates.subList(from, from + updates.length);
         warmer.load(encoded);
@@ -80,8 +88,13 @@ final class Folder {
         editors.prefetch(task, probes, updates.length, true);
         for (int i = 0; i < updates.length; i++) {
             RowEditor row = open(task, probes.probe(i), updates[i].key());
-            row.apply(updates[i]);
-            row.commit();
+            try {
+                row.apply(updates[i], saturating);
+                row.commit();
+            } catch (ArithmeticException overflow) {
+                row.rollBack();
+                if (!task.replaying) failedUpdates.add(updates[i], overflow);
+            }
         }
     }
 

@@ -18,8 +18,12 @@ class Pipe implements Emitter {
     final Branch next;
 
     Pipe(Shape shape, List<Step> steps, Plan plan, Shuffle shuffle) {
-        this.shape = shape;
-        blank = new Slots(shape);
+        this(new Slots(shape), steps, plan, shuffle);
+    }
+
+    Pipe(Slots blank, List<Step> steps, Plan plan, Shuffle shuffle) {
+        this.blank = blank;
+        shape = blank.shape();
         next = junction(steps, plan, shuffle);
     }
 

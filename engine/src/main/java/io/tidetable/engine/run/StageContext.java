@@ -7,6 +7,7 @@ import io.tidetable.api.Tuple;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.table.RowEditor;
 import io.tidetable.engine.tuple.Slots;
+import io.tidetable.engine.tuple.Sums;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ final class StageContext extends Pipe implements Context {
     private final KeyedFlow.@Nullable Fold fold;
     private final int key;
     private final Shuffle shuffle;
+    private final Sums sums;
     private final Random random = new Random();
     private long epoch;
     private long timeMillis;
@@ -23,11 +25,12 @@ final class StageContext extends Pipe implements Context {
     private long seed;
     private @Nullable Throwable failure;
 
-    StageContext(Plan.Stage stage, Plan plan, Shuffle shuffle) {
-        super(stage.emits(), stage.then(), plan, shuffle);
+    StageContext(Plan.Stage stage, Plan plan, Shuffle shuffle, Sums sums) {
+        super(new Slots(stage.emits(), sums), stage.then(), plan, shuffle);
         this.fold = stage.fold();
         this.key = stage.key();
         this.shuffle = shuffle;
+        this.sums = sums;
     }
 
     StageContext in(TaskState task) {
@@ -46,10 +49,12 @@ final class StageContext extends Pipe implements Context {
         try {
             Objects.requireNonNull(fold).apply(record, row, this);
         } catch (Throwable e) {
-            if (failure == null) return e;
+            if (failure == null) failure = e;
         }
+        Throwable overflow = sums.takeOverflow();
         Throwable thrown = failure;
-        if (thrown != null) failure = null;
+        if (thrown == null) return overflow;
+        failure = null;
         return thrown;
     }
 

@@ -15,6 +15,7 @@ import io.tidetable.engine.memory.Varints;
 import io.tidetable.engine.tuple.RawTuple;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Slots;
+import io.tidetable.engine.tuple.Sums;
 import io.tidetable.engine.tuple.Transfer;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.RowUpdate;
@@ -33,6 +34,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     private final int table;
     private final Shape shape;
     private final long expiryMillis;
+    private final Sums sums;
     private final int[] offsetOfId;
     private final int[] sizeOfId;
     private final Transfer transfer = new Transfer();
@@ -42,7 +44,8 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     private long committedDigest;
 
     /** @param shape the table's fields as the job knows them */
-    public RowEditor(Store store, int table, Shape shape, long expiryMillis) {
+    public RowEditor(Store store, int table, Shape shape, long expiryMillis, Sums sums) {
+        this.sums = sums;
         this.table = table;
         this.shape = shape;
         this.expiryMillis = expiryMillis;
@@ -53,7 +56,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     /** Moves to a partition whose writer this thread is, going on from the digest of its earlier rounds. */
     public void bind(Partition partition, long epoch, long timeMillis, boolean replaying, long digest) {
         bind(partition, table, epoch, timeMillis, replaying);
-        expireAt(expiryMillis == 0 ? Long.MAX_VALUE : saturatedSum(timeMillis, expiryMillis));
+        expireAt(expiryMillis == 0 ? Long.MAX_VALUE : Sums.saturated(timeMillis, expiryMillis));
         this.digest = committedDigest = digest;
     }
 
@@ -88,10 +91,15 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         }
     }
 
-    /** Applies an update that has passed {@link RowUpdate#check}, perhaps under a newer catalog than the job's. */
-    public void apply(RowUpdate update) {
+    /**
+     * Applies an update that has passed {@link RowUpdate#check}, perhaps under a newer catalog than the job's.
+     *
+     * @param saturating whether a sum stops at the limits of 64 bits, as it did in earlier releases
+     * @throws ArithmeticException if it passes them otherwise; the caller must then roll back
+     */
+    public void apply(RowUpdate update, boolean saturating) {
         if (update.delete()) delete();
-        for (RowUpdate.Edit edit : update.edits()) apply(edit);
+        for (RowUpdate.Edit edit : update.edits()) apply(edit, saturating);
     }
 
     @Override
@@ -146,7 +154,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     public void add(IntegerField field, long amount) {
         int offset = offset(field.id(), field);
         long at = writable(offset, Long.BYTES);
-        long sum = Memory.getLong(at) + amount;
+        long sum = sums.add(field, Memory.getLong(at), amount);
         Memory.putLong(at, sum);
         note(offset, sum);
     }
@@ -199,15 +207,25 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         return intAt(offset(field.id(), field));
     }
 
-    private void apply(RowUpdate.Edit edit) {
+    private void apply(RowUpdate.Edit edit, boolean saturating) {
         if (edit.field() >= layout.count)
             throw new IllegalStateException(
                     "field " + edit.field() + " of '" + shape.name() + "' is in no catalog loaded here");
         int offset = layout.offset(edit.field());
         long value = transfer.offHeap(edit.value());
         switch (layout.shape.type(edit.field())) {
-            case INTEGER ->
-                putLong(offset, saturatedSum(edit.add() ? longAt(offset) : 0, Packed.unzigzag(Varints.get(value))));
+            case INTEGER -> {
+                long had = edit.add() ? longAt(offset) : 0;
+                long given = Packed.unzigzag(Varints.get(value));
+                if (Sums.overflows(had, given) && !saturating)
+                    throw Sums.overflow(
+                            layout.shape
+                                    .fieldAt(layout.shape.slot(edit.field()))
+                                    .name(),
+                            had,
+                            given);
+                putLong(offset, Sums.saturated(had, given));
+            }
             case DOUBLE -> {
                 double given = Double.longBitsToDouble(Memory.getLong(value));
                 putLong(
@@ -270,10 +288,5 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
 
     private int element(FloatsField field, int index) {
         return offset(field.id(), field) + Objects.checkIndex(index, field.length()) * Float.BYTES;
-    }
-
-    private static long saturatedSum(long a, long b) {
-        long sum = a + b;
-        return ((a ^ sum) & (b ^ sum)) >= 0 ? sum : a < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
 }

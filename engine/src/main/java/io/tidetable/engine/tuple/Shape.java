@@ -116,7 +116,7 @@ public final class Shape {
         return mostPackedBytes;
     }
 
-    Catalog.Field fieldAt(int slot) {
+    public Catalog.Field fieldAt(int slot) {
         return fields[Arrays.binarySearch(slots, slot)];
     }
 

@@ -35,6 +35,7 @@ public final class Slots implements RawTuple {
     private final int[] sizeOfId;
     private final Space own = new Space();
     private final Transfer transfer = new Transfer();
+    private final Sums sums;
     private final MemorySegment home;
     private long at;
     private boolean ownsRuns;
@@ -45,7 +46,12 @@ public final class Slots implements RawTuple {
     private int packedLength;
 
     public Slots(Shape shape) {
+        this(shape, new Sums());
+    }
+
+    public Slots(Shape shape, Sums sums) {
         this.shape = shape;
+        this.sums = sums;
         slotOfId = shape.byId(shape::slot);
         sizeOfId = shape.sizeOfId();
         slotBytes = shape.slotBytes();
@@ -197,7 +203,7 @@ public final class Slots implements RawTuple {
     @Override
     public void add(IntegerField field, long amount) {
         long number = at + slot(field.id(), field);
-        Memory.putLong(number, Memory.getLong(number) + amount);
+        Memory.putLong(number, sums.add(field, Memory.getLong(number), amount));
     }
 
     @Override

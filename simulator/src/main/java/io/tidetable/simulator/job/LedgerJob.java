@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * that took it. Even versions have a field more, and a table whose rows expire.
  */
 public final class LedgerJob implements Job {
-    /** Keeps chains far from the limit at which an update's addition stops. */
+    /** Keeps chains far from the limit at which an update's addition fails. */
     static final long CHAIN_MASK = (1L << 40) - 1;
 
     private static final int HANGING_VERSION = 3;
