@@ -20,6 +20,7 @@ import java.time.Duration;
  * @param chunkBytes the size of a checkpoint's parts and a scan's pages
  * @param bulkBytesPerSecond the most for one node's repairs and checkpoints
  * @param heirSpread over how many nodes one node's heirs are spread
+ * @param standbys whether each partition's first heir keeps its rows in memory
  * @param balance whether the controller moves partitions for load and for slow nodes
  */
 public record Tuning(
@@ -37,6 +38,7 @@ public record Tuning(
         int chunkBytes,
         long bulkBytesPerSecond,
         int heirSpread,
+        boolean standbys,
         boolean balance) {
     public static final Tuning DEFAULTS = new Tuning(
             Duration.ofMillis(1500),
@@ -53,5 +55,6 @@ public record Tuning(
             1 << 20,
             64L << 20,
             12,
+            true,
             true);
 }

@@ -188,6 +188,7 @@ abstract class Script {
                 1 << 12,
                 bulkBytesPerSecond,
                 4,
+                true,
                 balance);
         var delays = new Setup.Delays(200 * MICRO, 500 * MICRO, 500 * MICRO, 20 * MILLI);
         return new Setup(nodes, nodes, partitions, 500, tuning, new Sizes(1 << 12, 1 << 14, 1 << 10), 64, delays, true);

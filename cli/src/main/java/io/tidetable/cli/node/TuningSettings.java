@@ -107,6 +107,14 @@ final class TuningSettings {
     int heirSpread = DEFAULTS.heirSpread();
 
     @Option(
+            names = "--standbys",
+            paramLabel = "true|false",
+            arity = "1",
+            description =
+                    "Whether each partition's first heir keeps its rows in memory, to answer reads and take over at once.")
+    boolean standbys = DEFAULTS.standbys();
+
+    @Option(
             names = "--balance",
             paramLabel = "true|false",
             arity = "1",
@@ -130,6 +138,7 @@ final class TuningSettings {
                 chunkBytes,
                 bulkBytesPerSecond,
                 heirSpread,
+                standbys,
                 balance);
     }
 }

@@ -26,4 +26,13 @@ public interface Program {
      * @return the digest of each table, comparable with the outcome's
      */
     List<Long> replay(long epoch, long timeMillis, Task task, List<byte[]> inputs);
+
+    /**
+     * As {@link #replay}, but into new versions, as the epoch's first run did. So the rows may have readers, and the epoch
+     * need not have committed: {@link Rows#abort} takes it back.
+     */
+    List<Long> follow(long epoch, long timeMillis, Task task, List<byte[]> inputs);
+
+    /** The names of the stages that write the table of that number. */
+    List<String> stagesWriting(int table);
 }

@@ -48,6 +48,9 @@ public interface Rows {
      */
     void retain(long oldest, long[] pinned, long checkpointed);
 
+    /** Drops the versions that {@link Program#follow} wrote for that epoch, which must be the last one written. For the writer. */
+    void abort(long epoch);
+
     /** Any thread. */
     long rowCount();
 

@@ -10,7 +10,9 @@ public interface Workers {
         BARRIER,
         /** Read tasks. */
         INPUT,
-        /** Checkpoints, warm-ups and scans. */
+        /** Standbys that fold an epoch. Only a read whose owner is late waits for it. */
+        STANDBY,
+        /** Checkpoints, scans, and the loading of standbys. */
         BACKGROUND
     }
 

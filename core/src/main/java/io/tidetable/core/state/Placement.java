@@ -28,6 +28,15 @@ public record Placement(Trio assigned, Trio active, List<String> whole, String s
                 || (successor.equals(node.name()) && assigned.peers().contains(node));
     }
 
+    /** The first heir. Where standbys are kept, it has the rows in memory, and is the one to take over. */
+    public Peer standby() {
+        return assigned.peers().get(1);
+    }
+
+    public boolean hasStandby(Peer node) {
+        return assigned.term() > 0 && standby().incarnation() == node.incarnation();
+    }
+
     public boolean hasSuccessor() {
         return !successor.isEmpty();
     }

@@ -3,6 +3,7 @@ package io.tidetable.engine.run;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
+import io.tidetable.core.port.Rows;
 import io.tidetable.core.port.Workers;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.table.Store;
@@ -44,7 +45,11 @@ public final class CompiledProgram implements Program {
         watchdog.nowRunning(plan.version());
         List<TaskState> states = tasks.stream()
                 .map(task -> new TaskState(
-                        task, epoch, timeMillis, false, plan.tables().size()))
+                        task,
+                        epoch,
+                        timeMillis,
+                        TaskState.Mode.LIVE,
+                        plan.tables().size()))
                 .sorted(Comparator.comparingInt(task -> task.partition.partition()))
                 .toList();
         return new RunningEpoch(this, epoch, states, routing, workers);
@@ -52,15 +57,40 @@ public final class CompiledProgram implements Program {
 
     @Override
     public List<Long> replay(long epoch, long timeMillis, Task task, List<byte[]> inputs) {
-        TaskState state =
-                new TaskState(task, epoch, timeMillis, true, plan.tables().size());
+        var state = new TaskState(
+                task, epoch, timeMillis, TaskState.Mode.REPLAY, plan.tables().size());
         return inLane(lane -> {
-            state.partition.overwrite(epoch, () -> {
-                for (int round = 0; round < rounds(); round++)
-                    lane.folder.run(state, round, round < inputs.size() ? inputs.get(round) : new byte[0]);
-            });
+            state.partition.overwrite(epoch, () -> foldAgain(lane, state, inputs));
             return state.digests();
         });
+    }
+
+    @Override
+    public List<Long> follow(long epoch, long timeMillis, Task task, List<byte[]> inputs) {
+        var state = new TaskState(
+                task, epoch, timeMillis, TaskState.Mode.FOLLOW, plan.tables().size());
+        return inLane(lane -> {
+            boolean open = state.partition.write(() -> {
+                state.partition.prepareFor(epoch, timeMillis);
+                foldAgain(lane, state, inputs);
+            });
+            if (!open) throw new Rows.GoneException();
+            state.partition.noteRecords(state.records);
+            return state.digests();
+        });
+    }
+
+    private void foldAgain(Lane lane, TaskState state, List<byte[]> inputs) {
+        for (int round = 0; round < rounds(); round++)
+            lane.folder.run(state, round, round < inputs.size() ? inputs.get(round) : new byte[0]);
+    }
+
+    @Override
+    public List<String> stagesWriting(int table) {
+        return plan.stages().stream()
+                .filter(stage -> stage.table() == table && stage.fold() != null)
+                .map(Plan.Stage::name)
+                .toList();
     }
 
     /** A lane whose work throws is in no known state, and is not used again. */

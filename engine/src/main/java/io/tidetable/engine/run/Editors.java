@@ -52,7 +52,7 @@ final class Editors {
         // An update may name a table that a later job added. Its expiry is not this job's to know.
         while (editors.size() <= table) add(new Plan.Target(new Shape("table " + editors.size(), List.of()), 0));
         long digest = table < task.digests.length ? task.digests[table] : 0;
-        editors.get(table).bind(task.partition, task.epoch, task.timeMillis, task.replaying, digest);
+        editors.get(table).bind(task.partition, task.epoch, task.timeMillis, task.overwrites, digest);
         bound.set(table);
     }
 

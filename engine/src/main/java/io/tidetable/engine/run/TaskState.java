@@ -8,11 +8,23 @@ import java.util.List;
 
 /** One partition's progress through one epoch, live or replayed. */
 final class TaskState {
+
+    enum Mode {
+        LIVE,
+        /** From lineage, into new versions. */
+        FOLLOW,
+        /** From lineage, in place. */
+        REPLAY
+    }
+
     final Partition partition;
     final List<byte[]> updates;
     final long epoch;
     final long timeMillis;
     final boolean replaying;
+    /** Whether it writes over the rows' earlier versions, which nobody may then be reading. */
+    final boolean overwrites;
+
     final long[] digests;
     final List<byte[]> inputs = new ArrayList<>();
     long records;
@@ -21,12 +33,13 @@ final class TaskState {
     /** The time in its folds, without gathering and merging, which a replay does not do. */
     long busyNanos;
 
-    TaskState(Program.Task task, long epoch, long timeMillis, boolean replaying, int tables) {
+    TaskState(Program.Task task, long epoch, long timeMillis, Mode mode, int tables) {
         this.partition = (Partition) task.rows();
         this.updates = task.updates();
         this.epoch = epoch;
         this.timeMillis = timeMillis;
-        this.replaying = replaying;
+        this.replaying = mode != Mode.LIVE;
+        this.overwrites = mode == Mode.REPLAY;
         this.digests = new long[tables];
     }
 

@@ -132,6 +132,7 @@ public final class Partition implements Rows {
         }
     }
 
+    @Override
     public void abort(long epoch) {
         write(() -> {
             for (VersionedTable table : tables) if (table != null) table.abort(epoch);

@@ -54,8 +54,8 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     }
 
     /** Moves to a partition whose writer this thread is, going on from the digest of its earlier rounds. */
-    public void bind(Partition partition, long epoch, long timeMillis, boolean replaying, long digest) {
-        bind(partition, table, epoch, timeMillis, replaying);
+    public void bind(Partition partition, long epoch, long timeMillis, boolean overwrites, long digest) {
+        bind(partition, table, epoch, timeMillis, overwrites);
         expireAt(expiryMillis == 0 ? Long.MAX_VALUE : Sums.saturated(timeMillis, expiryMillis));
         this.digest = committedDigest = digest;
     }

@@ -53,6 +53,7 @@ public record Setup(
                 (int) dice.spread(128, 1 << 13),
                 dice.spread(1 << 15, 1 << 24),
                 dice.between(2, 12),
+                dice.chance(0.75),
                 dice.chance(0.7));
         Sizes sizes = new Sizes(
                 (int) dice.spread(512, 1 << 14), (int) dice.spread(1 << 11, 1 << 15), 512 << dice.between(0, 3));

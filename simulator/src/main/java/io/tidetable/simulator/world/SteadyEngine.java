@@ -95,6 +95,16 @@ final class SteadyEngine implements Engine {
         public List<Long> replay(long epoch, long timeMillis, Task task, List<byte[]> inputs) {
             return real.replay(epoch, timeMillis, task, inputs);
         }
+
+        @Override
+        public List<Long> follow(long epoch, long timeMillis, Task task, List<byte[]> inputs) {
+            return real.follow(epoch, timeMillis, task, inputs);
+        }
+
+        @Override
+        public List<String> stagesWriting(int table) {
+            return real.stagesWriting(table);
+        }
     }
 
     private record SteadyRun(EpochRun real) implements EpochRun {
