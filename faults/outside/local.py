@@ -67,12 +67,14 @@ def cluster(tidetable, folder, node_count, base_port, settings):
     subprocess.run([tidetable, "secrets", "create", folder / "secrets", "--hosts", "localhost"], check=True,
                    stdout=subprocess.DEVNULL)
     addresses = [f"127.0.0.1:{base_port + n * PORTS_PER_NODE}" for n in range(node_count)]
-    command = [tidetable, "node", f"--secrets={folder / 'secrets'}", f"--seeds={','.join(addresses)}",
-               f"--nodes-per-machine={node_count}", *(settings or SETTINGS)]
+    shared = [f"--secrets={folder / 'secrets'}", f"--seeds={','.join(addresses)}"]
+    # No fault here cuts the machine's power, so a temporary folder in memory will do.
+    command = [tidetable, "node", *shared, "--data-in-memory", f"--nodes-per-machine={node_count}", *(settings or SETTINGS)]
     nodes = [Node(f"n{n + 1}", address, folder, command) for n, address in enumerate(addresses)]
     for node in nodes:
         node.start()
     try:
+        subprocess.run([tidetable, "found", *shared], check=True, stdout=subprocess.DEVNULL)
         yield nodes
     finally:
         kill(nodes)

@@ -18,6 +18,7 @@ import io.tidetable.cli.data.RestoreCommand;
 import io.tidetable.cli.data.RetireCommand;
 import io.tidetable.cli.data.StatusCommand;
 import io.tidetable.cli.data.UpdateCommand;
+import io.tidetable.cli.node.FoundCommand;
 import io.tidetable.cli.node.NodeCommand;
 import io.tidetable.cli.node.SecretsCommand;
 import java.io.UncheckedIOException;
@@ -47,6 +48,7 @@ public final class Main {
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            FoundCommand.class,
             SecretsCommand.class,
             StatusCommand.class,
             GetCommand.class,

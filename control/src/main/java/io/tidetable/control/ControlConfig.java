@@ -2,6 +2,7 @@ package io.tidetable.control;
 
 import io.tidetable.control.net.Sockets;
 import io.tidetable.control.seats.Roster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -34,5 +35,10 @@ public record ControlConfig(
         seeds.forEach(Sockets::controlPort);
         if (seeds.size() < Roster.SEATS || Set.copyOf(seeds).size() < seeds.size())
             throw new IllegalArgumentException("a cluster needs five or more different seeds, not " + seeds);
+    }
+
+    static Sockets sockets(Optional<Tls> material) throws IOException {
+        Tls tls = material.orElse(null);
+        return tls == null ? Sockets.PLAIN : Sockets.mutualTls(tls.authority(), tls.certificate(), tls.key());
     }
 }

@@ -31,9 +31,7 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
     /** @param network stands between this node and its sockets, so that tests can cut links */
     RatisControlLog(ControlConfig config, Supplier<Machine> machines, UnaryOperator<Dialer> network)
             throws IOException {
-        ControlConfig.Tls tls = config.tls().orElse(null);
-        Sockets sockets =
-                tls == null ? Sockets.PLAIN : Sockets.mutualTls(tls.authority(), tls.certificate(), tls.key());
+        Sockets sockets = ControlConfig.sockets(config.tls());
         this.onFatal = config.onFatal();
         this.dialer = new PooledDialer(sockets);
         Semaphore wake = new Semaphore(0);
@@ -110,7 +108,14 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
     }
 
     private byte[] handle(Kind kind, byte[] body) throws IOException {
-        return kind == Kind.SEATS ? seats.handle(body) : host.handle(kind, body);
+        if ((kind == Kind.REPORT || kind == Kind.FOUND) && body.length > 0)
+            throw new IOException("a " + kind + " request has no body");
+        return switch (kind) {
+            case SEATS -> seats.handle(body);
+            case REPORT -> seats.report();
+            case FOUND -> seats.allowNewCluster();
+            case VOTE, APPEND, SNAPSHOT, TAKE_OVER -> host.handle(kind, body);
+        };
     }
 
     private void keepSeats() {

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class SeatDriver {
     private static final Logger LOG = LoggerFactory.getLogger(SeatDriver.class);
     private static final Codec<Call> CALL = Codec.of(Call.class);
-    private static final Codec<Report> REPORT = Codec.of(Report.class);
+    static final Codec<Report> REPORT = Codec.of(Report.class);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
     /** The other calls write to disk, and may start a server in a cold process. */
     private static final Duration WORK_TIMEOUT = Duration.ofSeconds(15);
@@ -72,6 +72,15 @@ final class SeatDriver {
 
     byte[] handle(byte[] body) throws IOException {
         return REPORT.encode(answer(CALL.decode(body)));
+    }
+
+    synchronized byte[] report() {
+        return REPORT.encode(keeper.report());
+    }
+
+    synchronized byte[] allowNewCluster() {
+        keeper.allowNewCluster();
+        return report();
     }
 
     synchronized void stop() {

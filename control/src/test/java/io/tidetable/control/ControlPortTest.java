@@ -33,6 +33,7 @@ final class ControlPortTest {
         try (TestCluster cluster = new TestCluster(root, 5)) {
             cluster.useTls(Optional.of(own));
             cluster.start(0, 1, 2, 3, 4);
+            cluster.found(Duration.ofSeconds(60));
             cluster.commit("over TLS");
 
             assertThatThrownBy(() -> cluster.report(0)).isInstanceOf(UncheckedIOException.class);

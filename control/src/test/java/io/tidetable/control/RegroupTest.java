@@ -6,6 +6,7 @@ import io.tidetable.control.seats.Phase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -114,9 +115,32 @@ final class RegroupTest {
         try (TestCluster cluster = new TestCluster(root, 6)) {
             cluster.start(0, 1, 2, 3, 5);
             cluster.awaitProblem(0, "first five seeds; waiting for " + cluster.address(4));
+            assertThat(cluster.found(Duration.ZERO)).isEqualTo(NewCluster.Outcome.WAITING);
             assertThat(cluster.leaders()).isEmpty();
             cluster.start(4);
+            assertThat(cluster.found(Duration.ofSeconds(60))).isEqualTo(NewCluster.Outcome.FOUNDED);
             cluster.commit("formed");
+        }
+    }
+
+    @Test
+    void seedsThatRestartOnEmptyFoldersFoundNothingAndGoOnOnceTheFoldersAreBack() throws IOException {
+        try (TestCluster cluster = TestCluster.formed(root, 5)) {
+            assertThat(cluster.found(Duration.ZERO)).isEqualTo(NewCluster.Outcome.NOT_NEW);
+            cluster.kill(0, 1, 2, 3, 4);
+            for (int seed = 0; seed < 5; seed++) Files.move(cluster.folder(seed), root.resolve("unmounted-" + seed));
+
+            cluster.start(0, 1, 2, 3, 4);
+            cluster.awaitProblem(0, "have empty data folders");
+            assertThat(cluster.leaders()).isEmpty();
+
+            cluster.kill(0, 1, 2, 3, 4);
+            for (int seed = 0; seed < 5; seed++) {
+                cluster.wipe(seed);
+                Files.move(root.resolve("unmounted-" + seed), cluster.folder(seed));
+            }
+            cluster.start(0, 1, 2, 3, 4);
+            cluster.commit("on top of the first record");
         }
     }
 

@@ -59,6 +59,7 @@ final class TestCluster implements AutoCloseable {
     static TestCluster formed(Path root, int size) throws IOException {
         TestCluster cluster = new TestCluster(root, size);
         cluster.start(IntStream.range(0, size).toArray());
+        assertThat(cluster.found(Duration.ofSeconds(60))).isEqualTo(NewCluster.Outcome.FOUNDED);
         cluster.commit("first");
         cluster.awaitSeated(0, 1, 2, 3, 4);
         return cluster;
@@ -71,6 +72,12 @@ final class TestCluster implements AutoCloseable {
                 .pollDelay(Duration.ZERO)
                 .pollInterval(Duration.ofMillis(20))
                 .atMost(Duration.ofSeconds(60));
+    }
+
+    NewCluster.Outcome found(Duration patience) throws IOException {
+        try (var cluster = new NewCluster(addresses, tls)) {
+            return cluster.found(patience);
+        }
     }
 
     void useTls(Optional<ControlConfig.Tls> material) {

@@ -98,7 +98,7 @@ final class Incarnation implements AutoCloseable {
         Storage storage;
         try {
             storage = Storage.open(
-                    around.config.folder().resolve("store"),
+                    around.config.folder().store(),
                     around.config.diskIo(),
                     host::execute,
                     host::fail,

@@ -17,14 +17,12 @@ import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.net.Address;
 import io.tidetable.node.net.Transport;
 import io.tidetable.node.security.AccountsWatcher;
-import io.tidetable.node.security.PrivateFiles;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.SourcesAccount;
 import io.tidetable.node.security.Tls;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -61,7 +59,7 @@ public final class Server {
         var own = new SourcesAccount(secrets.clusterSecret());
         Accounts accounts = own.addTo(Accounts.load(secrets.accounts(), tls.isEmpty()));
         ClientPolicy policy = new ClientPolicy(accounts, tls, config.clients(), new RequestMeters(registry));
-        try (FileChannel lock = lockFolder();
+        try (FileChannel lock = config.folder().lock();
                 AccountsWatcher watcher = new AccountsWatcher(accounts, secrets.accounts());
                 Doorway doorway = Doorway.open(
                         config.bound(config.advertised()),
@@ -98,25 +96,15 @@ public final class Server {
                 read -> current().map(running -> running.readAtOnce(read)).orElse(null));
     }
 
-    private FileChannel lockFolder() throws IOException {
-        PrivateFiles.createFolder(config.folder());
-        FileChannel file =
-                FileChannel.open(config.folder().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        if (file.tryLock() != null) return file;
-        file.close();
-        throw new IOException("another node is running on " + config.folder());
-    }
-
     /** Whoever can write to the control log can deploy code, so it demands certificates on loopback too. */
     private ControlConfig controlConfig() {
-        SecretsFolder secrets = config.secrets();
         return new ControlConfig(
                 config.id(),
-                config.folder().resolve("control"),
+                config.folder().control(),
                 config.bindHost(),
                 config.advertised().toString(),
                 config.protocol().seeds(),
-                Optional.of(new ControlConfig.Tls(secrets.authority(), secrets.certificate(), secrets.key())),
+                Optional.of(config.secrets().controlTls()),
                 stopped::completeExceptionally);
     }
 

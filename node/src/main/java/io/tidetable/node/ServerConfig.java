@@ -11,7 +11,6 @@ import io.tidetable.storage.DiskIo;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
@@ -23,7 +22,7 @@ import java.util.List;
  */
 public record ServerConfig(
         String id,
-        Path folder,
+        DataFolder folder,
         DiskIo diskIo,
         String bindHost,
         Address advertised,

@@ -55,6 +55,7 @@ final class WideNode {
         // Founded anew, since only the first placement follows the weights to the last partition.
         cluster.stop();
         scratch.deleteData(cluster.nodes().stream().map(LocalNode::id).toList());
+        cluster.foundAnew();
         heavy.configure(Settings.NONE.with("weight", HELD));
         scratch.start(LocalCluster.Options.DEFAULTS.with("balance", false));
         awaitHolding(cluster, heavy, _ -> true);

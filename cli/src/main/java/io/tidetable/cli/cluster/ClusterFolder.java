@@ -25,6 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
  * cluster.json       the nodes, for clients and scripts
  * cluster.conf       the settings that all nodes share
  * job.jar            the job that it was made with, unless that was the default
+ * unfounded          there from the making of the folder until its cluster has been founded
  * secrets/
  * n1/  n1.own.conf  n1.conf  n1.options  n1.log
  * </pre>
@@ -95,6 +96,10 @@ public record ClusterFolder(Path dir) {
 
     void save(Settings shared) throws IOException {
         shared.write(settingsFile());
+    }
+
+    Path unfounded() {
+        return dir.resolve("unfounded");
     }
 
     Path job() {

@@ -3,10 +3,10 @@ package io.tidetable.cli.cluster;
 import io.tidetable.cli.node.NodeCommand;
 import io.tidetable.cli.node.Settings;
 import io.tidetable.cli.node.SharedSettings;
+import io.tidetable.node.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +41,10 @@ final class ClusterPlan {
 
     static void found(ClusterFolder folder, LocalCluster.Options options) throws IOException {
         int count = options.nodes().orElse(NodeCommand.MIN_NODES);
+        if (Files.exists(folder.job())
+                && options.settings().get("job").isPresent()
+                && Files.mismatch(Path.of(options.settings().get("job").get()), folder.job()) >= 0)
+            throw new IOException(folder.job() + " is another jar, and would be overwritten: name another folder");
         int base = options.basePort().isPresent() ? options.basePort().getAsInt() : PortBlocks.findFree(count);
         List<LocalNode> nodes = extend(folder, List.of(), base, count);
         try {
@@ -54,15 +58,19 @@ final class ClusterPlan {
                         nodes.stream().map(node -> node.address().toString()).collect(Collectors.joining(",")));
         Optional<String> job = settings.get("job");
         if (job.isPresent()) {
-            Files.copy(Path.of(job.get()), folder.job(), StandardCopyOption.REPLACE_EXISTING);
+            PrivateFiles.write(folder.job(), Files.readAllBytes(Path.of(job.get())));
             settings = settings.with("job", folder.job().getFileName());
         }
+        PrivateFiles.write(folder.unfounded(), "");
         folder.save(settings);
         folder.save(nodes);
     }
 
     static void amend(ClusterFolder folder, LocalCluster.Options options) throws IOException {
         List<LocalNode> known = folder.nodes();
+        if (Files.notExists(folder.unfounded()) && known.stream().noneMatch(node -> Files.exists(node.dir())))
+            throw new IOException("the data folders of all nodes are gone from " + folder.dir()
+                    + ": put them back, or delete that folder to start a new, empty cluster");
         int base = known.getFirst().address().port();
         if (options.basePort().orElse(base) != base)
             throw new IllegalArgumentException("the cluster in " + folder.dir() + " has the base port " + base);

@@ -3,6 +3,8 @@ package io.tidetable.cli.cluster;
 import io.tidetable.cli.node.Settings;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Tidetable;
+import io.tidetable.node.DataFolder;
+import io.tidetable.node.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A cluster on this machine, one process a node. All its state is in its folder, so the nodes outlive this object and
@@ -40,6 +44,8 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(LocalCluster.class);
+
     private final ClusterFolder folder;
 
     private final List<String> launcher;
@@ -65,6 +71,8 @@ public final class LocalCluster implements AutoCloseable {
     static LocalCluster start(Path dir, Options options, List<String> launcher, Duration catchUp) throws IOException {
         ClusterPlan.check(options);
         Files.createDirectories(dir);
+        DataFolder.inMemory(dir)
+                .ifPresent(danger -> LOG.warn("{}: for data that lasts, name a folder on a disk", danger));
         LocalCluster cluster = new LocalCluster(dir, launcher);
         try (FileChannel lock = cluster.folder.lock()) {
             boolean used = cluster.folder.isUsed();
@@ -144,6 +152,11 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Has the next start found a new cluster, if the caller has emptied all data folders by then. */
+    public void foundAnew() throws IOException {
+        PrivateFiles.write(folder.unfounded(), "");
+    }
+
     @Override
     public void close() throws IOException {
         stop();
@@ -158,6 +171,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private void serve(Duration timeout, Duration catchUp) throws IOException {
         Readiness readiness = new Readiness(folder);
+        LocalFounding founding = new LocalFounding(folder);
         Map<String, Process> started = new HashMap<>();
         Set<String> retired = new HashSet<>();
         Await.Condition serving = () -> {
@@ -174,19 +188,23 @@ public final class LocalCluster implements AutoCloseable {
                             "node " + node.id() + " stopped. " + node.log() + " ends:\n" + node.lastWords());
                 retired.add(node.id());
             }
-            return readiness.serves(wanted, catchUp);
+            return founding.advance() && readiness.serves(wanted, catchUp);
         };
-        if (!Await.until(timeout, serving))
-            throw new IOException("the cluster did not serve within " + timeout.toSeconds() + " s: "
-                    + readiness.problems(nodes()) + ". The nodes' logs are in " + dir());
+        try (founding) {
+            if (!Await.until(timeout, serving))
+                throw new IOException("the cluster did not serve within " + timeout.toSeconds() + " s: "
+                        + readiness.problems(nodes()) + ". The nodes' logs are in " + dir());
+        }
         whyStale = readiness.whyStale();
     }
 
     private Process spawn(LocalNode node) throws IOException {
         ClusterPlan.awaitPorts(node);
         List<LocalNode> nodes = nodes();
-        Settings fixed =
-                Settings.NONE.with("secrets", folder.secrets().folder()).with("nodes-per-machine", nodes.size());
+        Settings fixed = Settings.NONE
+                .with("secrets", folder.secrets().folder())
+                .with("nodes-per-machine", nodes.size())
+                .with("data-in-memory", DataFolder.inMemory(dir()).isPresent());
         Process process = node.spawn(Settings.over(folder.settings(), fixed), launcher);
         folder.save(nodes.stream()
                 .map(other -> other.equals(node) ? node.withPid(process.pid()) : other)

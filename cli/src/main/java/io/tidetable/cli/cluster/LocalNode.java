@@ -93,7 +93,7 @@ public record LocalNode(String id, Path dir, Address address, long pid) {
                 .directory(Objects.requireNonNull(dir.getParent()).toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
-                .redirectOutput(Redirect.appendTo(log().toFile()));
+                .redirectOutput(Redirect.appendTo(PrivateFiles.closeFile(log()).toFile()));
         return builder.start();
     }
 

@@ -1,6 +1,6 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.storage.Durably;
+import io.tidetable.node.security.PrivateFiles;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
@@ -69,7 +69,7 @@ record BackupManifest(
     }
 
     static void writeDurably(Path file, byte[] bytes) throws IOException {
-        Durably.replace(file, Files.write(file.resolveSibling(file.getFileName() + ".partial"), bytes));
+        PrivateFiles.write(file, bytes);
     }
 
     void write(Path dir) throws IOException {

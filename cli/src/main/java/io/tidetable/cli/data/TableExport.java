@@ -11,7 +11,6 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
@@ -27,9 +26,10 @@ final class TableExport {
     static long toFile(Snapshot snapshot, String table, Path file) throws IOException {
         boolean zip = file.toString().endsWith(".gz");
         if (Files.exists(file) && !Files.isRegularFile(file)) throw new IOException(file + " is not a regular file");
-        Path partial = file.resolveSibling(
-                file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
-        try (OutputStream out = Files.newOutputStream(partial, StandardOpenOption.CREATE_NEW)) {
+        // Only its owner can read a temporary file, and the rows may be personal.
+        Path partial =
+                Files.createTempFile(file.toAbsolutePath().resolveSibling("."), file.getFileName() + ".", ".partial");
+        try (OutputStream out = Files.newOutputStream(partial)) {
             if (zip) out.write(zipped(new byte[0])); // so that an empty table gives valid gzip too
             long rows = write(snapshot, table, out, zip ? TableExport::zipped : UnaryOperator.identity());
             Durably.replace(file, partial);

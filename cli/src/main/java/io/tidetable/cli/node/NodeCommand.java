@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
         sortOptions = false,
         abbreviateSynopsis = true,
         description = {
-            "Runs one node in the foreground.",
+            "Runs one node in the foreground. A new cluster's nodes wait for 'tidetable found'.",
             "Each flag is also a key of the settings file (memory-limit = 8GiB) and a variable (TIDETABLE_NODE_MEMORY_LIMIT)."
                     + " Flags override variables, which override the file."
         })
@@ -50,11 +50,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        NodeSettings settings = new NodeSettings();
-        if (file.isPresent())
-            Settings.read(file.get()).applyTo(settings, file.get().toString());
-        Settings.ofEnvironment(System.getenv()).applyTo(settings, "the environment");
-        Settings.ofFlags(command, "flags").applyTo(settings, "the command line");
+        NodeSettings settings = NodeSettings.of(file, Settings.ofFlags(command, "flags"));
         Server server = new Server(settings.config());
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::die);
         CountDownLatch closed = new CountDownLatch(1);

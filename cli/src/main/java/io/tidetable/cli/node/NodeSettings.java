@@ -1,5 +1,6 @@
 package io.tidetable.cli.node;
 
+import io.tidetable.node.DataFolder;
 import io.tidetable.node.ServerConfig;
 import io.tidetable.node.net.Address;
 import io.tidetable.node.security.SecretsFolder;
@@ -22,6 +23,11 @@ final class NodeSettings {
 
     @Option(names = "--data", paramLabel = "DIR", description = "Its data folder. Required.")
     Optional<Path> data = Optional.empty();
+
+    @Option(
+            names = "--data-in-memory",
+            description = "Accept a data folder on tmpfs, for a trial. All data is then lost when the machines stop.")
+    boolean dataInMemory;
 
     @Option(
             names = "--secrets",
@@ -62,6 +68,15 @@ final class NodeSettings {
     @Mixin
     final SharedSettings shared = new SharedSettings();
 
+    /** Flags override variables, which override the file. */
+    static NodeSettings of(Optional<Path> file, Settings flags) throws IOException {
+        NodeSettings settings = new NodeSettings();
+        if (file.isPresent())
+            Settings.read(file.get()).applyTo(settings, file.get().toString());
+        Settings.ofEnvironment(System.getenv()).applyTo(settings, "the environment");
+        return flags.applyTo(settings, "the command line");
+    }
+
     /** @throws IllegalArgumentException naming the setting that is missing or wrong */
     ServerConfig config() throws IOException {
         String name = name("id", required("id", id));
@@ -69,11 +84,11 @@ final class NodeSettings {
         if (!(weight >= 0.01 && weight <= 1000)) throw new IllegalArgumentException("weight must be from 0.01 to 1000");
         return new ServerConfig(
                 name,
-                required("data", data),
+                new DataFolder(required("data", data), dataInMemory),
                 shared.diskIo,
                 bound.host(),
                 advertised(bound),
-                new SecretsFolder(required("secrets", secrets)),
+                secretsFolder(),
                 shared.tls,
                 shared.threads(),
                 shared.clientLimits(),
@@ -98,7 +113,11 @@ final class NodeSettings {
         return address;
     }
 
-    private List<String> seedList() {
+    SecretsFolder secretsFolder() {
+        return new SecretsFolder(required("secrets", secrets));
+    }
+
+    List<String> seedList() {
         List<String> list = Stream.of(required("seeds", seeds).split(","))
                 .map(seed -> Address.parse(seed).toString())
                 .toList();

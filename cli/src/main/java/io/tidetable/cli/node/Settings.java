@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,6 +28,9 @@ public record Settings(Map<String, List<String>> values) {
 
     private static final String PARAM = "param";
     private static final String VARIABLE_PREFIX = "TIDETABLE_NODE_";
+    /** The rest of the variables that Kubernetes sets for a Service named tidetable-node, or tidetable-node-anything. */
+    private static final Pattern SERVICE_LINK = Pattern.compile(
+            "(\\w+_)?(SERVICE_(HOST|PORT)\\w*=|PORT_\\d+_(TCP|UDP|SCTP)\\w*=|PORT=(tcp|udp|sctp)://).*");
 
     /** Lines of {@code name = value}; those that start with # are comments. */
     public static Settings read(Path file) throws IOException {
@@ -51,6 +55,7 @@ public record Settings(Map<String, List<String>> values) {
         environment.forEach((variable, value) -> {
             if (!variable.startsWith(VARIABLE_PREFIX)) return;
             String name = variable.substring(VARIABLE_PREFIX.length());
+            if (SERVICE_LINK.matcher(name + "=" + value).matches()) return;
             values.put(name.toLowerCase(Locale.ROOT).replace('_', '-'), List.of(value));
         });
         return new Settings(values);

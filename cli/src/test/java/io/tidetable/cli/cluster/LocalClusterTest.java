@@ -74,9 +74,16 @@ class LocalClusterTest {
             assertThat(logs)
                     .containsPattern("account 'admin' from .*: retire n3")
                     .doesNotContain(secret);
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(leaving.log())))
+                    .isEqualTo("rw-------");
+            assertThat(run("found", "--config", dir.resolve("n1.conf").toString()))
+                    .contains("nothing was founded");
         }
         assertThat(LocalCluster.open(dir).nodes())
                 .allMatch(node -> node.process().isEmpty());
+
+        for (LocalNode node : LocalCluster.open(dir).nodes()) Files.move(node.dir(), dir.resolve("away-" + node.id()));
+        assertThat(run("cluster", "start", "--dir", dir.toString())).contains("data folders of all nodes are gone");
     }
 
     @Test

@@ -63,6 +63,21 @@ class SettingsTest {
     }
 
     @Test
+    void whatKubernetesSetsForAServiceIsNoSettingButAMistypedOneIsStillRefused() {
+        Map<String, String> environment = Map.of(
+                "TIDETABLE_NODE_PORT", "tcp://10.0.0.11:7400",
+                "TIDETABLE_NODE_PORT_7400_TCP", "tcp://10.0.0.11:7400",
+                "TIDETABLE_NODE_PORT_7400_TCP_ADDR", "10.0.0.11",
+                "TIDETABLE_NODE_SERVICE_HOST", "10.0.0.11",
+                "TIDETABLE_NODE_SERVICE_PORT_HTTP", "7401",
+                "TIDETABLE_NODE_1_SERVICE_PORT", "7400",
+                "TIDETABLE_NODE_WEIGHT", "3");
+        assertThat(Settings.ofEnvironment(environment).values()).containsOnlyKeys("weight");
+        assertThat(Settings.ofEnvironment(Map.of("TIDETABLE_NODE_PORT", "7500")).values())
+                .containsOnlyKeys("port");
+    }
+
+    @Test
     void whatIsWrittenIsReadBack() throws IOException {
         Settings settings = LEAST.with("param", "a=b=c # d").with("param", "e=");
         settings.write(folder.resolve("node.conf"));

@@ -6,5 +6,9 @@ public enum Kind {
     VOTE,
     APPEND,
     SNAPSHOT,
-    TAKE_OVER
+    TAKE_OVER,
+    /** From the command that founds a cluster: asks for the node's report. */
+    REPORT,
+    /** The same, and lets the node found a new cluster for a few seconds. */
+    FOUND
 }

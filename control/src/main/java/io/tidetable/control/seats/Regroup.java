@@ -32,7 +32,9 @@ final class Regroup {
                         .isEmpty())
                 .toList();
         if (!missing.isEmpty())
-            return waiting("a new cluster needs its first five seeds; waiting for " + String.join(", ", missing));
+            return waiting(
+                    "no seed that answers has been in a cluster, and a new one needs its first five seeds; waiting for "
+                            + String.join(", ", missing));
         List<Seat> seats =
                 founders.stream().map(census.answers()::get).map(Report::self).toList();
         if (seats.stream().map(Seat::node).distinct().count() < Roster.SEATS)

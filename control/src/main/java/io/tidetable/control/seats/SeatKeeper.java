@@ -28,6 +28,7 @@ public final class SeatKeeper {
     private static final long CALM_MILLIS = 1000;
     private static final long IDLE_MILLIS = 5000;
     private static final long PATIENCE_MILLIS = 10_000;
+    private static final long NEW_CLUSTER_MILLIS = 3000;
 
     private final List<String> seeds;
     private final SeatHost host;
@@ -47,6 +48,7 @@ public final class SeatKeeper {
     private @Nullable Founding founding;
     private @Nullable String leaderAddress;
     private @Nullable Long adriftSinceMillis;
+    private long newClusterUntilMillis = Long.MIN_VALUE;
     private boolean hurried;
     private String problem = "looking for the control group";
 
@@ -127,6 +129,18 @@ public final class SeatKeeper {
                 hurried = true;
             }
         }
+        return report();
+    }
+
+    /**
+     * An operator's word that the cluster is new. Empty disks alone do not show that, since volumes that failed to mount
+     * look the same. It is never stored and soon lapses, so it cannot found a second cluster later.
+     */
+    public void allowNewCluster() {
+        newClusterUntilMillis = clockMillis.getAsLong() + NEW_CLUSTER_MILLIS;
+    }
+
+    public Report report() {
         return new Report(
                 tenure.self(),
                 tenure.phase(),
@@ -242,6 +256,10 @@ public final class SeatKeeper {
                 if (!round.called().containsAll(contacts.addresses())) return 0;
                 problem = why;
             }
+            case Verdict.Found _
+            when cluster == 0 && clockMillis.getAsLong() > newClusterUntilMillis ->
+                problem = "the first five seeds have empty data folders: if the cluster is new, run 'tidetable found';"
+                        + " if not, give them their folders back";
             case Verdict.Found found -> {
                 problem = "waiting for " + found.founder() + " to found the control group";
                 if (found.founder().equals(tenure.self()) && shelf.attempt(() -> found(found, cluster))) return 0;

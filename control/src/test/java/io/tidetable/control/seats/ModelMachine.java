@@ -69,6 +69,8 @@ final class ModelMachine implements SeatHost {
 
     private void round() {
         SeatKeeper process = keeper;
+        // The operator keeps founding until the cluster has committed something.
+        if (world.history().isEmpty()) process.allowNewCluster();
         pausing = false;
         world.callAll(
                 address,

@@ -1,7 +1,9 @@
 package io.tidetable.node.security;
 
+import io.tidetable.control.ControlConfig;
 import io.tidetable.gateway.access.AccountsFile;
 import io.tidetable.gateway.access.Right;
+import io.tidetable.storage.Durably;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,14 +31,39 @@ public record SecretsFolder(Path folder) {
         if (exists())
             throw new IOException(folder + " holds a cluster's secrets already, and new ones would lock its nodes out");
         PrivateFiles.createFolder(folder);
+        SecretsFolder draft = new SecretsFolder(Files.createTempDirectory(folder, ".draft"));
+        try {
+            for (Path file : files()) {
+                if (Files.exists(file))
+                    throw new IOException(file + " is there already, and may be the only copy: name an empty folder");
+            }
+            draft.fill(hosts);
+            for (Path file : draft.files()) Durably.replace(folder.resolve(file.getFileName()), file);
+        } finally {
+            for (Path file : draft.files()) Files.deleteIfExists(file);
+            Files.delete(draft.folder);
+        }
+    }
+
+    /** The cluster's secret comes last, since it marks the folder as complete. */
+    private List<Path> files() {
+        return List.of(
+                signer().store(),
+                authority(),
+                certificate(),
+                key(),
+                accounts(),
+                adminCredentials(),
+                clusterSecretFile());
+    }
+
+    private void fill(List<String> hosts) throws IOException, GeneralSecurityException {
         signer().found();
         certify(hosts);
-        Files.deleteIfExists(accounts());
         String secret = AccountsFile.add(accounts(), ADMIN, EnumSet.allOf(Right.class));
         PrivateFiles.write(adminCredentials(), ADMIN + ":" + secret + "\n");
         byte[] random = new byte[ClusterSecret.BYTES];
         new SecureRandom().nextBytes(random);
-        // Last, since it marks the folder as complete.
         PrivateFiles.write(clusterSecretFile(), HexFormat.of().formatHex(random) + "\n");
     }
 
@@ -78,6 +105,10 @@ public record SecretsFolder(Path folder) {
         if (!text.matches("[0-9a-f]{" + 2 * ClusterSecret.BYTES + "}"))
             throw new IOException(clusterSecretFile() + " is damaged");
         return new ClusterSecret(HexFormat.of().parseHex(text));
+    }
+
+    public ControlConfig.Tls controlTls() {
+        return new ControlConfig.Tls(authority(), certificate(), key());
     }
 
     /** The certificate that clients trust. It is no secret. */

@@ -1,9 +1,13 @@
 package io.tidetable.node.security;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,5 +24,27 @@ class SecretsFolderTest {
             assertThatIOException()
                     .isThrownBy(() -> secrets.checkCertifies(host))
                     .withMessageContainingAll(host, "secrets certify");
+    }
+
+    @Test
+    void secretsAsKubernetesMountsThemAreTakenButNoneThatAllCanRead(@TempDir Path folder) throws Exception {
+        SecretsFolder secrets = new SecretsFolder(folder);
+        secrets.create(List.of());
+
+        Files.setPosixFilePermissions(secrets.key(), PosixFilePermissions.fromString("r--r-----"));
+        assertThatNoException().isThrownBy(secrets::checked);
+        for (String mode : List.of("r--r--r--", "r--rw----")) {
+            Files.setPosixFilePermissions(secrets.key(), PosixFilePermissions.fromString(mode));
+            assertThatIOException().isThrownBy(secrets::checked).withMessageContaining("open to other users");
+        }
+    }
+
+    @Test
+    void theOperatorsOnlyCopyOfTheAuthorityIsNotOverwritten(@TempDir Path folder) throws IOException {
+        Path authority = Files.writeString(folder.resolve("authority.p12"), "the key");
+
+        assertThatIOException().isThrownBy(() -> new SecretsFolder(folder).create(List.of()));
+
+        assertThat(authority).hasContent("the key");
     }
 }

@@ -1,0 +1,56 @@
+package io.tidetable.node;
+
+import io.tidetable.node.security.PrivateFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's folder. It may be a mount point that is open to all, and not the node's to change, so the data lies in two
+ * private folders within it.
+ *
+ * @param mayBeInMemory whether a file system that keeps nothing through a restart of the machine will do
+ */
+public record DataFolder(Path root, boolean mayBeInMemory) {
+    private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+    private static final Set<String> MEMORY_FILE_SYSTEMS = Set.of("tmpfs", "ramfs", "devtmpfs");
+
+    /** What to tell a user about a folder that lies in memory; empty if it is on a disk. */
+    public static Optional<String> inMemory(Path folder) throws IOException {
+        return Optional.of(Files.getFileStore(folder.toRealPath()).type())
+                .filter(MEMORY_FILE_SYSTEMS::contains)
+                .map(type -> folder + " is in memory (" + type
+                        + "), so all that is saved there is lost when the machine stops");
+    }
+
+    Path store() {
+        return root.resolve("store");
+    }
+
+    Path control() {
+        return root.resolve("control");
+    }
+
+    /** Makes what is missing, and keeps other nodes out until the result is closed. */
+    FileChannel lock() throws IOException {
+        PrivateFiles.createFolder(root);
+        for (Path part : List.of(store(), control())) {
+            Optional<String> danger = inMemory(PrivateFiles.closeFolder(part));
+            if (danger.isPresent() && !mayBeInMemory)
+                throw new IOException(
+                        danger.get() + ": set data to a folder on a disk, or set data-in-memory for a trial");
+            danger.ifPresent(LOG::warn);
+        }
+        FileChannel file = FileChannel.open(PrivateFiles.closeFile(root.resolve("lock")), StandardOpenOption.WRITE);
+        if (file.tryLock() != null) return file;
+        file.close();
+        throw new IOException("another node is running on " + root);
+    }
+}

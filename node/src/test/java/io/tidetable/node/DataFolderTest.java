@@ -1,0 +1,53 @@
+package io.tidetable.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
+
+class DataFolderTest {
+    static final class InMemory implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+                throws IOException {
+            return Files.createTempDirectory(Path.of("/dev/shm"), "tidetable-");
+        }
+    }
+
+    @Test
+    void dataInAnOpenFolderIsPrivateAlsoIfAnEarlierReleaseLeftItOpen(@TempDir Path mountPoint) throws IOException {
+        var open = PosixFilePermissions.fromString("rwxr-xr-x");
+        Files.setPosixFilePermissions(mountPoint, open);
+        Files.setPosixFilePermissions(Files.createDirectory(mountPoint.resolve("store")), open);
+
+        new DataFolder(mountPoint, true).lock().close();
+
+        try (Stream<Path> made = Files.list(mountPoint)) {
+            assertThat(made.toList())
+                    .hasSize(3)
+                    .allSatisfy(path -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                            .endsWith("------"));
+        }
+        assertThat(Files.getPosixFilePermissions(mountPoint)).isEqualTo(open);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aFolderInMemoryIsRefusedUnlessItIsAskedFor(@TempDir(factory = InMemory.class) Path folder) throws IOException {
+        assertThatThrownBy(() -> new DataFolder(folder, false).lock())
+                .hasMessageContainingAll("in memory (tmpfs)", "data-in-memory");
+
+        new DataFolder(folder, true).lock().close();
+    }
+}
