@@ -1,12 +1,18 @@
 package io.tidetable.bench;
 
 import io.tidetable.bench.load.Plan;
+import io.tidetable.bench.measure.Costs;
 import io.tidetable.bench.measure.Report;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.Usage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +32,14 @@ final class ClusterWatch implements Script {
     @Override
     public void play(Stage stage) throws InterruptedException {
         Status first = statusAt(stage, 0);
+        double firstSecond = stage.second();
+        Map<String, Usage> before = usage(stage, first);
         Status last = statusAt(stage, plan.seconds());
+        double seconds = stage.second() - firstSecond;
+        List<Costs.Span> spans = new ArrayList<>();
+        usage(stage, last).forEach((node, after) -> {
+            if (before.containsKey(node)) spans.add(new Costs.Span(before.get(node), after));
+        });
         double measuredMillis = stage.second() * 1000;
         long checkpoints = growth(first, last, Status.NodeLoad::checkpointsWritten);
         figures = new Report.Cluster(
@@ -41,7 +54,9 @@ final class ClusterWatch implements Script {
                 checkpoints,
                 growth(first, last, Status.NodeLoad::checkpointBytes),
                 last.counters(),
-                last.hotKeys());
+                last.hotKeys(),
+                Costs.of(spans, seconds),
+                medianTickToCommitMillis(last));
     }
 
     Report.Cluster figures() {
@@ -52,6 +67,26 @@ final class ClusterWatch implements Script {
         stage.sleepUntil(second);
         return stage.awaitStatus(
                 "a controller", LIMIT, status -> !status.controller().isEmpty());
+    }
+
+    /** Of the nodes that answer. */
+    private static Map<String, Usage> usage(Stage stage, Status status) {
+        Map<String, Usage> byNode = new ConcurrentHashMap<>();
+        CompletableFuture.allOf(status.nodes().stream()
+                        .map(node -> stage.client()
+                                .usage(node.address())
+                                .handle((usage, failure) -> failure == null ? byNode.put(node.id(), usage) : null))
+                        .toArray(CompletableFuture[]::new))
+                .join();
+        return byNode;
+    }
+
+    private static int medianTickToCommitMillis(Status status) {
+        int[] millis = status.recentEpochs().stream()
+                .mapToInt(epoch -> epoch.gatherMillis() + epoch.runMillis() + epoch.commitMillis())
+                .sorted()
+                .toArray();
+        return millis.length == 0 ? 0 : millis[millis.length / 2];
     }
 
     /** A node that restarted counts from 0 again, so its part may be too low. */

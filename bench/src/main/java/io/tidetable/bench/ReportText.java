@@ -1,6 +1,7 @@
 package io.tidetable.bench;
 
 import io.tidetable.bench.check.Checker;
+import io.tidetable.bench.measure.Costs;
 import io.tidetable.bench.measure.Latency;
 import io.tidetable.bench.measure.Report;
 import java.io.PrintWriter;
@@ -42,6 +43,7 @@ public final class ReportText {
                 report.cluster().everyPartitionCheckpointed() ? "of" : "not of",
                 report.generator().busiestShare() * 100,
                 report.generator().bottleneck() ? ", and was itself a bottleneck" : "");
+        printCosts(report, out);
         int[] lagging = report.timeline().stream()
                 .filter(second -> second.second() >= 0
                         && second.lagMs() > 2L * report.cluster().intervalMs())
@@ -60,6 +62,34 @@ public final class ReportText {
                 out,
                 "%s",
                 report.held() ? "The service levels held." : "Missed: " + String.join("; ", report.misses()) + ".");
+    }
+
+    private static void printCosts(Report report, PrintWriter out) {
+        Costs costs = report.cluster().costs();
+        line(out, "%n%-20s %9s %9s %12s", "the nodes' threads", "cores", "in kernel", "wake-ups/s");
+        for (Costs.Threads threads : costs.threads()) {
+            if (threads.cores() >= costs.cores() / 200)
+                line(
+                        out,
+                        "%-20s %9.2f %9.2f %,12.0f",
+                        threads.job(),
+                        threads.cores(),
+                        threads.kernelCores(),
+                        threads.wakeUpsPerS());
+        }
+        double events = Math.max(1, report.eventsPerS());
+        line(
+                out,
+                "In all %.2f cores and %,.0f packets a second. An event took %,.0f bytes of disk and %,.0f of heap.",
+                costs.cores(),
+                costs.packetsPerS(),
+                costs.diskBytesPerS() / events,
+                costs.allocatedBytesPerS() / events);
+        line(
+                out,
+                "The largest node has %,d MB resident. Epochs took %d ms from tick to commit.%n",
+                costs.mostResidentBytes() / 1_000_000,
+                report.cluster().medianTickToCommitMs());
     }
 
     public static void printCheck(Report report, PrintWriter out) {

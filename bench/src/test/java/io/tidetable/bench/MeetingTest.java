@@ -12,6 +12,7 @@ import io.tidetable.bench.load.Plan;
 import io.tidetable.bench.load.Plans;
 import io.tidetable.bench.load.Side;
 import io.tidetable.bench.load.Target;
+import io.tidetable.bench.measure.Costs;
 import io.tidetable.bench.measure.EpochWatch;
 import io.tidetable.bench.measure.Judge;
 import io.tidetable.bench.measure.Meter;
@@ -50,7 +51,7 @@ class MeetingTest {
                         new Checker.Outcome(1, 1, none, none),
                         none,
                         0.5,
-                        new Report.Cluster(5, 64, 500, 32, true, 0, 0, null, List.of()),
+                        new Report.Cluster(5, 64, 500, 32, true, 0, 0, null, List.of(), Costs.NONE, 0),
                         List.of());
 
         try (Meeting first = new Meeting(new Share(0, collector), PLAN);

@@ -2,6 +2,7 @@ package io.tidetable.client;
 
 import io.tidetable.client.internal.Client;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.Usage;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls that need no map of the cluster, and so reach a node that has not joined one. Safe to share between threads. */
@@ -13,6 +14,9 @@ public interface Operator extends AutoCloseable {
 
     /** The controller's, or else what the node that is asked knows and waits for. */
     CompletableFuture<Status> status();
+
+    /** What the node at that {@code host:port} has used of its machine. It is asked once. */
+    CompletableFuture<Usage> usage(String address);
 
     Admin admin();
 

@@ -15,10 +15,13 @@ import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.link.TcpLinks;
 import io.tidetable.node.threads.ProtocolThread;
 import io.tidetable.node.threads.WorkerPool;
+import io.tidetable.node.usage.ProcessUsage;
 import io.tidetable.storage.Storage;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -133,9 +136,18 @@ final class Incarnation implements AutoCloseable {
     void handle(Request request, Caller caller) {
         if (host.ending().isDone()) return;
         try {
-            node.join().handle(request, caller);
+            if (request instanceof Request.GetUsage) Thread.startVirtualThread(() -> caller.reply(usage(request.id())));
+            else node.join().handle(request, caller);
         } catch (RuntimeException | Error e) {
             host.fail(e);
+        }
+    }
+
+    private static Reply usage(long id) {
+        try {
+            return new Reply.UsageReport(id, ProcessUsage.read(Path.of("/proc")));
+        } catch (IOException e) {
+            return new Reply.Refused(id, Refusal.INVALID, "this system does not tell what a process uses: " + e);
         }
     }
 

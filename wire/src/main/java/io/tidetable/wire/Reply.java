@@ -55,6 +55,8 @@ public sealed interface Reply {
 
     record StatusReport(long id, Status status) implements Reply {}
 
+    record UsageReport(long id, Usage usage) implements Reply {}
+
     record CurrentJob(long id, int version, JobSpec job) implements Reply {}
 
     /** This request changed nothing, and never will. */

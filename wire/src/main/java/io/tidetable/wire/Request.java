@@ -103,6 +103,9 @@ public sealed interface Request {
     /** What earlier clients send instead. Its answer holds every stream, so it may not fit a frame. */
     record ListStreams(long id, long scan) implements Request {}
 
+    /** Answered by {@link Reply.UsageReport}, for the node that is asked. */
+    record GetUsage(long id) implements Request {}
+
     /** Requests that any node passes on to the controller. */
     sealed interface ForController extends Request {}
 

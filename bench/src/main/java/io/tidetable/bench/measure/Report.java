@@ -61,6 +61,7 @@ public record Report(
 
     /**
      * @param everyPartitionCheckpointed whether no node ended with a checkpoint from before the measured seconds
+     * @param medianTickToCommitMs of the last epochs of the run
      * @param checkpointsWritten with their bytes, during the run, by nodes that ran throughout
      */
     public record Cluster(
@@ -72,7 +73,9 @@ public record Report(
             long checkpointsWritten,
             long checkpointBytes,
             Status.Counters counters,
-            List<Status.HotKey> hotKeys) {}
+            List<Status.HotKey> hotKeys,
+            Costs costs,
+            int medianTickToCommitMs) {}
 
     /**
      * @param lagMs the greatest age of an event that was due and not yet readable

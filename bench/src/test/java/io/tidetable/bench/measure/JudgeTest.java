@@ -102,7 +102,7 @@ class JudgeTest {
         Evidence.StreamLog log = new Evidence.StreamLog(0, "s", marks.getLast().to(), marks);
         Freshness.measure(PLAN, INTERVAL, List.of(log), watch, meter);
         Findings.Summary none = new Findings().summary();
-        Report.Cluster cluster = new Report.Cluster(5, 64, INTERVAL, 32, true, 0, 0, null, List.of());
+        Report.Cluster cluster = new Report.Cluster(5, 64, INTERVAL, 32, true, 0, 0, null, List.of(), Costs.NONE, 0);
         return new Judge(PLAN, meter, watch)
                 .report(new Checker.Outcome(1, 1, none, none), none, 0.1, cluster, List.of());
     }

@@ -6,6 +6,7 @@ import io.tidetable.bench.check.Checker;
 import io.tidetable.bench.check.Findings;
 import io.tidetable.bench.load.Plan;
 import io.tidetable.bench.load.Plans;
+import io.tidetable.bench.measure.Costs;
 import io.tidetable.bench.measure.EpochWatch;
 import io.tidetable.bench.measure.Judge;
 import io.tidetable.bench.measure.Meter;
@@ -31,7 +32,7 @@ class PlotTest {
                         new Checker.Outcome(1, 1, none, none),
                         none,
                         0.5,
-                        new Report.Cluster(5, 64, 500, 32, true, 0, 0, null, List.of()),
+                        new Report.Cluster(5, 64, 500, 32, true, 0, 0, null, List.of(), Costs.NONE, 0),
                         List.of(new Report.Note(3, "<script>&")));
 
         Plot.write(report, dir.resolve("run.svg"));

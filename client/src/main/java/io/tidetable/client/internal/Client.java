@@ -18,6 +18,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.Usage;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
@@ -116,6 +117,12 @@ public final class Client implements Tidetable {
     public CompletableFuture<Status> status() {
         var call = new NodeCall<>(dispatcher, Reply.StatusReport.class, Request.GetStatus::new);
         return dispatcher.submit(call.taking(STATUS_WAIT)).thenApply(Reply.StatusReport::status);
+    }
+
+    @Override
+    public CompletableFuture<Usage> usage(String address) {
+        var call = new NodeCall<>(dispatcher, Reply.UsageReport.class, Request.GetUsage::new);
+        return dispatcher.submit(call.onceTo(address).taking(STATUS_WAIT)).thenApply(Reply.UsageReport::usage);
     }
 
     @Override

@@ -92,7 +92,12 @@ public final class FrontDoor {
             case Request.Sync sync -> () -> reads.sync(sync, caller);
             case Request.GetEpoch get -> () -> caller.reply(epoch(get));
             case Request.GetMap get -> () -> caller.reply(map(get.id()));
-            case Request.Hello _, Request.Read _, Request.ReadCopy _, Request.Update _, Request.ForController _ ->
+            case Request.Hello _,
+                    Request.GetUsage _,
+                    Request.Read _,
+                    Request.ReadCopy _,
+                    Request.Update _,
+                    Request.ForController _ ->
                 throw new MalformedException("unexpected " + request.getClass().getSimpleName());
         };
     }

@@ -22,6 +22,7 @@ public enum Right {
                     Request.Scan _,
                     Request.ScanStreams _,
                     Request.ListStreams _,
+                    Request.GetUsage _,
                     Request.GetStatus _ -> Optional.of(READ);
             case Request.Update _ -> Optional.of(UPDATE);
             case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
