@@ -2,8 +2,9 @@ package io.tidetable.client;
 
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
+import java.util.concurrent.CompletableFuture;
 
-/** The calls that need the admin right. They block. */
+/** The calls that need the admin right. They block, unless they return a future. */
 public interface Admin {
     /** Switches to this job at an epoch boundary. */
     void deploy(JobSpec job);
@@ -12,6 +13,9 @@ public interface Admin {
 
     /** Starts moving everything off a node, or lets it take partitions again. */
     void drain(String node, boolean draining);
+
+    /** Starts a stream where a backup has it, with its checksums. */
+    CompletableFuture<Reply.Committed> restoreStream(Reply.StreamChecksums stream);
 
     /** Declares a machine gone for good. */
     void retire(String node);

@@ -26,7 +26,8 @@ public interface Producer extends AutoCloseable {
 
     /**
      * Copies the batch and queues it, first waiting while too many bytes are uncommitted. The futures complete in order,
-     * with a committed epoch that holds the batch. Once one fails, so do all later ones.
+     * with a committed epoch that holds the batch. Once one fails, so do all later ones, unless it fails with an
+     * {@link OverlapException} that is not known to differ.
      */
     default CompletableFuture<Long> send(EventBatch batch) {
         return send(batch, nextOffset() + batch.count());
@@ -38,7 +39,12 @@ public interface Producer extends AutoCloseable {
     /** Whether sending this batch now would not have to wait. */
     boolean hasRoomFor(EventBatch batch);
 
-    /** Waits until everything sent is committed, and throws what stopped this producer, if anything did. */
+    /**
+     * Waits until everything sent is committed, and throws what stopped this producer, if anything did.
+     *
+     * @throws OverlapException once, for batches at taken offsets that have not been shown to be resends. Those of a
+     *     stream that is sent again from its start are shown to be when it reaches its end.
+     */
     void flush();
 
     Counters counters();

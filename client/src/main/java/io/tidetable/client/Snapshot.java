@@ -31,6 +31,9 @@ public interface Snapshot extends AutoCloseable {
     /** Where every stream stood. */
     List<Reply.StreamOffset> streams();
 
+    /** The same, with the checksums that resends are compared with. */
+    List<Reply.StreamChecksums> checksums();
+
     @Override
     void close();
 }

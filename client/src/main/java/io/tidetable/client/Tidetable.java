@@ -65,7 +65,8 @@ public interface Tidetable extends Operator {
 
     /**
      * Sends one batch that covers offsets {@code from} up to {@code to}, which may be more than it has events. The batch
-     * is copied before this returns. A gap, or a resend that differs, fails with {@link ConflictException}.
+     * is copied before this returns. A gap, or a resend that differs, fails with {@link ConflictException},
+     * and one that cannot be compared with {@link OverlapException}.
      */
     CompletableFuture<Reply.Committed> send(String stream, long from, long to, EventBatch batch);
 

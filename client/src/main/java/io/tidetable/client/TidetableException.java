@@ -1,8 +1,8 @@
 package io.tidetable.client;
 
-/** A call failed: either it was refused, or its outcome is unknown. */
+/** A call failed: it was refused, its outcome is unknown, or some of its events came too late for their offsets. */
 public abstract sealed class TidetableException extends RuntimeException
-        permits RefusedException, OutcomeUnknownException {
+        permits RefusedException, OutcomeUnknownException, OverlapException {
     TidetableException(String message) {
         super(message, null);
     }

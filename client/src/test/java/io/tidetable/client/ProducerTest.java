@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -148,6 +149,60 @@ class ProducerTest {
         cluster.next().hangUp();
         cluster.next().reply(id -> new Reply.Conflict(id, 3, false, "gap"));
         assertThatThrownBy(() -> await(lost)).isInstanceOf(OutcomeUnknownException.class);
+    }
+
+    @Test
+    void batchesThatCannotBeComparedFailAndAreReportedOnceWithoutStoppingTheProducer() throws Exception {
+        Producer producer = cluster.connect().producer(options);
+        var epoch = send(producer);
+        uncompared(cluster.next(), 9, List.of());
+        assertThatThrownBy(() -> await(epoch)).isInstanceOf(OverlapException.class);
+        assertThatThrownBy(producer::flush).hasMessageContainingAll("offsets 0 to 2", "no longer be compared");
+
+        var next = send(producer);
+        commit(cluster.next(), new Reply.Mark(11, 2, 9));
+        producer.flush();
+        assertThat(await(next)).isEqualTo(11);
+    }
+
+    @Test
+    void aStreamThatIsSentAgainFromItsStartIsComparedAsAWhole() throws Exception {
+        for (boolean same : List.of(true, false)) {
+            Producer producer = cluster.connect().producer(options);
+            CRC32C whole = new CRC32C();
+            for (int i = 0; i < 2; i++) whole.update(batch(producer.newBatch()).toBytes());
+            whole.update(
+                    batch(producer.newBatch()).toBytes(),
+                    0,
+                    batch(producer.newBatch()).sizeBytes() / 2);
+            var proof = List.of(new Reply.Checksum(0, 5, whole.getValue() ^ (same ? 0 : 1)));
+            var epochs = List.of(send(producer), send(producer), send(producer));
+            uncompared(cluster.next(), 5, proof);
+            uncompared(cluster.next(), 5, proof);
+            commit(cluster.next(), new Reply.Mark(12, 5, 6));
+
+            if (same) producer.flush();
+            else assertThatThrownBy(producer::flush).hasMessageContainingAll("offsets 0 to 4", "differ");
+            assertThatThrownBy(() -> await(epochs.get(0))).isInstanceOf(OverlapException.class);
+        }
+    }
+
+    @Test
+    void aRetryAfterALostAnswerSucceedsThoughItCannotBeCompared() throws Exception {
+        Producer producer = cluster.connect().producer(options);
+        var epoch = send(producer);
+        cluster.next().hangUp();
+        uncompared(cluster.next(), 2, List.of());
+        producer.flush();
+        assertThat(await(epoch)).isEqualTo(11);
+    }
+
+    private static void uncompared(FakeCluster.Got got, long nextOffset, List<Reply.Checksum> whole) {
+        got.reply(id -> new Reply.Uncompared(
+                new Reply.Committed(id, 11, nextOffset, List.of()),
+                got.produce().from(),
+                got.produce().to(),
+                whole));
     }
 
     private static CompletableFuture<Long> send(Producer producer) {

@@ -5,6 +5,7 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
@@ -110,7 +111,52 @@ class StreamsTest extends Script {
         assertDiffers(send(1, "s", 0, "X"));
         assertDiffers(send(1, "s", 0, "abcdX"));
         assertDiffers(send(1, "s", 95, "abcdX"));
-        assertThat(send(1, "s", 0, "ab")).isInstanceOf(Reply.Committed.class);
+        assertUncompared(send(1, "s", 0, "ab"), 1, 2);
+        assertThat(send(1, "s", 0, "abcde".repeat(20))).isInstanceOf(Reply.Committed.class);
+        assertDiffers(send(1, "s", 0, "abcde".repeat(2) + "abXde" + "abcde".repeat(17)));
+    }
+
+    @Test
+    void theLatestEventsAndBatchesAreStillComparedAloneAfterAPowerCut() {
+        send(0, "s", 0, "abcde");
+        for (int from = 0; from < 30; from += 10) ask(world.servers.getFirst(), batch("t", from, "abcdefghij"));
+        within(5, () -> state.stream(id("t")).next() == 30);
+        restartAll();
+
+        assertDiffers(send(1, "s", 2, "X"));
+        assertThat(send(1, "s", 2, "cd")).isInstanceOf(Reply.Committed.class);
+        assertDiffers(send(1, "t", 10, "abcdefghiX"));
+        assertThat(send(1, "t", 10, "abcdefghij")).isInstanceOf(Reply.Committed.class);
+    }
+
+    @Test
+    void whatCannotBeComparedIsNeverAnsweredAsCommitted() {
+        send(0, "s", 0, "a".repeat(20));
+        send(0, "s", 20, "bc");
+        restartAll();
+
+        assertUncompared(send(1, "s", 2, "X"), 2, 3);
+        assertUncompared(send(1, "s", 18, "aabcd"), 18, 20);
+        assertThat(state.stream(id("s")).next()).isEqualTo(23);
+        Request.Produce one = batch("s", 0, "X");
+        assertUncompared(answer(leader(), new Request.Produce(0, 0, one.source(), "s", 5, 9, 1, one.events())), 5, 9);
+    }
+
+    @Test
+    void aRestoredStreamIsComparedAsTheBackedUpOneWas() {
+        for (int from = 0; from < 100; from += 20) send(0, "s", from, "abcde".repeat(4));
+        Reply.StreamChecksums backup = state.stream(id("s")).checksumsAt(state.committed());
+        var copy = new Reply.StreamChecksums(new Reply.StreamOffset(id("t").source(), "t", 100), backup.checksums());
+        assertThat(answer(leader(), new Request.RestoreStream(0, 0, copy))).isInstanceOf(Reply.Committed.class);
+        send(0, "t", 100, "f");
+        send(0, "s", 100, "f");
+
+        assertDiffers(send(1, "t", 0, "X"));
+        assertDiffers(send(1, "t", 40, "X".repeat(20)));
+        assertThat(send(1, "t", 40, "abcde".repeat(4))).isInstanceOf(Reply.Committed.class);
+        assertThat(state.stream(id("t")).whole())
+                .matches(Span::checked)
+                .isEqualTo(state.stream(id("s")).whole());
     }
 
     @Test
@@ -128,6 +174,14 @@ class StreamsTest extends Script {
             assertThat(((Reply.Refused) send(3, stream, 0, "ab")).message()).contains("closed for good");
         assertThat(((Reply.Committed) send(3, "new-1", 2, "c")).nextOffset()).isEqualTo(3);
         assertThat(answer(world.servers.get(2), closure)).isInstanceOf(Reply.Committed.class);
+    }
+
+    private static void assertUncompared(Reply reply, long from, long to) {
+        assertThat(reply)
+                .isInstanceOfSatisfying(
+                        Reply.Uncompared.class,
+                        overlap -> assertThat(List.of(overlap.from(), overlap.to()))
+                                .containsExactly(from, to));
     }
 
     private static void assertDiffers(Reply reply) {

@@ -40,6 +40,25 @@ public sealed interface Reply {
      */
     record Committed(long id, long epoch, long nextOffset, List<Mark> marks) implements Reply {}
 
+    /**
+     * The stream covers the whole batch, but the offsets {@code from} up to {@code to} were taken earlier, by events that
+     * can no longer be compared with the batch's. Those of the batch were not applied now.
+     *
+     * @param whole the checksum of all of the stream, if it has one, with which a sender of all of it can compare
+     */
+    record Uncompared(Committed stream, long from, long to, List<Checksum> whole) implements Reply {
+        /** Earlier clients would take any other answer than {@link Committed} to a true resend for a failure. */
+        public static final int WIRE_VERSION = 3;
+
+        @Override
+        public long id() {
+            return stream.id();
+        }
+    }
+
+    /** The CRC32C of a stream's packed events from one offset up to another. */
+    record Checksum(long from, long to, long crc32c) {}
+
     /** That epoch took the stream from one offset up to another. */
     record Mark(long epoch, long from, long to) {}
 
@@ -52,6 +71,11 @@ public sealed interface Reply {
     record Streams(long id, List<StreamOffset> streams) implements Reply {}
 
     record StreamOffset(int source, String stream, long nextOffset) {}
+
+    record Checksums(long id, List<StreamChecksums> streams) implements Reply {}
+
+    /** Where a stream stands, with all that resends are compared with. */
+    record StreamChecksums(StreamOffset position, List<Checksum> checksums) {}
 
     record StatusReport(long id, Status status) implements Reply {}
 

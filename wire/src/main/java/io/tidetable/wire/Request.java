@@ -45,7 +45,8 @@ public sealed interface Request {
 
     /**
      * A {@link Packed} batch of {@code count} events that covers offsets {@code from} up to {@code to} of a stream. Any
-     * node takes it. Answered by {@link Reply.Committed} or {@link Reply.Conflict}. Batches may be pipelined to one node.
+     * node takes it. Answered by {@link Reply.Committed}, {@link Reply.Uncompared} or {@link Reply.Conflict}.
+     * Batches may be pipelined to one node.
      * A batch that covers no offsets asks for the stream's position. One that covers more offsets than it has events
      * cannot be trimmed, so an overlap is a conflict.
      *
@@ -100,7 +101,13 @@ public sealed interface Request {
     /** Answered by {@link Reply.Streams} with some streams' positions at the scan's epoch, or with none after the last. */
     record ScanStreams(long id, long scan, int first) implements Request {}
 
-    /** What earlier clients send instead. Its answer holds every stream, so it may not fit a frame. */
+    /** As {@link ScanStreams}, but answered by {@link Reply.Checksums}. */
+    record ScanChecksums(long id, long scan, int first) implements Request {}
+
+    /** Starts a stream where a backup has it. It needs the admin right, and is answered as an empty {@link Produce} is. */
+    record RestoreStream(long id, long cluster, Reply.StreamChecksums stream) implements Request {}
+
+    /** What earlier clients send instead of {@link ScanStreams}. Its answer holds every stream, so it may not fit a frame. */
     record ListStreams(long id, long scan) implements Request {}
 
     /** Answered by {@link Reply.UsageReport}, for the node that is asked. */

@@ -7,6 +7,7 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 
 /** Admin calls, which any node passes on to the controller. */
@@ -38,6 +39,19 @@ final class ClientAdmin implements Admin {
     @Override
     public void drain(String node, boolean draining) {
         change(id -> new Request.Drain(id, node, draining), dispatcher.options().timeout());
+    }
+
+    @Override
+    public CompletableFuture<Reply.Committed> restoreStream(Reply.StreamChecksums stream) {
+        Reply.StreamOffset at = stream.position();
+        var skip = new StreamBatch(at.source(), at.stream(), 0, at.nextOffset(), 0, new byte[0]);
+        return dispatcher.submit(new SendCall(dispatcher, skip) {
+            @Override
+            public Request request(long id) {
+                return new Request.RestoreStream(
+                        id, dispatcher.view().topology().cluster(), stream);
+            }
+        });
     }
 
     @Override

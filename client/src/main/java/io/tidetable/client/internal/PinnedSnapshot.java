@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -118,12 +119,21 @@ final class PinnedSnapshot implements Snapshot {
 
     @Override
     public List<Reply.StreamOffset> streams() {
-        List<Reply.StreamOffset> all = new ArrayList<>();
-        while (true) {
-            int first = all.size();
-            var page = ask(topology.owner(0), Reply.Streams.class, id -> new Request.ScanStreams(id, scan, first));
-            if (!all.addAll(Futures.await(page).streams())) return all;
-        }
+        return allPages(first -> Futures.await(
+                        ask(topology.owner(0), Reply.Streams.class, id -> new Request.ScanStreams(id, scan, first)))
+                .streams());
+    }
+
+    @Override
+    public List<Reply.StreamChecksums> checksums() {
+        return allPages(first -> Futures.await(
+                        ask(topology.owner(0), Reply.Checksums.class, id -> new Request.ScanChecksums(id, scan, first)))
+                .streams());
+    }
+
+    private static <T> List<T> allPages(IntFunction<List<T>> pageFrom) {
+        List<T> all = new ArrayList<>();
+        while (true) if (!all.addAll(pageFrom.apply(all.size()))) return all;
     }
 
     /** Waits a moment for the releases, which a client closed straight afterwards would not send. Leases end anyway. */

@@ -3,6 +3,7 @@ package io.tidetable.client.internal;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.HomeNode;
 import io.tidetable.client.OutcomeUnknownException;
+import io.tidetable.client.OverlapException;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.RefusedException;
@@ -32,6 +33,7 @@ final class Pipeline {
     private final ProducerOptions options;
     private final MarkReporter marks;
     private final Hedge hedge;
+    final Replayed replayed = new Replayed();
     private final ArrayDeque<Slot> sent = new ArrayDeque<>();
     private final ArrayDeque<Slot> unsent = new ArrayDeque<>();
     private int turn;
@@ -181,8 +183,17 @@ final class Pipeline {
                 && (committedOffset > options.firstOffset() || gapRetries++ < GAP_RETRIES);
     }
 
+    /** A failover must not fail a producer whose own lost try took the offsets, though nobody is left to confirm that. */
+    private void onUncompared(Slot slot, Reply.Uncompared reply) {
+        replayed.heard(reply.stream(), sentTo);
+        boolean ownRetry = slot.openTries > 1 && replayed.mayBeOwn(slot.batch);
+        if (slot.epoch == null && !ownRetry) slot.uncompared = reply;
+        onCommitted(slot, reply.stream());
+    }
+
     private void onCommitted(Slot slot, Reply.Committed reply) {
         slot.epoch = reply.epoch();
+        replayed.heard(reply, sentTo);
         try {
             marks.onCommitted(reply.marks(), slot.batch.to(), sentTo);
         } catch (RuntimeException e) {
@@ -201,7 +212,13 @@ final class Pipeline {
             oldest.current = null;
             windowBytes = Math.min(windowBytes + oldest.batch.events().length / 2, options.pendingBytes());
             committedOffset = oldest.batch.to();
-            oldest.committed.complete(oldest.epoch);
+            OverlapException overlap = replayed.covered(oldest.batch, oldest.uncompared);
+            if (overlap == null) oldest.committed.complete(oldest.epoch);
+            else oldest.committed.completeExceptionally(overlap);
+            if (overlap != null && overlap.differs()) {
+                if (failure == null) failure = overlap;
+                stop(RefusedException.invalid(String.valueOf(overlap.getMessage())));
+            }
         }
         pump();
     }
@@ -216,6 +233,8 @@ final class Pipeline {
 
         @Nullable
         Long epoch;
+
+        Reply.@Nullable Uncompared uncompared;
 
         long sentNanos;
         /** Tries that no node has refused. */
@@ -244,6 +263,7 @@ final class Pipeline {
         @Override
         public void onReply(Reply reply) {
             if (reply instanceof Reply.Committed committed) onCommitted(slot, committed);
+            else if (reply instanceof Reply.Uncompared uncompared) onUncompared(slot, uncompared);
             else if (reply instanceof Reply.Refused refused)
                 refuse(new RefusedException(refused.reason(), refused.message()));
             else if (reply instanceof Reply.Conflict conflict) refuse(new ConflictException(conflict));

@@ -2,12 +2,13 @@ package io.tidetable.client.internal;
 
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.OutcomeUnknownException;
+import io.tidetable.client.OverlapException;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one batch. A stream's batches go to one node while it is well, so that they can follow one another closely. */
-final class SendCall extends Call<Reply.Committed> {
+class SendCall extends Call<Reply.Committed> {
     private static final int EXPECTED_INTERVALS = 3;
 
     private final StreamBatch batch;
@@ -31,7 +32,11 @@ final class SendCall extends Call<Reply.Committed> {
 
     @Override
     void onAnswer(Reply reply) {
-        if (!(reply instanceof Reply.Conflict conflict)) succeed((Reply.Committed) reply);
+        if (reply instanceof Reply.Uncompared overlap) {
+            // A failover must not fail a call whose own lost try took the offsets.
+            if (doubtful()) succeed(overlap.stream());
+            else finish(new OverlapException(batch.stream(), overlap.from(), overlap.to(), overlap.stream(), false));
+        } else if (!(reply instanceof Reply.Conflict conflict)) succeed((Reply.Committed) reply);
         // Other events hold these offsets, so no try can take effect. A gap may yet close under an earlier try.
         else if (conflict.differs()) finish(new ConflictException(conflict));
         else fail(new ConflictException(conflict));

@@ -1,6 +1,7 @@
 package io.tidetable.client.internal;
 
 import io.tidetable.client.EventBatch;
+import io.tidetable.client.OverlapException;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.RefusedException;
@@ -88,8 +89,11 @@ final class StreamProducer implements Producer {
         try {
             dispatcher.await(() -> last);
         } catch (TidetableException e) {
-            throw Objects.requireNonNullElse(pipeline.failure(), e);
+            TidetableException failure = pipeline.failure();
+            if (failure != null || !(e instanceof OverlapException)) throw Objects.requireNonNullElse(failure, e);
         }
+        OverlapException unproved = pipeline.replayed.takeUnproved();
+        if (unproved != null) throw unproved;
     }
 
     @Override

@@ -44,7 +44,8 @@ record Manifest(
         long events = 0;
         int discarded = 0;
         for (Map.Entry<StreamId, List<Offer>> stream : offers.entrySet()) {
-            long next = state.stream(stream.getKey()).next();
+            Span whole = state.stream(stream.getKey()).whole();
+            long next = whole.to();
             List<Span> spans = new ArrayList<>();
             List<Offer> passedOver = new ArrayList<>(0);
             stream.getValue()
@@ -52,10 +53,11 @@ record Manifest(
             for (Offer offer : stream.getValue()) {
                 if (admitInput && offer.range.span().from() == next) {
                     attempts.add(new ToRunner.AttemptId(offer.reader.incarnation(), offer.range.attempt()));
-                    spans.addAll(offer.range.opening());
+                    spans.addAll(offer.range.parts());
                     spans.add(offer.range.span());
                     events += offer.range.events();
-                    next = offer.range.span().to();
+                    whole = whole.followedBy(offer.range.span(), offer.range.bytes());
+                    next = whole.to();
                 } else {
                     passedOver.add(offer);
                 }
@@ -64,7 +66,9 @@ record Manifest(
                 if (offer.range.span().from() < next) discarded++;
                 if (offer.range.span().to() > next) leftBehind.merge(offer.reader, offer.range.ageNanos(), Math::max);
             }
-            if (!spans.isEmpty()) consumed.add(new Decision.Consumed(stream.getKey(), spans));
+            if (spans.isEmpty()) continue;
+            if (whole.checked() && !whole.equals(spans.getLast())) spans.add(whole);
+            consumed.add(new Decision.Consumed(stream.getKey(), spans));
         }
         return new Manifest(attempts, consumed, events, leftBehind, discarded);
     }

@@ -4,6 +4,7 @@ import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
+import io.tidetable.core.state.StreamPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** One try of a read task at a range of a stream: it gathers batches, is routed, and is then offered to every epoch until one takes it. */
 final class Attempt {
     record Routed(List<byte[]> blocks, long checksum) {}
+
+    private static final int MOST_PARTED_BYTES = 64 << 10;
+    private static final int MOST_PARTED_ATTEMPTS = 16;
 
     final StreamId stream;
     final long from;
@@ -51,7 +55,7 @@ final class Attempt {
 
     /** Call when this attempt, and no other of the same offsets, has committed. */
     void won() {
-        sources.forEach(submission -> submission.checked(submission.to()));
+        sources.forEach(submission -> submission.overlap.won());
     }
 
     /** Its batches; none if offsets were skipped, since its checksum then cannot tell it from a rival. */
@@ -64,11 +68,27 @@ final class Attempt {
         return all;
     }
 
-    /** A producer that starts afresh under a used name is found by the first event, however small its batches. */
-    List<Span> opening() {
-        return from > 0 || events < 2 || events != to
-                ? List.of()
-                : List.of(events().getFirst().span(0, 1));
+    /**
+     * Checksums that let a resend of less than the range be compared after this node has gone. A producer that starts
+     * afresh under a used name is always found by the first event.
+     *
+     * @param siblings how many attempts the node offers. Many small parts would multiply the size of the commit.
+     */
+    List<Span> parts(int siblings) {
+        if (events == 0) return sources.getFirst().restored;
+        if (events < 2 || events != to - from) return List.of();
+        List<Span> parts = new ArrayList<>();
+        if (from == 0) parts.add(events().getFirst().span(0, 1));
+        if (bytes > MOST_PARTED_BYTES || siblings > MOST_PARTED_ATTEMPTS) return parts;
+        for (Events batch : events()) {
+            if (events <= StreamPosition.REMEMBERED) {
+                for (long offset = batch.from(); offset < batch.to(); offset++)
+                    parts.add(batch.span(offset, offset + 1));
+            } else if (batches.size() > 1 && batches.size() <= StreamPosition.REMEMBERED) {
+                parts.add(batch.span(batch.from(), batch.to()));
+            }
+        }
+        return parts.stream().distinct().toList();
     }
 
     /** On a worker, after the last batch was added. */

@@ -134,7 +134,7 @@ final class Backlog {
     }
 
     void compare(Submission submission, StreamPosition position) {
-        if (submission.inDoubt(committed)) submission.compare(position.spans());
+        if (submission.inDoubt(committed)) submission.overlap.compare(position.spans());
     }
 
     /** Has the members asked about each batch that the control state's checksums have left in doubt. */
@@ -164,7 +164,7 @@ final class Backlog {
         } else if (submission.differs()) {
             submission.conflict(committed, "differ from the events that were committed there");
         } else if (submission.to() <= committed) {
-            submission.reply(new Reply.Committed(submission.request().id(), epoch, committed, position.marks()));
+            submission.covered(epoch, position);
         } else if (submission.from() < committed && !submission.dense()) {
             submission.conflict(committed, "overlap what is committed and cannot be trimmed");
         } else if (submission.from() > taken && taken == committed && upToDate) {

@@ -81,11 +81,13 @@ public final class Intake {
         slowStart = new SlowStart(context);
     }
 
-    public void submit(Request.Produce request, Caller caller, long arrivalNanos) {
+    /** @param restored a backup's checksums of the offsets that an empty batch skips */
+    public void submit(Request.Produce request, List<Span> restored, Caller caller, long arrivalNanos) {
         StreamPosition position = state.stream(new StreamId(request.source(), request.stream()));
         Backlog stream = streams.get(position.stream());
         if (stream == null) stream = new Backlog(position, context.tuning().rangeBytes(), slowStart::windowBytes);
         var submission = new Submission(request, caller, arrivalNanos);
+        submission.restored = restored;
         Optional<Reply.Refused> refusal = refusal(request, position, stream);
         if (refusal.isPresent()) {
             if (refusal.get().reason() != Refusal.INVALID) noteLag(submission.queuedNanos());
@@ -264,9 +266,10 @@ public final class Intake {
                 ranges.add(new ToController.Range(
                         attempt.stream,
                         attempt.sent,
-                        attempt.opening(),
+                        attempt.parts(sealed.size()),
                         attempt.number,
                         attempt.events,
+                        attempt.bytes,
                         now - attempt.arrivalNanos));
             else oldest = Math.min(oldest, attempt.arrivalNanos);
             bytes += attempt.bytes;

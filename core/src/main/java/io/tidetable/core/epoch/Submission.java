@@ -2,12 +2,14 @@ package io.tidetable.core.epoch;
 
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.Span;
+import io.tidetable.core.state.StreamPosition;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** A producer's batch that has not been answered, and how far it is known to agree with what is committed (R1). */
 final class Submission {
@@ -15,10 +17,10 @@ final class Submission {
     private final Caller caller;
     private final long arrivalNanos;
 
-    /** Below this offset the cluster has nothing left to compare it with. */
-    private long checkedTo;
+    final Overlap overlap;
 
-    private boolean differs;
+    /** A backup's checksums of the offsets that it skips. */
+    List<Span> restored = List.of();
 
     /** Whether the members are being asked what they remember of its offsets. */
     boolean inquiring;
@@ -27,7 +29,7 @@ final class Submission {
         this.request = request;
         this.caller = caller;
         this.arrivalNanos = arrivalNanos;
-        checkedTo = dense() ? from() : to();
+        overlap = new Overlap(new Events(from(), to(), request.events()), dense());
     }
 
     Request.Produce request() {
@@ -64,32 +66,13 @@ final class Submission {
                 : Arrays.copyOfRange(events, Packed.skipRecords(events, 0, offset - from()), events.length);
     }
 
-    /** Compares it with those of the committed ranges that it covers whole. */
-    void compare(List<Span> committed) {
-        var events = new Events(from(), to(), request.events());
-        for (Span span : committed) {
-            boolean covered = span.from() >= from() && span.to() <= to();
-            if (differs || !covered || span.to() <= checkedTo || span.checksum() == Span.UNCHECKED) continue;
-            if (!events.span(span.from(), span.to()).equals(span)) differs = true;
-            else if (span.from() <= checkedTo) checkedTo = span.to();
-        }
-    }
-
-    void checked(long upTo) {
-        checkedTo = Math.max(checkedTo, upTo);
-    }
-
-    long checkedTo() {
-        return checkedTo;
-    }
-
     boolean differs() {
-        return differs;
+        return overlap.differs();
     }
 
     /** Whether a node may yet know that it differs below that offset. */
     boolean inDoubt(long committed) {
-        return !differs && checkedTo < Math.min(to(), committed);
+        return !differs() && overlap.checkedTo() < Math.min(to(), committed);
     }
 
     boolean deserted() {
@@ -100,9 +83,24 @@ final class Submission {
         caller.reply(reply);
     }
 
+    /** Its stream has passed its end. That is no proof that these were the events which took the offsets (P2). */
+    void covered(long epoch, StreamPosition position) {
+        var committed = new Reply.Committed(request.id(), epoch, position.next(), position.marks());
+        reply(overlap.uncompared()
+                .<Reply>map(span -> new Reply.Uncompared(
+                        committed,
+                        span.from(),
+                        span.to(),
+                        Stream.of(position.whole())
+                                .filter(Span::checked)
+                                .map(Span::toWire)
+                                .toList()))
+                .orElse(committed));
+    }
+
     void conflict(long nextOffset, String problem) {
         String message = "offsets %d to %d of stream '%s' %s; its next offset is %d"
                 .formatted(from(), to(), request.stream(), problem, nextOffset);
-        reply(new Reply.Conflict(request.id(), nextOffset, differs, message));
+        reply(new Reply.Conflict(request.id(), nextOffset, differs(), message));
     }
 }

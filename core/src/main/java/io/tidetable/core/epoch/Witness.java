@@ -48,7 +48,7 @@ final class Witness {
         submission.inquiring = true;
         var inquiry = new Inquiry(submission, Math.min(committed, submission.to()), new LinkedHashSet<>());
         var recall = new ToWitness.Recall(
-                nextTicket, state.version(), stream(submission), submission.checkedTo(), inquiry.upTo);
+                nextTicket, state.version(), stream(submission), submission.overlap.checkedTo(), inquiry.upTo);
         inquiries.put(nextTicket++, inquiry);
         for (Member member : state.members()) {
             inquiry.awaited.add(member.peer());
@@ -65,7 +65,7 @@ final class Witness {
             case ToWitness.Recalled(long ticket, List<Span> spans) -> {
                 Inquiry inquiry = inquiries.get(ticket);
                 if (inquiry == null) return;
-                inquiry.submission.compare(spans);
+                inquiry.submission.overlap.compare(spans);
                 inquiry.awaited.remove(from);
                 concludeIfDone(ticket, inquiry);
             }
@@ -94,7 +94,7 @@ final class Witness {
         if (!inquiry.awaited.isEmpty() && submission.inDoubt(inquiry.upTo)) return;
         inquiries.remove(ticket);
         submission.inquiring = false;
-        submission.checked(inquiry.upTo);
+        submission.overlap.exhausted(inquiry.upTo);
         concluded.accept(stream(submission));
     }
 

@@ -83,9 +83,10 @@ public sealed interface ToController extends Message {
     /**
      * One attempt of a read task.
      *
-     * @param opening the stream's first event alone, if the attempt has it and more
+     * @param parts checksums of some of its batches or events alone, in order
+     * @param bytes the size of its packed events
      */
-    record Range(StreamId stream, Span span, List<Span> opening, long attempt, int events, long ageNanos) {}
+    record Range(StreamId stream, Span span, List<Span> parts, long attempt, int events, long bytes, long ageNanos) {}
 
     /** The first round is done. It waits for no other owner, so its timing shows who is slow. */
     record Ran(long epoch) implements ToController {}

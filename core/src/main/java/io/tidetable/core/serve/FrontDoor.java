@@ -7,6 +7,7 @@ import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
+import io.tidetable.core.state.Span;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.MalformedException;
@@ -44,6 +45,7 @@ public final class FrontDoor {
             case Request.ReadCopy(Request.Read read) -> read.cluster();
             case Request.Update update -> update.cluster();
             case Request.Produce produce -> produce.cluster();
+            case Request.RestoreStream restore -> restore.cluster();
             default -> 0;
         };
         if (cluster != 0 && cluster != view.cluster()) {
@@ -76,7 +78,7 @@ public final class FrontDoor {
                 check(produce, view.catalog());
                 // P6 counts from now, however long the protocol thread takes to get to it.
                 long arrivalNanos = context.now();
-                yield () -> intake.submit(produce, caller, arrivalNanos);
+                yield () -> intake.submit(produce, List.of(), caller, arrivalNanos);
             }
             case Request.Scan scan -> {
                 require(
@@ -86,6 +88,8 @@ public final class FrontDoor {
                 require(scan.partition() >= 0 && scan.partition() < view.served().length, "unknown partition");
                 yield () -> scans.page(scan, caller);
             }
+            case Request.RestoreStream restore -> restoring(restore, view, caller);
+            case Request.ScanChecksums page -> () -> scans.scanChecksums(page, caller);
             case Request.Pin pin -> () -> scans.pin(pin, caller);
             case Request.ScanStreams page -> () -> scans.scanStreams(page, caller);
             case Request.ListStreams list -> () -> scans.listStreams(list, caller);
@@ -133,6 +137,18 @@ public final class FrontDoor {
         require(
                 Packed.skipRecords(batch.events(), 0, batch.count()) == batch.events().length,
                 "a batch has more events than it says");
+    }
+
+    /** A batch that covers offsets but holds no events moves its stream on. */
+    private Runnable restoring(Request.RestoreStream restore, View view, Caller caller) {
+        Reply.StreamOffset at = restore.stream().position();
+        var skip = new Request.Produce(restore.id(), 0, at.source(), at.stream(), 0, at.nextOffset(), 0, new byte[0]);
+        check(skip, view.catalog());
+        List<Span> spans = restore.stream().checksums().stream().map(Span::of).toList();
+        require(
+                spans.stream().allMatch(span -> span.from() >= 0 && span.from() < span.to() && span.to() <= skip.to()),
+                "a checksum lies outside its stream");
+        return () -> intake.submit(skip, spans, caller, context.now());
     }
 
     private static void require(boolean holds, String problem) {

@@ -5,6 +5,7 @@ import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.core.state.StreamPosition;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ public final class Scans {
     private static final int LONGEST_LEASE_MILLIS = 120_000;
     private static final int PIN_WAIT_MILLIS = 1000;
 
+    /** About what a busy stream's name and checksums take. */
+    private static final int CHECKSUMS_BYTES = 1024;
+
     private record CursorId(int table, int partition) {}
 
     private record Position(Rows.Cursor cursor, int page) {}
@@ -33,7 +38,7 @@ public final class Scans {
 
     private static final class Scan {
         final CommittedEpoch epoch;
-        final List<Reply.StreamOffset> streams;
+        final List<StreamPosition> streams;
         final Map<CursorId, Position> cursors = new HashMap<>();
         /** By partition, the rows that this node has served at that epoch. */
         final @Nullable Rows[] rows;
@@ -42,7 +47,7 @@ public final class Scans {
         long leaseNanos;
         long usedNanos;
 
-        Scan(CommittedEpoch epoch, List<Reply.StreamOffset> streams, View view) {
+        Scan(CommittedEpoch epoch, List<StreamPosition> streams, View view) {
             this.epoch = epoch;
             this.streams = streams;
             rows = new Rows[view.served().length];
@@ -85,9 +90,7 @@ public final class Scans {
             scan = new Scan(
                     epoch.get(),
                     context.state().streams().stream()
-                            .map(s -> new Reply.StreamOffset(
-                                    s.stream().source(), s.stream().name(), s.nextAt(request.epoch())))
-                            .filter(stream -> stream.nextOffset() > 0)
+                            .filter(stream -> stream.nextAt(request.epoch()) > 0)
                             .toList(),
                     reads.view());
             scans.put(request.scan(), scan);
@@ -100,19 +103,42 @@ public final class Scans {
     }
 
     void listStreams(Request.ListStreams request, Caller caller) {
-        caller.reply(streams(request.id(), request.scan(), 0, Integer.MAX_VALUE));
+        caller.reply(streams(
+                request.id(), request.scan(), 0, Integer.MAX_VALUE, StreamPosition::offsetAt, Reply.Streams::new));
     }
 
     void scanStreams(Request.ScanStreams request, Caller caller) {
         int most = Math.ceilDiv(context.tuning().chunkBytes(), Limits.STREAM_NAME_BYTES);
-        caller.reply(streams(request.id(), request.scan(), request.first(), most));
+        caller.reply(streams(
+                request.id(), request.scan(), request.first(), most, StreamPosition::offsetAt, Reply.Streams::new));
     }
 
-    private Reply streams(long id, long scanId, int first, int most) {
+    void scanChecksums(Request.ScanChecksums request, Caller caller) {
+        int most = Math.ceilDiv(context.tuning().chunkBytes(), CHECKSUMS_BYTES);
+        caller.reply(streams(
+                request.id(),
+                request.scan(),
+                request.first(),
+                most,
+                StreamPosition::checksumsAt,
+                Reply.Checksums::new));
+    }
+
+    private <T> Reply streams(
+            long id,
+            long scanId,
+            int first,
+            int most,
+            BiFunction<StreamPosition, Long, T> atEpoch,
+            BiFunction<Long, List<T>, Reply> page) {
         Scan scan = scans.get(scanId);
         if (scan == null) return ended(id);
         int from = Math.clamp(first, 0, scan.streams.size());
-        return new Reply.Streams(id, scan.streams.subList(from, from + Math.min(most, scan.streams.size() - from)));
+        return page.apply(
+                id,
+                scan.streams.subList(from, from + Math.min(most, scan.streams.size() - from)).stream()
+                        .map(stream -> atEpoch.apply(stream, scan.epoch.epoch()))
+                        .toList());
     }
 
     void page(Request.Scan request, Caller caller) {

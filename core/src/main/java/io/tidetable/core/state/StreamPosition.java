@@ -9,10 +9,17 @@ import java.util.List;
  * How far a stream is committed.
  *
  * @param marks its latest commits, so that a producer that lost its acknowledgements still learns their epochs
- * @param spans its first event, and its first and latest ranges, against which resends are checked
+ * @param spans what resends are compared with, oldest first: its first event, its first batch or range, all of it up to
+ *     each of its latest commits, its latest ranges, and the latest parts of ranges, each before its range
  */
 public record StreamPosition(StreamId stream, long next, List<Reply.Mark> marks, List<Span> spans) {
-    private static final int REMEMBERED = 16;
+    /** How many marks and ranges are kept, and how many parts. */
+    public static final int REMEMBERED = 16;
+
+    private static final int FIRST_SPANS = 2;
+
+    /** More than one, since a backup's epoch may be a few commits old when it is pinned. */
+    private static final int WHOLE_SPANS = 4;
 
     static StreamPosition start(StreamId stream) {
         return new StreamPosition(stream, 0, List.of(), List.of());
@@ -25,20 +32,49 @@ public record StreamPosition(StreamId stream, long next, List<Reply.Mark> marks,
         List<Span> newSpans = new ArrayList<>(spans);
         newSpans.addAll(admitted);
         // A node knows that its attempt has won by finding its range, so none of this epoch's is left out.
-        return new StreamPosition(stream, end, newMarks, newSpans).keeping(Math.max(REMEMBERED, admitted.size()));
+        return new StreamPosition(stream, end, newMarks, newSpans).keeping(REMEMBERED, REMEMBERED, admitted.size());
     }
 
     public boolean closed() {
         return next == Request.Produce.CLOSED;
     }
 
-    StreamPosition keeping(int latest) {
-        List<Span> kept = new ArrayList<>(spans);
-        int first = kept.size() > 1 && kept.get(1).from() == 0 ? 2 : 1;
-        if (kept.size() > latest + first)
-            kept.subList(first, kept.size() - latest).clear();
-        return new StreamPosition(
-                stream, next, List.copyOf(marks.subList(Math.max(0, marks.size() - latest), marks.size())), kept);
+    /** The checksum of all its events. It is unchecked if offsets were skipped, or an earlier release began the stream. */
+    public Span whole() {
+        if (next == 0) return new Span(0, 0, 0);
+        for (Span span : spans.reversed()) if (span.from() == 0 && span.to() == next && span.checked()) return span;
+        return new Span(0, next, Span.UNCHECKED);
+    }
+
+    /** What is kept of a stream that has long been idle. */
+    StreamPosition idle() {
+        return keeping(1, 0, 0);
+    }
+
+    /** @param newest how many of the last spans stay, whatever they are */
+    private StreamPosition keeping(int ranges, int parts, int newest) {
+        int laterFromStart =
+                (int) spans.stream().filter(span -> span.from() == 0).count() - FIRST_SPANS;
+        int wholesSeen = 0;
+        int rangesSeen = 0;
+        int partsSeen = 0;
+        long rangeFrom = next;
+        List<Span> kept = new ArrayList<>();
+        for (Span span : spans.reversed()) {
+            boolean wanted;
+            if (span.from() == 0) {
+                wanted = wholesSeen < Math.min(ranges, WHOLE_SPANS) || wholesSeen >= laterFromStart;
+                wholesSeen++;
+            } else if (span.to() > rangeFrom) {
+                wanted = partsSeen++ < parts;
+            } else {
+                wanted = rangesSeen++ < ranges;
+                rangeFrom = span.from();
+            }
+            if (wanted || kept.size() < newest) kept.add(span);
+        }
+        List<Reply.Mark> latest = marks.subList(Math.max(0, marks.size() - ranges), marks.size());
+        return new StreamPosition(stream, next, List.copyOf(latest), List.copyOf(kept.reversed()));
     }
 
     /** The stream's offset as of a recent epoch. A closure counts at once, since the streams that it ended are gone. */
@@ -49,5 +85,19 @@ public record StreamPosition(StreamId stream, long next, List<Reply.Mark> marks,
                 .findFirst()
                 .map(Reply.Mark::from)
                 .orElse(next);
+    }
+
+    public Reply.StreamOffset offsetAt(long epoch) {
+        return new Reply.StreamOffset(stream.source(), stream.name(), nextAt(epoch));
+    }
+
+    public Reply.StreamChecksums checksumsAt(long epoch) {
+        Reply.StreamOffset offset = offsetAt(epoch);
+        return new Reply.StreamChecksums(
+                offset,
+                spans.stream()
+                        .filter(span -> span.checked() && span.to() <= offset.nextOffset())
+                        .map(Span::toWire)
+                        .toList());
     }
 }

@@ -67,7 +67,7 @@ final class Streams {
                     .filter(position -> !underClosure(position.stream()))
                     .toList());
         if (epoch % IDLE_EPOCHS == 0)
-            positions.replaceAll(s -> s.marks().getLast().epoch() < epoch - IDLE_EPOCHS ? s.keeping(1) : s);
+            positions.replaceAll(s -> s.marks().getLast().epoch() < epoch - IDLE_EPOCHS ? s.idle() : s);
     }
 
     void restore(List<StreamPosition> all) {

@@ -19,7 +19,13 @@ class ManifestTest {
 
     private static ToController.Range range(String stream, long from, long to, long attempt) {
         return new ToController.Range(
-                new StreamId(0, stream), new Span(from, to, 0), List.of(), attempt, (int) (to - from), 1000 + attempt);
+                new StreamId(0, stream),
+                new Span(from, to, 0),
+                List.of(),
+                attempt,
+                (int) (to - from),
+                0,
+                1000 + attempt);
     }
 
     private static Manifest manifest(List<ToController.Range> fromA, List<ToController.Range> fromB) {

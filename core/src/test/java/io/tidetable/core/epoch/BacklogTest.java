@@ -26,7 +26,7 @@ class BacklogTest {
         var position = new StreamPosition(new StreamId(0, "s"), 31, List.of(), List.of());
         Backlog backlog = new Backlog(position, 1 << 20, () -> Long.MAX_VALUE);
         Submission resend = batch(30, 36, 600);
-        resend.checked(31);
+        resend.overlap.exhausted(31);
         backlog.add(batch(31, 34, 100));
         backlog.add(resend);
 

@@ -21,12 +21,13 @@ public enum Right {
                     Request.Pin _,
                     Request.Scan _,
                     Request.ScanStreams _,
+                    Request.ScanChecksums _,
                     Request.ListStreams _,
                     Request.GetUsage _,
                     Request.GetStatus _ -> Optional.of(READ);
             case Request.Update _ -> Optional.of(UPDATE);
             case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
-            case Request.Admin _ -> Optional.of(ADMIN);
+            case Request.Admin _, Request.RestoreStream _ -> Optional.of(ADMIN);
         };
     }
 

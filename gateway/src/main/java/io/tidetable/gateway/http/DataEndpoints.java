@@ -1,6 +1,8 @@
 package io.tidetable.gateway.http;
 
 import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
+import io.tidetable.client.OverlapException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Session;
@@ -14,6 +16,7 @@ import io.tidetable.gateway.serve.HeavyWork;
 import io.tidetable.wire.Limits;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Reads, updates and events. */
 record DataEndpoints(HeavyWork work, PostedBatches posted) {
@@ -69,13 +72,28 @@ record DataEndpoints(HeavyWork work, PostedBatches posted) {
                                 events.offset(),
                                 events.offset() + batch.count(),
                                 request.arrivalNanos())))
-                .thenApply(committed -> {
-                    session.advanceTo(committed.epoch());
-                    return Response.json(200, out -> {
-                        out.name("epoch").number(committed.epoch());
-                        out.name("next_offset").number(committed.nextOffset());
-                    });
-                });
+                .thenApply(committed -> covered(session, 200, committed.epoch(), committed.nextOffset(), _ -> {}))
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof OverlapException overlap
+                        ? CompletableFuture.completedFuture(uncompared(session, overlap))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** "Already Reported": no failure for a true resend, and not the 200 that says that these events were applied. */
+    private static Response uncompared(Session session, OverlapException overlap) {
+        return covered(session, 208, overlap.epoch(), overlap.nextOffset(), out -> {
+            out.name("uncompared_from").number(overlap.from());
+            out.name("uncompared_to").number(overlap.to());
+            out.name("message").string(String.valueOf(overlap.getMessage()));
+        });
+    }
+
+    private static Response covered(Session session, int status, long epoch, long nextOffset, Consumer<JsonText> more) {
+        session.advanceTo(epoch);
+        return Response.json(status, out -> {
+            out.name("epoch").number(epoch);
+            out.name("next_offset").number(nextOffset);
+            more.accept(out);
+        });
     }
 
     private static JsonText atEpoch(JsonText out, long epoch, boolean stale) {

@@ -155,6 +155,19 @@ class HttpCallsTest {
     }
 
     @Test
+    void anOverlapThatCannotBeComparedHasAnAnswerOfItsOwn() {
+        gateway.node.interceptor = request -> request instanceof Request.Produce
+                ? new Reply.Uncompared(new Reply.Committed(request.id(), 1, 9, List.of()), 2, 3, List.of())
+                : null;
+        var overlap = gateway.post("/v1/sources/events/events?stream=s&offset=2", "{}");
+
+        assertThat(overlap.status()).isEqualTo(208);
+        assertThat(List.of("uncompared_from", "uncompared_to", "next_offset"))
+                .map(name -> overlap.json().get(name).asLong())
+                .containsExactly(2L, 3L, 9L);
+    }
+
+    @Test
     void aRefusalAfterATryThatMayHaveArrivedIsUnknown() {
         AtomicInteger tries = new AtomicInteger();
         gateway.node.interceptor = request -> !(request instanceof Request.Update)

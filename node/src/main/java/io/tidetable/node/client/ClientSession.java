@@ -42,6 +42,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private final Map<Long, Open> open = new HashMap<>();
     private volatile @Nullable Account account;
     private boolean turnedAway;
+    private int wireVersion;
     private int inFlight;
     /** The request that is being handled on this thread, until it is answered. */
     private @Nullable Request current;
@@ -87,6 +88,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     public void request(Request request) {
         if (turnedAway) return;
         Account caller = account;
+        if (caller == null && request instanceof Request.Hello hello) wireVersion = hello.wireVersion();
         if (caller == null) greet(request);
         else if (request instanceof Request.Hello) refuse(request.id(), Refusal.INVALID, "hello was said already");
         else if (isAllowed(caller, request)) take(request);
@@ -205,6 +207,9 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     private void write(Reply reply) {
         port.meters().count(reply);
-        replies.add(reply);
+        replies.add(
+                reply instanceof Reply.Uncompared uncompared && wireVersion < Reply.Uncompared.WIRE_VERSION
+                        ? uncompared.stream()
+                        : reply);
     }
 }

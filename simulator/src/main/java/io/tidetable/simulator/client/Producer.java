@@ -89,14 +89,17 @@ final class Producer {
                 check);
     }
 
-    /** Another event at an offset that is committed. Whatever the answer, the model expects no trace of it. */
+    /** Another event at an offset that is committed. The model expects no trace of it. */
     private void forge() {
         int at = dice.between(Math.max(0, committed - 3), committed - 1);
         byte[] event = Ledger.event("forged", events.get(at).key, events.get(at).target, 7);
         connections.call(
                 clients.anyServer(),
                 id -> new Request.Produce(id, connections.cluster(), source(), stream, at, at + 1, 1, event),
-                _ -> {});
+                answer -> {
+                    if (answer.reply() instanceof Reply.Committed)
+                        throw new Violation("P2Once", "another event at " + at + " of " + stream + " was 'committed'");
+                });
     }
 
     private void send(Server to, int from, int end, int attempt) {
@@ -113,7 +116,8 @@ final class Producer {
                 to,
                 id -> new Request.Produce(id, connections.cluster(), source(), stream, from, end, batch.size(), bytes),
                 answer -> {
-                    if (answer.reply() instanceof Reply.Committed done)
+                    Reply reply = answer.reply() instanceof Reply.Uncompared resend ? resend.stream() : answer.reply();
+                    if (reply instanceof Reply.Committed done)
                         acknowledge(done, end, mayWait ? clients.world.now() : answer.arrivedAt());
                     else if (attempt == rewinds && end > committed) rewind(answer.reply(), batch);
                 });
