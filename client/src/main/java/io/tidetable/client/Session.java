@@ -61,6 +61,12 @@ public interface Session {
     Session withOverlay();
 
     /**
+     * The same session, whose reads through this object also show every update that the account has had acknowledged, in
+     * any process and with no token. Only a read of a row with such an update waits. Hot rows are read at their owners.
+     */
+    Session seeingUpdatesOf(String account);
+
+    /**
      * The same session, whose calls through this object use another client of the same cluster. A server with a client on
      * each of its threads can so share one session between them.
      */

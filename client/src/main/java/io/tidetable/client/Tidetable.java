@@ -39,6 +39,9 @@ public interface Tidetable extends Operator {
         return session;
     }
 
+    /** Makes up a key for {@link Update#withKey(String)} that is never applied twice, however late it is sent again. */
+    CompletableFuture<DatedKey> newKey();
+
     /** The newest map that this client has seen, with the catalog. */
     Reply.ClusterMap map();
 

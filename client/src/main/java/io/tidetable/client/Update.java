@@ -29,12 +29,15 @@ public final class Update {
     private final boolean delete;
     private final List<Edit> edits;
     private final @Nullable Identity identity;
+    private final @Nullable DatedKey dated;
 
-    private Update(RowKey row, boolean delete, List<Edit> edits, @Nullable Identity identity) {
+    private Update(
+            RowKey row, boolean delete, List<Edit> edits, @Nullable Identity identity, @Nullable DatedKey dated) {
         this.row = row;
         this.delete = delete;
         this.edits = edits;
         this.identity = identity;
+        this.dated = dated;
     }
 
     public static Update of(String table, String key) {
@@ -42,7 +45,7 @@ public final class Update {
     }
 
     public static Update of(RowKey row) {
-        return new Update(row, false, List.of(), null);
+        return new Update(row, false, List.of(), null, null);
     }
 
     /** @param value any of the types of {@link Row#values} */
@@ -64,10 +67,13 @@ public final class Update {
     }
 
     public Update delete() {
-        return new Update(row, true, edits, identity);
+        return new Update(row, true, edits, identity, dated);
     }
 
-    /** Sendings to this row with this key are one update, for {@link Limits#CALLER_KEY_EPOCHS} epochs. */
+    /**
+     * Sendings of one account to this row with this key are one update, for {@link Saved#keyLifetime}. After that a key of
+     * your own makes a new update, and one from {@link Tidetable#newKey} is refused.
+     */
     public Update withKey(String idempotencyKey) {
         return withKey(PackedWriter.utf8("an idempotency key", idempotencyKey));
     }
@@ -80,13 +86,24 @@ public final class Update {
                 .putByteArray(row.key())
                 .putByteArray(idempotencyKey)
                 .get();
-        return withIdentity(new Identity(
-                hash.getMostSignificantBits(), hash.getLeastSignificantBits(), Request.Update.CALLER_KEY, false));
+        DatedKey madeUp = DatedKey.parse(idempotencyKey).orElse(null);
+        long born = madeUp == null ? Request.Update.CALLER_KEY : Request.Update.datedKey(madeUp.birth());
+        return new Update(
+                row,
+                delete,
+                edits,
+                new Identity(hash.getMostSignificantBits(), hash.getLeastSignificantBits(), born, false),
+                madeUp);
     }
 
     /** For sending again an update whose identity was stored. */
     public Update withIdentity(Identity same) {
-        return new Update(row, delete, edits, same);
+        return new Update(row, delete, edits, same, dated);
+    }
+
+    /** False if its key was made up for another cluster, whose epochs mean nothing in this one. */
+    public boolean suits(long cluster) {
+        return dated == null || dated.cluster() == cluster;
     }
 
     public RowKey row() {
@@ -120,6 +137,6 @@ public final class Update {
         List<Edit> more = new ArrayList<>(edits.size() + 1);
         more.addAll(edits);
         more.add(edit);
-        return new Update(row, delete, more, identity);
+        return new Update(row, delete, more, identity, dated);
     }
 }

@@ -26,6 +26,7 @@ import io.tidetable.core.message.ToWitness;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.serve.FrontDoor;
 import io.tidetable.core.serve.Loans;
+import io.tidetable.core.serve.OwnReads;
 import io.tidetable.core.serve.Reads;
 import io.tidetable.core.serve.Scans;
 import io.tidetable.core.state.ClusterState;
@@ -81,7 +82,7 @@ final class Roles {
         reads = new Reads(context, lease, replicas);
         scans = new Scans(context, reads);
         loans = new Loans(context, reads);
-        frontDoor = new FrontDoor(context, reads, loans, scans, updates, intake);
+        frontDoor = new FrontDoor(context, reads, new OwnReads(context, reads, logs), loans, scans, updates, intake);
 
         context.every(HEARTBEAT, this::beat);
     }

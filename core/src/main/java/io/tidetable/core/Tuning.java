@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param epochBytes input that one node offers to one epoch
  * @param backlogBytes uncommitted input that one node holds before it pushes back
  * @param pendingUpdateBytes uncommitted updates that one node holds before it refuses more
+ * @param keyLifetime for how long an update's key that a caller chose is remembered
  * @param readableEpochs committed epochs that stay readable
  * @param replayDebt processor time to replay one node, above which it checkpoints
  * @param checkpointAge the age of a partition's lineage, above which it is checkpointed
@@ -31,6 +32,7 @@ public record Tuning(
         long epochBytes,
         long backlogBytes,
         long pendingUpdateBytes,
+        Duration keyLifetime,
         int readableEpochs,
         Duration replayDebt,
         Duration checkpointAge,
@@ -48,6 +50,7 @@ public record Tuning(
             48L << 20,
             128L << 20,
             64L << 20,
+            Duration.ofSeconds(700),
             2,
             Duration.ofSeconds(4),
             Duration.ofMinutes(10),

@@ -112,7 +112,9 @@ public final class FakeNode implements AutoCloseable {
             in.readInt();
             String account = "";
             while (true) {
-                Request request = Request.CODEC.decode(in.readNBytes(in.readInt()));
+                Request sent = Request.CODEC.decode(in.readNBytes(in.readInt()));
+                // No update is ever pending here, so this is a plain read.
+                Request request = sent instanceof Request.ReadOwn own ? own.read() : sent;
                 if (request instanceof Request.Hello hello) account = hello.account();
                 received.add(new Received(account, request));
                 var _ = threads.submit(() -> {
@@ -137,6 +139,7 @@ public final class FakeNode implements AutoCloseable {
                 new Reply.ClusterMap(
                         id, CLUSTER, 1, epoch, 500, List.of(new Reply.Endpoint("n0", address())), List.of(0), CATALOG);
             case Request.ReadCopy copy -> answer(copy.read());
+
             case Request.Read read -> {
                 ByteArrayOutputStream packed = new ByteArrayOutputStream();
                 byte[][] row = rows.get(new RowKey("viewers", read.key()));
@@ -161,7 +164,7 @@ public final class FakeNode implements AutoCloseable {
             return Map.entry(request.body(), ++epoch);
         });
         return Arrays.equals(first.getKey(), request.body())
-                ? new Reply.Saved(request.id(), first.getValue(), first.getValue())
+                ? new Reply.SavedFor(request.id(), first.getValue(), first.getValue(), 1400)
                 : new Reply.Refused(request.id(), Refusal.ID_REUSED, "that id was used with another body");
     }
 

@@ -156,7 +156,7 @@ final class Incarnation implements AutoCloseable {
     }
 
     /** As {@link HomeNode.Reads}, on any thread. */
-    Reply.@Nullable Row readAtOnce(Request.Read read) {
+    Reply.@Nullable Row readAtOnce(Request.RowRead read) {
         long stamp = rowsInUse.tryReadLock();
         if (stamp == 0) return null;
         try {

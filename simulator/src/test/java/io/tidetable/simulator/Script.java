@@ -181,6 +181,7 @@ abstract class Script {
                 1 << 20,
                 1 << 20,
                 1 << 20,
+                Tuning.DEFAULTS.keyLifetime(),
                 readableEpochs,
                 Duration.ofSeconds(4),
                 Duration.ofSeconds(3),

@@ -16,6 +16,12 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     /** A stage that no source of the job feeds alone has a source of this prefix, which takes its dead letters again. */
     public static final String RETRY_PREFIX = "retry:";
 
+    /** The position of a stream with this prefix says where the nodes go on reading a Kafka partition. */
+    public static final String KAFKA_STREAM_PREFIX = "kafka:";
+
+    /** Dead letters are sent again in streams of this name, followed by a dash and their stage. */
+    public static final String RESEND_STREAM = "dead-letters";
+
     /**
      * @param size the most bytes of a string or bytes field, or the length of a float vector
      * @param least the lowest value that an event may give an integer

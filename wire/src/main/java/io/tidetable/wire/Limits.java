@@ -3,7 +3,7 @@ package io.tidetable.wire;
 /** The stated limits that clients and nodes share. */
 public final class Limits {
     public static final int WIRE_VERSION = 3;
-    /** Versions since this one have only added requests, so nodes serve their clients too. */
+    /** Versions since this one have only added messages, so nodes serve their clients too. */
     public static final int OLDEST_WIRE_VERSION = 1;
 
     public static final int KEY_BYTES = 1024;
@@ -17,8 +17,8 @@ public final class Limits {
     /** For how many epochs after its birth a client-made request id is remembered. */
     public static final int REQUEST_ID_EPOCHS = 120;
 
-    /** For how many epochs after its stamp a caller's own request key is remembered. */
-    public static final int CALLER_KEY_EPOCHS = 1400;
+    /** For how many epochs after its birth a dated key is remembered. It is fixed, since every node must agree on it. */
+    public static final int DATED_KEY_EPOCHS = 1400;
 
     private Limits() {}
 }

@@ -19,5 +19,7 @@ public enum Refusal {
     /** A queue or memory is full: try again later. */
     BUSY,
     /** That epoch is not readable here: start again at a newer one. */
-    EPOCH_GONE
+    EPOCH_GONE,
+    /** The key was made up so long ago that nobody knows whether its update was applied. It is never applied again. */
+    KEY_EXPIRED
 }

@@ -33,6 +33,15 @@ public sealed interface Reply {
     record Saved(long id, long stamp, long position) implements Reply {}
 
     /**
+     * As {@link Saved}, for a client that knows this record.
+     *
+     * @param epochs for how long after the stamp a repeat of the update is recognised
+     */
+    record SavedFor(long id, long stamp, long position, long epochs) implements Reply {
+        public static final int WIRE_VERSION = 3;
+    }
+
+    /**
      * The whole batch is committed.
      *
      * @param epoch a committed epoch that holds it

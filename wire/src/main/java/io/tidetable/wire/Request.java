@@ -17,30 +17,53 @@ public sealed interface Request {
     /** Answered by {@link Reply.ClusterMap}. */
     record GetMap(long id) implements Request {}
 
+    /** The kinds of read of one row. */
+    sealed interface RowRead extends Request {
+        Read read();
+
+        @Override
+        default long id() {
+            return read().id();
+        }
+    }
+
     /**
      * Answered by {@link Reply.Row}. The node waits up to {@code waitMillis} to reach {@code epoch}, and then reads its
      * newest epoch, or just that one if {@code exact}. A cluster id of another cluster is refused.
      */
     record Read(long id, long cluster, int table, byte[] key, long epoch, boolean exact, int waitMillis)
-            implements Request {}
-
-    /** A read of a hot row that any node answers, from a copy that it borrows from the owner once an epoch. */
-    record ReadCopy(Read read) implements Request {
+            implements RowRead {
         @Override
-        public long id() {
-            return read.id();
+        public Read read() {
+            return this;
         }
     }
+
+    /** A read of a hot row that any node answers, from a copy that it borrows from the owner once an epoch. */
+    record ReadCopy(Read read) implements RowRead {}
+
+    /** A read at an epoch that holds every update of the row that the account has had acknowledged, through any node. */
+    record ReadOwn(Read read, String account) implements RowRead {}
 
     /**
      * Answered by {@link Reply.Saved}.
      *
-     * @param born the cluster's epoch when this request id was first sent, or {@link #CALLER_KEY}
+     * @param born the cluster's epoch when this request id was first sent, or {@link #CALLER_KEY}, or {@link #datedKey}
      * @param body an encoded {@link RowUpdate}
      */
     record Update(long id, long cluster, long requestHigh, long requestLow, long born, byte[] body) implements Request {
         /** The request id is a hash of the table, the row's key and a key that the caller chose. */
         public static final long CALLER_KEY = -1;
+
+        /** The {@code born} of a request id that stands for a key which was made up in that epoch, and names it. */
+        public static long datedKey(long epoch) {
+            return CALLER_KEY - 1 - epoch;
+        }
+
+        /** The epoch in which the request id was made, unless it is a caller's key. */
+        public long birth() {
+            return born < CALLER_KEY ? CALLER_KEY - 1 - born : born;
+        }
     }
 
     /**

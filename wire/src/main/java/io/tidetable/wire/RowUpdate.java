@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 
@@ -39,6 +40,18 @@ public record RowUpdate(int table, byte[] key, boolean delete, List<Edit> edits)
             throw new MalformedException("unknown table number " + table);
         if (key.length == 0 || key.length > Limits.KEY_BYTES)
             throw new MalformedException("a key takes 1 to " + Limits.KEY_BYTES + " bytes, not " + key.length);
+    }
+
+    /** A hash of the row that an encoded update names, which equals {@link #rowHash(int, byte[])} of its table and key. */
+    public static long rowHash(byte[] encoded) {
+        PackedReader in = new PackedReader(encoded, Integer.BYTES, encoded.length);
+        int length = in.length();
+        return Partitioning.hash(encoded, in.position(), length)
+                + ByteBuffer.wrap(encoded).getInt();
+    }
+
+    public static long rowHash(int table, byte[] key) {
+        return Partitioning.hash(key, 0, key.length) + table;
     }
 
     private static void checkValue(Catalog.Field field, byte[] value) {

@@ -13,6 +13,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.statistics.Statistics;
+import org.junit.jupiter.api.Test;
 
 /** Holds {@link RowUpdate#check} against a twin that states each type's valid bytes as a regular expression. */
 class RowUpdateTest {
@@ -82,5 +83,15 @@ class RowUpdateTest {
     /** A varint may be padded with zeros. */
     private static String varint(int digit) {
         return "(0" + digit + "|8" + digit + "(80)*00)";
+    }
+
+    @Test
+    void anEncodedUpdateHasTheHashOfItsRow() {
+        for (int length : new int[] {1, 127, 128, Limits.KEY_BYTES}) {
+            byte[] key = new byte[length];
+            assertThat(RowUpdate.rowHash(RowUpdate.CODEC.encode(new RowUpdate(3, key, true, List.of()))))
+                    .isEqualTo(RowUpdate.rowHash(3, key))
+                    .isNotEqualTo(RowUpdate.rowHash(2, key));
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
@@ -9,8 +10,8 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -42,14 +43,15 @@ public final class UpdateCommand extends DataCommand {
             names = "--id",
             paramLabel = "ID",
             description = "An idempotency key: sending the update again with it applies it once.")
-    private String id = UUID.randomUUID().toString();
+    private @Nullable String id;
 
     @Option(names = "--no-wait", description = "Return once the update is saved, before its epoch commits.")
     private boolean noWait;
 
     @Override
     void run(Tidetable client) {
-        Update update = Update.of(table, key).withKey(id);
+        String identity = id != null ? id : Futures.await(client.newKey()).toString();
+        Update update = Update.of(table, key).withKey(identity);
         for (String edit : sets) update = with(edit, update::setText);
         for (String edit : adds) update = with(edit, update::addText);
         Session session = client.session();
@@ -57,13 +59,17 @@ public final class UpdateCommand extends DataCommand {
         try {
             saved = session.update(delete ? update.delete() : update);
         } catch (OutcomeUnknownException e) {
-            throw new IllegalStateException(e.getMessage() + ". It is safe to run this again with --id " + id, e);
+            throw new IllegalStateException(e.getMessage() + ". It is safe to run this again with --id " + identity, e);
         }
         if (!noWait) awaitReadable(session, update.row());
         report(
-                "saved with stamp " + saved.stamp() + ", at position " + saved.position(),
+                "saved with stamp " + saved.stamp() + ", at position " + saved.position() + "; a repeat with --id "
+                        + printable(identity) + " is recognised for "
+                        + saved.keyLifetime().toSeconds() + " s",
                 object().put("stamp", saved.stamp())
                         .put("position", saved.position())
+                        .put("id", identity)
+                        .put("key_lifetime_s", saved.keyLifetime().toSeconds())
                         .put("session", session.token()));
     }
 

@@ -58,6 +58,13 @@ final class TuningSettings {
     long pendingUpdateBytes = DEFAULTS.pendingUpdateBytes();
 
     @Option(
+            names = "--key-lifetime",
+            paramLabel = "TIME",
+            converter = Units.Time.class,
+            description = "For how long a repeat of an update with a caller's key is recognised.")
+    Duration keyLifetime = DEFAULTS.keyLifetime();
+
+    @Option(
             names = "--readable-epochs",
             paramLabel = "N",
             converter = Units.Count.class,
@@ -131,6 +138,7 @@ final class TuningSettings {
                 epochBytes,
                 backlogBytes,
                 pendingUpdateBytes,
+                keyLifetime,
                 readableEpochs,
                 replayDebt,
                 checkpointAge,

@@ -1,11 +1,17 @@
 package io.tidetable.cli.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.cli.cluster.ClusterFolder;
 import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.cli.cluster.LocalNode;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.client.DatedKey;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
+import io.tidetable.client.Tidetable;
 import io.tidetable.gateway.access.AccountsFile;
 import io.tidetable.gateway.access.Right;
 import io.tidetable.node.net.Address;
@@ -17,8 +23,10 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -44,6 +52,7 @@ import tools.jackson.databind.json.JsonMapper;
 class GatewayOnClusterTest {
     private static final String SESSION = "Tidetable-Session";
     private static final String KEY = "Idempotency-Key";
+    private static final String AUTHORIZATION = "Authorization";
     private static final String VIEWERS = "/v1/tables/viewers/rows/";
     private static final String STRIKE = "{\"add\": {\"strikes\": 1}}";
     private static final HttpClient HTTP = HttpClient.newHttpClient();
@@ -141,6 +150,93 @@ class GatewayOnClusterTest {
     }
 
     @Test
+    void aPoolWithConnectionsToEveryNodeSeesItsOwnUpdates() {
+        List<Jedis> pool = IntStream.range(0, nodes.size())
+                .mapToObj(GatewayOnClusterTest::redis)
+                .toList();
+        for (Jedis jedis : pool) assertThat(strikes(jedis, "pooled")).isNull();
+
+        for (int round = 1; round <= pool.size(); round++) {
+            send(pool.get(round - 1), "TT.UPDATE", "viewers:pooled", "round-" + round, "ADD", "strikes", "1");
+            assertThat(strikes(pool.get(round % pool.size()), "pooled")).isEqualTo(String.valueOf(round));
+        }
+        pool.forEach(Jedis::close);
+    }
+
+    @Test
+    void builtInSourcesAndStreamsNeedTheRightThatTheirEffectNeeds() throws IOException {
+        String feeder = basic("feeder", Right.INGEST);
+        String loader = basic("loader", Right.INGEST, Right.UPDATE);
+        String imports = "/v1/sources/import:viewers/events?stream=lift&offset=0";
+        String lift = "{\"key\": \"banned\", \"banned\": false}";
+        String view = "{\"viewer\": \"fed\", \"video\": \"fed\", \"type\": \"view\"}";
+        json(call(0, VIEWERS + "banned", "{\"set\": {\"banned\": true}}"));
+
+        assertThat(List.of(
+                        call(0, imports, lift, AUTHORIZATION, feeder),
+                        call(0, "/v1/sources/retry:by_video/events?stream=skip&offset=0", view, AUTHORIZATION, feeder),
+                        call(
+                                0,
+                                "/v1/sources/events/events?stream=dead-letters-by_viewer&offset=0",
+                                view,
+                                AUTHORIZATION,
+                                feeder),
+                        call(0, "/v1/sources/events/events?stream=kafka:t:id:0&offset=0", view, AUTHORIZATION, loader)))
+                .allSatisfy(refused ->
+                        assertThat(refused.statusCode()).as(refused.body()).isEqualTo(403));
+        String[] account =
+                new String(Base64.getDecoder().decode(feeder.split(" ", 2)[1]), StandardCharsets.UTF_8).split(":", 2);
+        try (Tidetable client = Tidetable.connect(
+                ClientOptions.of(List.of(nodes.getFirst().address().toString()))
+                        .withCredentials(account[0], account[1]))) {
+            EventBatch batch = new EventBatch(client.source("import:viewers"));
+            batch.setString(0, "banned").endEvent();
+            assertThatThrownBy(() -> Futures.await(client.send("lift", 0, batch)))
+                    .hasMessageContaining("lacks the update right");
+            assertThatThrownBy(() -> Futures.await(
+                            client.send("kafka:t:id:0", 0, 1000, new EventBatch(client.source("events")))))
+                    .hasMessageContaining("lacks the admin right");
+        }
+        String fed = token(call(0, "/v1/sources/events/events?stream=fed&offset=0", view, AUTHORIZATION, feeder));
+        assertThat(json(call(1, VIEWERS + "banned", null, SESSION, fed))
+                        .at("/row/banned")
+                        .asBoolean())
+                .isTrue();
+
+        String lifted = token(call(0, imports, lift, AUTHORIZATION, loader));
+        assertThat(json(call(1, VIEWERS + "banned", null, SESSION, lifted))
+                        .at("/row/banned")
+                        .asBoolean())
+                .isFalse();
+    }
+
+    @Test
+    void twoAccountsMayUseOneKey() throws IOException {
+        call(0, VIEWERS + "shared", STRIKE, KEY, "17");
+        var second = call(0, VIEWERS + "shared", STRIKE, KEY, "17", AUTHORIZATION, basic("other", Right.UPDATE));
+
+        assertThat(json(second).get("key_lifetime_s").asInt()).isEqualTo(700);
+        assertThat(json(call(1, VIEWERS + "shared", null, SESSION, token(second)))
+                        .at("/row/strikes")
+                        .asInt())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void aMadeUpKeyIsRecognisedOnEveryPortOfItsOwnClusterOnly() {
+        var first = call(0, VIEWERS + "dated", STRIKE);
+        String key = first.headers().firstValue(KEY).orElseThrow();
+
+        assertThat(json(call(1, VIEWERS + "dated", STRIKE, KEY, key))).isEqualTo(json(first));
+        try (Jedis jedis = redis(2)) {
+            send(jedis, "TT.UPDATE", "viewers:dated", key, "ADD", "strikes", "1");
+            assertThat(strikes(jedis, "dated")).isEqualTo("1");
+        }
+        String foreign = new DatedKey(1, 1, UUID.randomUUID()).toString();
+        assertThat(call(1, VIEWERS + "dated", STRIKE, KEY, foreign).body()).contains("other_cluster");
+    }
+
+    @Test
     void aTokenJoinsConnectionsToDifferentNodes() {
         try (Jedis writer = redis(0);
                 Jedis reader = redis(1)) {
@@ -195,6 +291,20 @@ class GatewayOnClusterTest {
                     .join();
             if (response.statusCode() < 503 || Thread.currentThread().isInterrupted()) return response;
         }
+    }
+
+    /** Adds an account, and gives its header once every node knows it. */
+    private static String basic(String account, Right... rights) throws IOException {
+        String secret =
+                AccountsFile.add(new ClusterFolder(cluster.dir()).secrets().accounts(), account, Set.of(rights));
+        String header = "Basic "
+                + Base64.getEncoder().encodeToString((account + ":" + secret).getBytes(StandardCharsets.UTF_8));
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> IntStream.range(0, nodes.size())
+                        .allMatch(node -> call(node, "/v1/tables", null, AUTHORIZATION, header)
+                                        .statusCode()
+                                != 401));
+        return header;
     }
 
     private static JsonNode json(HttpResponse<String> response) {

@@ -6,6 +6,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidetable.client.Admin;
 import io.tidetable.client.ClientOptions;
+import io.tidetable.client.DatedKey;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Operator;
 import io.tidetable.client.Producer;
@@ -22,6 +23,7 @@ import io.tidetable.wire.Usage;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +33,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class Client implements Tidetable {
     /** A node that reaches no controller takes about this long to fall back on its own view. */
     private static final Duration STATUS_WAIT = Duration.ofSeconds(2);
+
+    private static final int KEY_DATE_INTERVALS = 10;
 
     private final ClientOptions.Network network;
     private final Dispatcher dispatcher;
@@ -57,6 +61,16 @@ public final class Client implements Tidetable {
     @Override
     public Session session() {
         return new ClientSession(dispatcher);
+    }
+
+    @Override
+    public CompletableFuture<DatedKey> newKey() {
+        ClusterView view = dispatcher.view();
+        // A key that is dated by an old epoch would have that much less to live.
+        boolean current = view.epochAgeNanos(System.nanoTime())
+                < KEY_DATE_INTERVALS * view.topology().intervalNanos();
+        return (current ? CompletableFuture.<Void>completedFuture(null) : refresh())
+                .thenApply(done -> new DatedKey(view.topology().cluster(), view.epoch(), UUID.randomUUID()));
     }
 
     @Override

@@ -32,6 +32,7 @@ final class ClientSession implements Session {
     private final AtomicInteger callsUnderWay;
     private final Duration timeout;
     private final boolean overlay;
+    private final @Nullable String writer;
 
     ClientSession(Dispatcher dispatcher) {
         this(
@@ -39,16 +40,23 @@ final class ClientSession implements Session {
                 new SessionState(),
                 new AtomicInteger(),
                 dispatcher.options().timeout(),
-                false);
+                false,
+                null);
     }
 
     private ClientSession(
-            Dispatcher dispatcher, SessionState state, AtomicInteger callsUnderWay, Duration timeout, boolean overlay) {
+            Dispatcher dispatcher,
+            SessionState state,
+            AtomicInteger callsUnderWay,
+            Duration timeout,
+            boolean overlay,
+            @Nullable String writer) {
         this.dispatcher = dispatcher;
         this.state = state;
         this.callsUnderWay = callsUnderWay;
         this.timeout = timeout;
         this.overlay = overlay;
+        this.writer = writer;
     }
 
     @Override
@@ -128,12 +136,17 @@ final class ClientSession implements Session {
 
     @Override
     public Session withTimeout(Duration limit) {
-        return new ClientSession(dispatcher, state, callsUnderWay, limit, overlay);
+        return new ClientSession(dispatcher, state, callsUnderWay, limit, overlay, writer);
     }
 
     @Override
     public Session withOverlay() {
-        return new ClientSession(dispatcher, state, callsUnderWay, timeout, true);
+        return new ClientSession(dispatcher, state, callsUnderWay, timeout, true, writer);
+    }
+
+    @Override
+    public Session seeingUpdatesOf(String account) {
+        return new ClientSession(dispatcher, state, callsUnderWay, timeout, overlay, account);
     }
 
     @Override
@@ -141,7 +154,7 @@ final class ClientSession implements Session {
         Dispatcher other = ((ClientSession) client.session()).dispatcher;
         if (client.map().cluster() != dispatcher.view().topology().cluster())
             throw new RefusedException(Refusal.OTHER_CLUSTER, "the session belongs to another cluster");
-        return new ClientSession(other, state, callsUnderWay, timeout, overlay);
+        return new ClientSession(other, state, callsUnderWay, timeout, overlay, writer);
     }
 
     /** Counts a call in, and says whether it may be held: only if its caller shows that it does not wait for each answer. */
@@ -151,7 +164,7 @@ final class ClientSession implements Session {
 
     private CompletableFuture<ReadResult> read(RowKey key, boolean async) {
         SessionState.Need need = state.need(key, overlay);
-        var call = new ReadCall(dispatcher, key, need.epoch(), false) {
+        var call = new ReadCall(dispatcher, key, need.epoch(), false, writer) {
             @Override
             ReadResult present(ReadResult pure) {
                 return observe(key, need, pure);
@@ -172,7 +185,7 @@ final class ClientSession implements Session {
         List<SessionState.Need> needs =
                 keys.stream().map(key -> state.need(key, overlay)).toList();
         long least = needs.stream().mapToLong(SessionState.Need::epoch).max().orElseThrow();
-        return new MultiRead(dispatcher, keys, least, timeout, begin(async))
+        return new MultiRead(dispatcher, keys, least, timeout, begin(async), writer)
                 .start()
                 .whenComplete((results, failure) -> callsUnderWay.decrementAndGet())
                 .thenApply(pure -> join(IntStream.range(0, keys.size())

@@ -12,7 +12,7 @@ final class ClusterView {
     private volatile @Nullable Topology topology;
     private volatile long epoch;
     private List<String> contacts;
-    private long epochSeenNanos;
+    private volatile long epochSeenNanos;
     private long mapsSeen;
 
     ClusterView(List<String> seeds) {

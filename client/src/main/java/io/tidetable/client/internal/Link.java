@@ -14,6 +14,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Credentials;
+import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -49,6 +50,9 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private @Nullable Channel channel;
     private @Nullable ByteBuf out;
     private @Nullable String failure;
+    /** Why trying again is of no use, if that is so. */
+    private Reply.@Nullable Refused refusal;
+
     private long failedNanos;
     private boolean ready;
     private boolean answered = true;
@@ -85,6 +89,8 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
                         if (tls != null)
                             socket.pipeline()
                                     .addLast(tls.newHandler(socket.alloc(), remote.getHostString(), remote.getPort()));
+                        else if (!options.credentials().secret().isEmpty())
+                            socket.pipeline().addLast(new SecretGuard());
                         socket.pipeline()
                                 .addLast(
                                         new LengthFieldBasedFrameDecoder(Limits.FRAME_BYTES + 4, 0, 4, 0, 4),
@@ -94,12 +100,12 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
                 .connect(remote);
         // With no socket to be had, Netty returns a stand-in that cannot be closed, and would tell another thread.
         if (connecting.cause() != null) {
-            fail(describe(connecting.cause()));
+            notConnected(connecting.cause());
             return;
         }
         channel = connecting.channel();
         var unused = connecting.addListener(done -> {
-            if (!done.isSuccess()) fail(describe(done.cause()));
+            if (!done.isSuccess()) notConnected(done.cause());
         });
     }
 
@@ -107,7 +113,8 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     void send(Exchange exchange, long now) {
         if (failure != null) {
             String why = failure;
-            loop.execute(() -> exchange.onLost(false, why));
+            Reply.Refused refused = refusal;
+            loop.execute(refused != null ? () -> exchange.onReply(refused) : () -> exchange.onLost(false, why));
             return;
         }
         Pending entry = new Pending(++lastId, exchange, now);
@@ -192,6 +199,13 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         fail(describe(cause));
+    }
+
+    private void notConnected(Throwable cause) {
+        if (cause instanceof RefusedException refused) {
+            refusal = new Reply.Refused(HELLO_ID, refused.reason(), String.valueOf(refused.getMessage()));
+            onHello(refusal);
+        } else fail(describe(cause));
     }
 
     private void onHello(Reply reply) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads several rows at one epoch. It asks each owner for its newest, which is mostly the same everywhere, and then asks
@@ -23,8 +24,16 @@ final class MultiRead {
     private final long leastEpoch;
     private final long deadlineNanos;
     private final boolean patient;
+    private final @Nullable String writer;
 
-    MultiRead(Dispatcher dispatcher, List<RowKey> keys, long leastEpoch, Duration timeout, boolean patient) {
+    MultiRead(
+            Dispatcher dispatcher,
+            List<RowKey> keys,
+            long leastEpoch,
+            Duration timeout,
+            boolean patient,
+            @Nullable String writer) {
+        this.writer = writer;
         this.dispatcher = dispatcher;
         this.keys = keys;
         this.leastEpoch = leastEpoch;
@@ -51,7 +60,8 @@ final class MultiRead {
 
     private CompletableFuture<ReadResult> read(int index, long epoch, boolean exact) {
         Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());
-        return dispatcher.submit(new ReadCall(dispatcher, keys.get(index), epoch, exact), remaining, patient);
+        return dispatcher.submit(
+                new ReadCall(dispatcher, keys.get(index), epoch, exact, exact ? null : writer), remaining, patient);
     }
 
     private CompletableFuture<List<ReadResult>> all(IntFunction<CompletableFuture<ReadResult>> read) {

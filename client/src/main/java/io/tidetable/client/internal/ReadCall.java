@@ -18,13 +18,16 @@ class ReadCall extends RowCall<ReadResult> {
 
     private final long epoch;
     private final boolean exact;
+    private final @Nullable String writer;
     private int table;
     private long waitNanos;
     private boolean expectsWait;
     private boolean ofCopy;
 
-    ReadCall(Dispatcher dispatcher, RowKey row, long epoch, boolean exact) {
+    /** @param writer an account whose acknowledged updates of the row the read must show, or null */
+    ReadCall(Dispatcher dispatcher, RowKey row, long epoch, boolean exact, @Nullable String writer) {
         super(dispatcher, row);
+        this.writer = writer;
         this.epoch = epoch;
         this.exact = exact;
     }
@@ -43,7 +46,9 @@ class ReadCall extends RowCall<ReadResult> {
         expectsWait = epoch > dispatcher.view().epoch();
         String owner = owner(topology, schema);
         // A retry goes to the owner, so hot rows depend on no more nodes than others.
+        // Only the owner knows of updates that have not committed.
         ofCopy = !exact
+                && writer == null
                 && failures() == 0
                 && dispatcher.hotRows().count(row, topology.addresses().size(), now)
                 && !isHome(owner);
@@ -60,11 +65,12 @@ class ReadCall extends RowCall<ReadResult> {
         HomeNode home = dispatcher.options().home();
         return home == null || expectsWait || ofCopy || !isHome(node)
                 ? null
-                : home.reads().answer(read(0));
+                : home.reads().answer(request(0));
     }
 
     @Override
-    public final Request request(long id) {
+    public final Request.RowRead request(long id) {
+        if (writer != null) return new Request.ReadOwn(read(id), writer);
         return ofCopy ? new Request.ReadCopy(read(id)) : read(id);
     }
 

@@ -6,10 +6,12 @@ import io.tidetable.client.Saved;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Update;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,8 @@ abstract class UpdateCall extends RowCall<Saved> {
         Topology topology = dispatcher.view().topology();
         Schema table = topology.table(row.table());
         if (resolved == null) resolved = checked(update.resolve(table), topology);
+        if (!update.suits(topology.cluster()))
+            throw new RefusedException(Refusal.OTHER_CLUSTER, "this key was made up for another cluster");
         String owner = owner(topology, table);
         if (identity == null) {
             long age = dispatcher.view().epochAgeNanos(now);
@@ -69,8 +73,7 @@ abstract class UpdateCall extends RowCall<Saved> {
 
     @Override
     final void onAnswer(Reply reply) {
-        Reply.Saved answer = (Reply.Saved) reply;
-        Saved saved = new Saved(answer.stamp(), answer.position());
+        Saved saved = saved(reply);
         onSaved(Objects.requireNonNull(resolved), saved);
         succeed(saved);
     }
@@ -80,6 +83,13 @@ abstract class UpdateCall extends RowCall<Saved> {
         Update.Identity same = Objects.requireNonNull(identity);
         return new OutcomeUnknownException(
                 cause, update.withIdentity(new Update.Identity(same.high(), same.low(), same.born(), true)));
+    }
+
+    private Saved saved(Reply reply) {
+        if (reply instanceof Reply.Saved plain) return new Saved(plain.stamp(), plain.position());
+        Reply.SavedFor answer = (Reply.SavedFor) reply;
+        Duration interval = Duration.ofNanos(dispatcher.view().topology().intervalNanos());
+        return new Saved(answer.stamp(), answer.position(), interval.multipliedBy(answer.epochs()));
     }
 
     private static RowUpdate checked(RowUpdate body, Topology topology) {

@@ -180,6 +180,14 @@ public final class Replicas {
         return serving;
     }
 
+    /** The heap that request ids take, in the partitions that this node serves or is loading. */
+    public long requestIdBytes() {
+        return Arrays.stream(replicas)
+                .filter(Objects::nonNull)
+                .mapToLong(replica -> replica.ledger.bytes())
+                .sum();
+    }
+
     Stream<Replica> all() {
         return Arrays.stream(replicas).filter(Objects::nonNull);
     }

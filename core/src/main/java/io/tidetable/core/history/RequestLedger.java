@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * whole, so nothing is ever rehashed at length and a checkpoint can read them beside the writer.
  */
 public final class RequestLedger {
-    public record Answer(long bodyHash, long stamp, long position) {}
+    public record Answer(long bodyHash, long stamp, long position, long expires) {}
 
     /** The first entries of a page, which never change. */
     record Slice(long[] entries, int count) {
@@ -38,13 +38,21 @@ public final class RequestLedger {
     private static final int EXPIRES = 5;
     private static final int WIDTH = 6;
     private static final int PAGE_ENTRIES = 1 << 15;
-    private static final int PAGE_EPOCHS = Limits.REQUEST_ID_EPOCHS / 3;
+    /** No id that a client made lives longer. */
+    private static final int SHORT_LIFE_EPOCHS = 2 * Limits.REQUEST_ID_EPOCHS;
 
     private final List<Page> pages = new ArrayList<>(0);
+
+    // Long-lived keys have pages of their own, or one of them would keep a page of short-lived ids from expiring.
+    private @Nullable Page openForShort;
+    private @Nullable Page openForLong;
+
     // These let the usual look-up and commit leave all pages alone but the last.
     private @Nullable Page newest;
     private long expiresBeforeNewest = -1;
     private long earliestExpiry = Long.MAX_VALUE;
+
+    private volatile long bytes;
 
     public static long bodyHash(byte[] body) {
         return Partitioning.hash(body, 0, body.length);
@@ -66,15 +74,29 @@ public final class RequestLedger {
         for (int at = 0; at < applied.entries.length; at += WIDTH) add(applied.entries, at);
     }
 
+    @SuppressWarnings({"ReferenceEquality", "NonAtomicVolatileUpdate"}) // One thread at a time writes.
     private void add(long[] source, int at) {
-        Page page = newest;
-        if (page == null || page.count == PAGE_ENTRIES || source[at + STAMP] >= page.firstStamp + PAGE_EPOCHS) {
-            if (page != null) expiresBeforeNewest = Math.max(expiresBeforeNewest, page.expires);
-            newest = page = new Page(source[at + STAMP]);
+        long life = source[at + EXPIRES] - source[at + STAMP];
+        Page page = life <= SHORT_LIFE_EPOCHS ? openForShort : openForLong;
+        // A page spans a third of its ids' life, so a look-up meets few pages however long keys live.
+        if (page == null || page.count == PAGE_ENTRIES || source[at + STAMP] > page.firstStamp + life / 3) {
+            page = new Page(source[at + STAMP]);
+            if (life <= SHORT_LIFE_EPOCHS) openForShort = page;
+            else openForLong = page;
             pages.add(page);
+            bytes += page.bytes();
             earliestExpiry = Math.min(earliestExpiry, source[at + EXPIRES]);
         }
+        if (newest != null && newest != page) expiresBeforeNewest = Math.max(expiresBeforeNewest, newest.expires);
+        newest = page;
+        long before = page.bytes();
         page.add(source, at);
+        if (page.bytes() != before) bytes += page.bytes() - before;
+    }
+
+    /** The heap that the ids take. Any thread. */
+    public long bytes() {
+        return bytes;
     }
 
     /** @param leastExpiry the id cannot have been logged with an earlier expiry, so older pages are passed over */
@@ -83,7 +105,11 @@ public final class RequestLedger {
         for (Page page : expiresBeforeNewest < leastExpiry ? List.of(newest) : pages) {
             int at = page.expires < leastExpiry ? -1 : page.find(high, low);
             if (at >= 0)
-                return new Answer(page.entries[at + BODY], page.entries[at + STAMP], page.entries[at + POSITION]);
+                return new Answer(
+                        page.entries[at + BODY],
+                        page.entries[at + STAMP],
+                        page.entries[at + POSITION],
+                        page.entries[at + EXPIRES]);
         }
         return null;
     }
@@ -98,7 +124,10 @@ public final class RequestLedger {
         pages.removeIf(page -> page.expires < committed);
         earliestExpiry = Long.MAX_VALUE;
         for (Page page : pages) earliestExpiry = Math.min(earliestExpiry, page.expires);
-        newest = pages.isEmpty() ? null : pages.getLast();
+        if (openForShort != null && openForShort.expires < committed) openForShort = null;
+        if (openForLong != null && openForLong.expires < committed) openForLong = null;
+        if (newest != null && newest.expires < committed) newest = pages.isEmpty() ? null : pages.getLast();
+        bytes = pages.stream().mapToLong(Page::bytes).sum();
     }
 
     List<Slice> slices() {
@@ -112,6 +141,9 @@ public final class RequestLedger {
     }
 
     private static final class Page {
+        /** The page itself, and the headers of its arrays. */
+        private static final int OVERHEAD_BYTES = 72;
+
         long[] entries = new long[4 * WIDTH];
         /** Open addressing, at most half full: an entry's number plus one. */
         char[] index = new char[8];
@@ -133,6 +165,10 @@ public final class RequestLedger {
             System.arraycopy(source, at, entries, count * WIDTH, WIDTH);
             link(count++);
             expires = Math.max(expires, source[at + EXPIRES]);
+        }
+
+        long bytes() {
+            return OVERHEAD_BYTES + (long) entries.length * Long.BYTES + (long) index.length * Character.BYTES;
         }
 
         private void link(int number) {

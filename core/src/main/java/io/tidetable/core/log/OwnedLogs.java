@@ -12,7 +12,7 @@ import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Layout;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Placement;
-import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,6 +31,7 @@ public final class OwnedLogs {
     private final Set<OwnedLog> inactive = new LinkedHashSet<>();
     private final Set<OwnedLog> nonEmpty = new LinkedHashSet<>();
     private final PendingIds ids = new PendingIds();
+    private final PendingRows rows;
     private @Nullable Layout seen;
     private long toldTakeover;
     private long pendingBytes;
@@ -40,6 +41,7 @@ public final class OwnedLogs {
         this.state = context.state();
         this.replicas = replicas;
         logs = new OwnedLog[state.partitions()];
+        rows = new PendingRows(state.partitions());
         toldTakeover = state.takeovers();
     }
 
@@ -81,6 +83,7 @@ public final class OwnedLogs {
             if (log != null) abandon(log);
             log = owned ? new OwnedLog(partition, placement) : null;
             logs[partition] = log;
+            rows.setComplete(partition, log != null && log.phase != OwnedLog.Phase.FENCING);
         }
         if (log != null) inactive.add(log);
     }
@@ -136,6 +139,7 @@ public final class OwnedLogs {
         for (LogEntry entry : tail.entries()) {
             if (entry.stamp() > state.committed()) add(log, new PendingUpdate(entry));
         }
+        rows.setComplete(log.partition, true);
     }
 
     public void fenced(Peer from, ToLog.Fenced answer) {
@@ -174,12 +178,35 @@ public final class OwnedLogs {
         if (log.pending.isEmpty()) nonEmpty.add(log);
         log.pending.add(update);
         ids.add(update);
+        rows.add(update.entry.account(), RowUpdate.rowHash(update.entry.body()), update.stamp);
         pendingBytes += update.weight;
     }
 
     @Nullable
-    PendingUpdate pending(int partition, Request.Update request) {
-        return ids.find(partition, request.requestHigh(), request.requestLow());
+    PendingUpdate pending(int partition, RequestId id) {
+        return ids.find(partition, id.high(), id.low());
+    }
+
+    /** True only if that epoch holds all the account's updates of the row. It is seldom false otherwise. Any thread. */
+    public boolean surelyHolds(long epoch, int partition, String account, long rowHash) {
+        return rows.noneAfter(epoch, partition, account, rowHash);
+    }
+
+    /** Whether this node owns the partition, and has yet to learn which updates the owner before it acknowledged. */
+    public boolean lacksTail(int partition) {
+        OwnedLog log = logs[partition];
+        return log != null && log.phase == OwnedLog.Phase.FENCING;
+    }
+
+    /** The stamp of the account's last uncommitted update of the row, or 0. */
+    public long lastStamp(int partition, String account, long rowHash) {
+        OwnedLog log = logs[partition];
+        if (log == null) return 0;
+        for (PendingUpdate update : log.pending.reversed()) {
+            if (update.entry.account().equals(account) && RowUpdate.rowHash(update.entry.body()) == rowHash)
+                return update.stamp;
+        }
+        return 0;
     }
 
     public long pendingBytes() {

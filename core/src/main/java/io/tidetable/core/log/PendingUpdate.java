@@ -41,7 +41,7 @@ final class PendingUpdate {
 
     void save() {
         saved = true;
-        for (Waiter waiter : waiters) waiter.caller.reply(new Reply.Saved(waiter.id, entry.stamp(), entry.position()));
+        for (Waiter waiter : waiters) waiter.caller.saved(waiter.id, stamp, entry.position(), entry.expires() - stamp);
         waiters = List.of();
     }
 

@@ -25,7 +25,7 @@ public final class Updates {
     private static final int MOST_PARKED = 20_000;
 
     /** An update that has been checked against the schema. */
-    public record Checked(Request.Update request, int partition, boolean deletes, Caller caller) {}
+    public record Checked(Request.Update request, RequestId id, int partition, boolean deletes, Caller caller) {}
 
     private record Parked(Checked update, long deadlineNanos) {}
 
@@ -74,8 +74,7 @@ public final class Updates {
         }
         for (Checked update : round) {
             Replica replica = replicas.serving(update.partition);
-            if (replica != null)
-                sum += replica.ledger().load(update.request.requestHigh(), update.request.requestLow());
+            if (replica != null) sum += replica.ledger().load(update.id.high(), update.id.low());
         }
         sink += sum;
     }
@@ -124,49 +123,65 @@ public final class Updates {
 
     private boolean answerRetry(Checked update, RequestLedger ledger) {
         Request.Update request = update.request;
-        PendingUpdate pending = logs.pending(update.partition, request);
+        if (request.born() == Request.Update.CALLER_KEY)
+            return answerAsBefore(update, update.id, 0, ledger)
+                    || answerAsBefore(update, RequestId.asSent(request), 0, ledger);
+        long leastExpiry = request.birth() + lifetime(request);
+        if (answerAsBefore(update, update.id, leastExpiry, ledger)) return true;
+        if (leastExpiry >= state.committed()) return false;
+        String age = "is more than " + lifetime(request) + " epochs old";
+        if (request.born() >= 0) update.caller.reply(new Reply.Unknown(request.id(), "the request id " + age));
+        else
+            refuse(
+                    update,
+                    Refusal.KEY_EXPIRED,
+                    "this key " + age + "; read the row to see whether an earlier try was applied");
+        return true;
+    }
+
+    private boolean answerAsBefore(Checked update, RequestId id, long leastExpiry, RequestLedger ledger) {
+        Request.Update request = update.request;
+        PendingUpdate pending = logs.pending(update.partition, id);
         if (pending != null) {
             if (Arrays.equals(pending.entry.body(), request.body())) pending.await(update.caller, request.id());
             else refuseReuse(update);
             return true;
         }
-        long leastExpiry = request.born() == Request.Update.CALLER_KEY ? 0 : request.born() + Limits.REQUEST_ID_EPOCHS;
-        RequestLedger.Answer first = ledger.find(request.requestHigh(), request.requestLow(), leastExpiry);
-        if (first != null) {
-            if (first.bodyHash() == RequestLedger.bodyHash(request.body()))
-                update.caller.reply(new Reply.Saved(request.id(), first.stamp(), first.position()));
-            else refuseReuse(update);
-            return true;
-        }
-        boolean forgotten = leastExpiry != 0 && leastExpiry < state.committed();
-        if (forgotten)
-            update.caller.reply(new Reply.Unknown(
-                    request.id(), "the request id is more than " + Limits.REQUEST_ID_EPOCHS + " epochs old"));
-        return forgotten;
+        RequestLedger.Answer first = ledger.find(id.high(), id.low(), leastExpiry);
+        if (first == null) return false;
+        if (first.bodyHash() == RequestLedger.bodyHash(request.body()))
+            update.caller.saved(request.id(), first.stamp(), first.position(), first.expires() - first.stamp());
+        else refuseReuse(update);
+        return true;
+    }
+
+    /** For how many epochs the request id is remembered. */
+    private long lifetime(Request.Update request) {
+        if (request.born() >= 0) return Limits.REQUEST_ID_EPOCHS;
+        if (request.born() != Request.Update.CALLER_KEY) return Limits.DATED_KEY_EPOCHS;
+        return Math.ceilDiv(context.tuning().keyLifetime().toNanos(), state.intervalNanos());
     }
 
     private void append(Checked update, OwnedLog log) {
         Request.Update request = update.request;
         long stamp = Math.max(lastCut + 1, state.nextEpoch());
-        if (request.born() > stamp + Limits.REQUEST_ID_EPOCHS) {
+        if (request.birth() > stamp + Limits.REQUEST_ID_EPOCHS) {
             refuse(
                     update,
                     Refusal.UNAVAILABLE,
-                    "the request id names epoch " + request.born() + ", which this node has not reached");
+                    "the request id names epoch " + request.birth() + ", which this node has not reached");
         } else if (logs.pendingBytes() >= context.tuning().pendingUpdateBytes()) {
             refuse(update, Refusal.BUSY, "too many updates are waiting for an epoch");
         } else if (!update.deletes && context.memoryFull()) {
             refuse(update, Refusal.BUSY, "memory is at its limit, so only deletes are taken");
         } else {
-            long expires = request.born() == Request.Update.CALLER_KEY
-                    ? stamp + Limits.CALLER_KEY_EPOCHS
-                    : Math.max(stamp, request.born()) + Limits.REQUEST_ID_EPOCHS;
+            long expires = Math.max(stamp, request.birth()) + lifetime(request);
             var pending = new PendingUpdate(new LogEntry(
                     log.partition,
                     log.nextPosition++,
                     stamp,
-                    request.requestHigh(),
-                    request.requestLow(),
+                    update.id.high(),
+                    update.id.low(),
                     expires,
                     update.caller.account(),
                     request.body()));

@@ -1,6 +1,8 @@
 package io.tidetable.core.port;
 
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.Optional;
 
 /** A client's connection. */
 public interface Caller {
@@ -8,6 +10,20 @@ public interface Caller {
     void reply(Reply reply);
 
     String account();
+
+    /** Why this caller may not send that batch to the source of that name, if it may not. On the thread that brought it. */
+    default Optional<String> forbids(Request.Produce batch, String source) {
+        return Optional.empty();
+    }
+
+    /**
+     * Tells the caller that its update is on three disks. Any thread.
+     *
+     * @param remembered for how many epochs after the stamp a repeat of the update is recognised
+     */
+    default void saved(long id, long stamp, long position, long remembered) {
+        reply(new Reply.Saved(id, stamp, position));
+    }
 
     /** Whether the connection has closed. Any thread. */
     default boolean gone() {

@@ -1,6 +1,7 @@
 package io.tidetable.core.serve;
 
 import io.tidetable.core.epoch.Intake;
+import io.tidetable.core.log.RequestId;
 import io.tidetable.core.log.Updates;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Caller;
@@ -19,19 +20,23 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 
 /** Checks a client's request on the caller's thread, answers reads there, and hands the rest to the protocol thread. */
 public final class FrontDoor {
     private final Context context;
     private final Reads reads;
+    private final OwnReads ownReads;
     private final Loans loans;
     private final Scans scans;
     private final Updates updates;
     private final Intake intake;
 
-    public FrontDoor(Context context, Reads reads, Loans loans, Scans scans, Updates updates, Intake intake) {
+    public FrontDoor(
+            Context context, Reads reads, OwnReads ownReads, Loans loans, Scans scans, Updates updates, Intake intake) {
         this.context = context;
         this.reads = reads;
+        this.ownReads = ownReads;
         this.loans = loans;
         this.scans = scans;
         this.updates = updates;
@@ -41,8 +46,7 @@ public final class FrontDoor {
     public void handle(Request request, Caller caller) {
         View view = reads.view();
         long cluster = switch (request) {
-            case Request.Read read -> read.cluster();
-            case Request.ReadCopy(Request.Read read) -> read.cluster();
+            case Request.RowRead row -> row.read().cluster();
             case Request.Update update -> update.cluster();
             case Request.Produce produce -> produce.cluster();
             case Request.RestoreStream restore -> restore.cluster();
@@ -62,6 +66,9 @@ public final class FrontDoor {
             } else if (request instanceof Request.ReadCopy(Request.Read read)) {
                 RowUpdate.checkKey(view.catalog(), read.table(), read.key());
                 loans.read(read, caller);
+            } else if (request instanceof Request.ReadOwn(Request.Read read, String account)) {
+                RowUpdate.checkKey(view.catalog(), read.table(), read.key());
+                ownReads.read(read, account, caller);
             } else if (request instanceof Request.Update update) {
                 updates.submit(check(update, view, caller));
             } else {
@@ -76,6 +83,10 @@ public final class FrontDoor {
         return switch (request) {
             case Request.Produce produce -> {
                 check(produce, view.catalog());
+                Optional<String> forbidden = caller.forbids(
+                        produce, view.catalog().sources().get(produce.source()).name());
+                if (forbidden.isPresent())
+                    yield () -> caller.reply(new Reply.Refused(produce.id(), Refusal.FORBIDDEN, forbidden.get()));
                 // P6 counts from now, however long the protocol thread takes to get to it.
                 long arrivalNanos = context.now();
                 yield () -> intake.submit(produce, List.of(), caller, arrivalNanos);
@@ -96,12 +107,7 @@ public final class FrontDoor {
             case Request.Sync sync -> () -> reads.sync(sync, caller);
             case Request.GetEpoch get -> () -> caller.reply(epoch(get));
             case Request.GetMap get -> () -> caller.reply(map(get.id()));
-            case Request.Hello _,
-                    Request.GetUsage _,
-                    Request.Read _,
-                    Request.ReadCopy _,
-                    Request.Update _,
-                    Request.ForController _ ->
+            case Request.Hello _, Request.GetUsage _, Request.RowRead _, Request.Update _, Request.ForController _ ->
                 throw new MalformedException("unexpected " + request.getClass().getSimpleName());
         };
     }
@@ -111,12 +117,16 @@ public final class FrontDoor {
                 update.body().length <= Limits.UPDATE_BYTES,
                 "an update takes at most " + Limits.UPDATE_BYTES + " bytes");
         require(
-                update.born() >= Request.Update.CALLER_KEY && update.born() < Long.MAX_VALUE / 2,
+                update.born() > Long.MIN_VALUE / 2 && update.born() < Long.MAX_VALUE / 2,
                 "a request id names an impossible epoch");
         RowUpdate change = RowUpdate.CODEC.decode(update.body());
         change.check(view.catalog());
         return new Updates.Checked(
-                update, Partitioning.of(change.table(), change.key(), view.served().length), change.delete(), caller);
+                update,
+                RequestId.of(update, caller.account()),
+                Partitioning.of(change.table(), change.key(), view.served().length),
+                change.delete(),
+                caller);
     }
 
     private static void check(Request.Produce batch, Catalog catalog) {

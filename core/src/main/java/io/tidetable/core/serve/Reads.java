@@ -179,7 +179,7 @@ public final class Reads {
         await(request, caller, waitMillis, () -> view.newest().epoch() >= epoch, then);
     }
 
-    private void await(Request request, Caller caller, int waitMillis, BooleanSupplier ready, Runnable then) {
+    void await(Request request, Caller caller, int waitMillis, BooleanSupplier ready, Runnable then) {
         if (ready.getAsBoolean()) {
             then.run();
         } else if (waiters.size() >= MOST_WAITING) {

@@ -16,7 +16,8 @@ class RequestLedgerTest {
     }
 
     private static RequestLedger.Answer answerOf(LogEntry entry) {
-        return new RequestLedger.Answer(RequestLedger.bodyHash(entry.body()), entry.stamp(), entry.position());
+        return new RequestLedger.Answer(
+                RequestLedger.bodyHash(entry.body()), entry.stamp(), entry.position(), entry.expires());
     }
 
     @Test
@@ -44,7 +45,7 @@ class RequestLedgerTest {
         SplittableRandom random = new SplittableRandom(1);
         for (long epoch = 1; epoch < 8_000; epoch += 1 + random.nextInt(epoch % 500 < 20 ? 300 : 3)) {
             long now = epoch;
-            long life = random.nextInt(200) == 0 ? Limits.CALLER_KEY_EPOCHS : Limits.REQUEST_ID_EPOCHS;
+            long life = random.nextInt(200) == 0 ? Limits.DATED_KEY_EPOCHS : Limits.REQUEST_ID_EPOCHS;
             alive.add(new LogEntry(0, epoch, epoch, 7, epoch, epoch + life, "", new byte[] {1}));
             ledger.add(RequestLedger.Applied.of(List.of(alive.getLast())));
             ledger.expire(now);
@@ -70,5 +71,20 @@ class RequestLedgerTest {
         assertThat(restored.find(1, 1, 0)).isNull();
         assertThat(restored.find(2, 2, 0)).isEqualTo(answerOf(entry(2, 6)));
         assertThat(restored.find(0, 3, 0)).isNull();
+    }
+
+    @Test
+    void memoryIsCountedAndOneLongLivedKeyKeepsNoOtherIdAlive() {
+        RequestLedger ledger = new RequestLedger();
+        ledger.add(RequestLedger.Applied.of(List.of(new LogEntry(0, 0, 1, 7, 7, 100_000, "", new byte[] {1}))));
+        ledger.add(RequestLedger.Applied.of(
+                LongStream.range(0, 10_000).mapToObj(id -> entry(id, 1)).toList()));
+        assertThat(ledger.bytes()).isBetween(10_000 * 52L, 10_000 * 104L);
+
+        ledger.expire(1000);
+        assertThat(ledger.find(7, 7, 0)).isNotNull();
+        assertThat(ledger.bytes()).isBetween(52L, 1000L);
+        ledger.expire(100_001);
+        assertThat(ledger.bytes()).isZero();
     }
 }

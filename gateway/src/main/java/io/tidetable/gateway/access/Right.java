@@ -1,5 +1,6 @@
 package io.tidetable.gateway.access;
 
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
 import java.util.Arrays;
 import java.util.Locale;
@@ -16,8 +17,7 @@ public enum Right {
     public static Optional<Right> neededFor(Request request) {
         return switch (request) {
             case Request.Hello _, Request.GetMap _, Request.GetEpoch _, Request.Sync _ -> Optional.empty();
-            case Request.Read _,
-                    Request.ReadCopy _,
+            case Request.RowRead _,
                     Request.Pin _,
                     Request.Scan _,
                     Request.ScanStreams _,
@@ -29,6 +29,18 @@ public enum Right {
             case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
             case Request.Admin _, Request.RestoreStream _ -> Optional.of(ADMIN);
         };
+    }
+
+    /**
+     * The right that a batch needs beside {@link #INGEST}, if its source or stream is built in and so does more than
+     * bring the job an event.
+     */
+    public static Optional<Right> alsoNeededFor(String source, String stream) {
+        if (stream.startsWith(Catalog.KAFKA_STREAM_PREFIX)) return Optional.of(ADMIN);
+        boolean changesRows = source.startsWith(Catalog.IMPORT_PREFIX) || source.startsWith(Catalog.RETRY_PREFIX);
+        // Dead letters up to such a stream's position count as sent, and the next resend deletes them.
+        boolean marksLetters = stream.startsWith(Catalog.RESEND_STREAM + "-");
+        return changesRows || marksLetters ? Optional.of(UPDATE) : Optional.empty();
     }
 
     /** The name that files and messages use. */

@@ -50,12 +50,15 @@ record DataEndpoints(HeavyWork work, PostedBatches posted) {
 
     CompletableFuture<Response> update(Tidetable client, Exchange request, RowKey key) {
         Session session = request.openSession(client);
-        byte[] identity = request.idempotencyKey();
-        return work.runIf(request.hasLargeBody(), () -> UpdateJson.parse(key, request.takeBody()))
-                .thenCompose(update -> session.updateAsync(update.withKey(identity)))
+        return request.idempotencyKey(client)
+                .thenCompose(identity -> work.runIf(
+                        request.hasLargeBody(),
+                        () -> UpdateJson.parse(key, request.takeBody()).withKey(identity)))
+                .thenCompose(session::updateAsync)
                 .thenApply(saved -> Response.json(200, out -> {
                     out.name("stamp").number(saved.stamp());
                     out.name("position").number(saved.position());
+                    out.name("key_lifetime_s").number(saved.keyLifetime().toSeconds());
                 }));
     }
 

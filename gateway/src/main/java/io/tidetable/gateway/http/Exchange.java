@@ -28,7 +28,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -133,12 +132,15 @@ final class Exchange implements Call {
     }
 
     /** Makes one up if the caller sent none. The answer names it, so that even then a 504 can be retried safely. */
-    byte[] idempotencyKey() {
+    CompletableFuture<byte[]> idempotencyKey(Tidetable client) {
         List<String> keys = head.headers().getAll(IDEMPOTENCY_KEY);
         if (keys.size() > 1) throw Failure.Kind.INVALID.because("send one Idempotency-Key header, not several");
-        String key = keys.isEmpty() ? UUID.randomUUID().toString() : keys.getFirst();
-        if (keys.isEmpty()) madeUpKey = key;
-        return key.getBytes(StandardCharsets.ISO_8859_1);
+        if (!keys.isEmpty())
+            return CompletableFuture.completedFuture(keys.getFirst().getBytes(StandardCharsets.ISO_8859_1));
+        return client.newKey().thenApply(key -> {
+            madeUpKey = key.toString();
+            return madeUpKey.getBytes(StandardCharsets.ISO_8859_1);
+        });
     }
 
     @Override

@@ -7,7 +7,6 @@ import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -16,6 +15,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.tidetable.client.RefusedException;
+import io.tidetable.gateway.access.Right;
 import io.tidetable.gateway.serve.Answer;
 import io.tidetable.gateway.serve.Budget;
 import io.tidetable.gateway.serve.Call;
@@ -98,10 +98,11 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         if (!route.isProbe()) {
             Login login = admission.logIn(headers);
             login.require(route.right());
+            if (route instanceof Route.SendEvents events)
+                Right.alsoNeededFor(events.source(), events.stream()).ifPresent(login::require);
             exchange.setLogin(login);
         }
-        if (!headers.get(HttpHeaderNames.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity"))
-            throw Failure.Kind.INVALID.because("send the body without a Content-Encoding");
+        Demands.refuseUnmet(headers, route);
         exchange.checkBodySize(HttpUtil.getContentLength(head, 0L));
     }
 

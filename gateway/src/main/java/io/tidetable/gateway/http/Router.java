@@ -41,7 +41,7 @@ final class Router {
             RowKey row = new RowKey(
                     text(path.substring(TABLES.length(), endOfTable)),
                     unescape(path.substring(endOfTable + ROWS.length())));
-            if (method.equals(HttpMethod.POST)) return new Route.UpdateRow(row);
+            if (method.equals(HttpMethod.POST)) return updateRow(row, target);
             return only(isGet(method), target, new Route.GetRow(row));
         }
         if (path.equals("/v1/read")) return only(method.equals(HttpMethod.POST), target, new Route.ReadRows());
@@ -61,6 +61,13 @@ final class Router {
         String path = pathOf(target);
         if (path.startsWith(TABLES)) return "GET, HEAD, POST";
         return READ_ONLY.containsKey(path) ? "GET, HEAD" : "POST";
+    }
+
+    /** A query is a condition that would go unheeded, or the end of a key, without which another row would change. */
+    private static Route updateRow(RowKey row, String target) {
+        if (target.contains("?"))
+            throw Failure.Kind.INVALID.because("an update takes no query; a ? in a key is written %3F");
+        return new Route.UpdateRow(row);
     }
 
     private static Route sendEvents(String source, String target) {

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
+import io.tidetable.gateway.access.Account;
 import io.tidetable.gateway.access.Right;
 import io.tidetable.gateway.serve.Clients;
 import io.tidetable.gateway.serve.Failure;
@@ -45,9 +46,11 @@ final class SharedSessions {
         return new Seat(name, shared, login, loop);
     }
 
-    private synchronized Open open(Shared shared, Tidetable client) {
+    private synchronized Open open(Shared shared, Tidetable client, Account account) {
         if (shared.session == null) shared.session = client.session().withTimeout(GatewayLimits.DEADLINE);
-        return new Open(client, shared.session.through(client));
+        Session session = shared.session.through(client);
+        // The pool may have connections to other nodes too, whose updates only each row's owner knows of.
+        return new Open(client, account.may(Right.UPDATE) ? session.seeingUpdatesOf(account.name()) : session);
     }
 
     /** An account that cannot update has no updates of its own to wait for. */
@@ -87,7 +90,7 @@ final class SharedSessions {
 
         CompletableFuture<Open> forUpdates() {
             if (opened == null || opened.isCompletedExceptionally())
-                opened = clients.of(login, loop).thenApply(client -> open(shared, client));
+                opened = clients.of(login, loop).thenApply(client -> open(shared, client, login.account()));
             return opened;
         }
 

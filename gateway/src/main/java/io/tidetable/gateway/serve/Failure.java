@@ -27,6 +27,7 @@ public final class Failure extends RuntimeException {
         CONFLICT(409, "ERR"),
         TOO_LARGE(413, "ERR"),
         ID_REUSED(422, "IDREUSED"),
+        KEY_EXPIRED(422, "IDEXPIRED"),
         INTERNAL(500, "ERR"),
         UNAVAILABLE(503, "UNAVAILABLE"),
         BUSY(503, "OVERLOADED"),
@@ -102,6 +103,7 @@ public final class Failure extends RuntimeException {
         return switch (refusal) {
             case INVALID -> Kind.INVALID;
             case ID_REUSED -> Kind.ID_REUSED;
+            case KEY_EXPIRED -> Kind.KEY_EXPIRED;
             case OTHER_CLUSTER -> Kind.OTHER_CLUSTER;
             case UNAUTHENTICATED -> Kind.UNAUTHENTICATED;
             case FORBIDDEN -> Kind.FORBIDDEN;

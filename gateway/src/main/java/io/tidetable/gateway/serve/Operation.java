@@ -7,7 +7,7 @@ public enum Operation {
     INGEST,
     OTHER;
 
-    boolean writes() {
+    public boolean writes() {
         return this == UPDATE || this == INGEST;
     }
 }

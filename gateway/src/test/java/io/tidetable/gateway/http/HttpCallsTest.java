@@ -43,7 +43,7 @@ class HttpCallsTest {
 
         assertThat(missing.status()).isEqualTo(404);
         assertThat(missing.body()).isEqualTo("{\"epoch\":1,\"stale\":false,\"row\":null}\n");
-        assertThat(saved.body()).isEqualTo("{\"stamp\":2,\"position\":2}\n");
+        assertThat(saved.body()).isEqualTo("{\"stamp\":2,\"position\":2,\"key_lifetime_s\":700}\n");
         assertThat(found.body())
                 .isEqualTo("{\"epoch\":2,\"stale\":false,\"row\":{\"views\":9007199254740993,\"banned\":true,"
                         + "\"note\":\"é\",\"sketch\":\"\",\"model\":[0.0,0.0]}}\n");

@@ -17,8 +17,13 @@ final class AdminActions {
         };
     }
 
+    static String describe(Request.Produce batch, String source) {
+        return "%s stream '%s' of source '%s'"
+                .formatted(batch.closes() ? "close" : "send to", printable(batch.stream()), printable(source));
+    }
+
     /** A caller's text must not forge a line of the log. */
     private static String printable(String text) {
-        return text.substring(0, Math.min(text.length(), 64)).replaceAll("[^\\w.-]", "?");
+        return text.substring(0, Math.min(text.length(), 64)).replaceAll("[^\\w.:*-]", "?");
     }
 }

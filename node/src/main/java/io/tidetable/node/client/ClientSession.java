@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -36,11 +37,13 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private final ClientPort port;
     private final Mailbox mailbox;
     private final ReadBatch readBatch;
-    private final Queue<Request.Read> waitingReads = new ArrayDeque<>();
+    private final Queue<Request.RowRead> waitingReads = new ArrayDeque<>();
     private final ReplyWriter replies;
     private final Function<Request.Hello, Greeting> greeter;
     private final Map<Long, Open> open = new HashMap<>();
+    private final BuiltInInput builtInInput;
     private volatile @Nullable Account account;
+
     private boolean turnedAway;
     private int wireVersion;
     private int inFlight;
@@ -53,6 +56,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         this.channel = channel;
         this.port = port;
         this.greeter = greeter;
+        builtInInput = new BuiltInInput(channel);
         mailbox = port.mailbox(channel.eventLoop());
         readBatch = port.readBatch(channel.eventLoop());
         replies = new ReplyWriter(channel, port.replyBudget());
@@ -72,6 +76,19 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     @Override
     public String account() {
         return Objects.requireNonNull(account).name();
+    }
+
+    @Override
+    public Optional<String> forbids(Request.Produce batch, String source) {
+        return builtInInput.forbids(Objects.requireNonNull(account), batch, source);
+    }
+
+    @Override
+    public void saved(long id, long stamp, long position, long remembered) {
+        reply(
+                wireVersion >= Reply.SavedFor.WIRE_VERSION
+                        ? new Reply.SavedFor(id, stamp, position, remembered)
+                        : new Reply.Saved(id, stamp, position));
     }
 
     @Override
@@ -175,11 +192,13 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     private void take(Request request) {
-        if (request instanceof Request.Read read && read.key().length <= Limits.KEY_BYTES) {
+        if (request instanceof Request.RowRead read
+                && !(read instanceof Request.ReadCopy)
+                && read.read().key().length <= Limits.KEY_BYTES) {
             // Those left over from a pause go first, or a client that reads slowly would add to them after each reply.
             if (waitingReads.size() >= ReadBatch.MOST_READS) answerReads();
             waitingReads.add(read);
-            readBatch.add(this, read);
+            readBatch.add(this, read.read());
         } else {
             answerReads();
             handle(request);

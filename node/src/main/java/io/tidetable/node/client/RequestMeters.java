@@ -40,7 +40,7 @@ public final class RequestMeters {
 
     Timer timer(Request request) {
         return switch (request) {
-            case Request.Read _, Request.ReadCopy _ -> reads;
+            case Request.RowRead _ -> reads;
             case Request.Update _ -> updates;
             case Request.Produce _ -> batches;
             default -> others;

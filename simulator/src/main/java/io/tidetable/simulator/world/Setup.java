@@ -46,6 +46,7 @@ public record Setup(
                 dice.spread(leastBytes, 1 << 20),
                 dice.spread(2 * leastBytes, 1 << 20),
                 dice.spread(2 * leastBytes, 1 << 20),
+                Tuning.DEFAULTS.keyLifetime(),
                 dice.between(2, 4),
                 Duration.ofNanos(dice.spread(MILLI, 4000 * MILLI)),
                 Duration.ofMillis(dice.spread(1000, 12_000)),

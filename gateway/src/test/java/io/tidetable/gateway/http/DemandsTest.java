@@ -1,0 +1,54 @@
+package io.tidetable.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.gateway.TestGateway;
+import io.tidetable.wire.Request;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DemandsTest {
+    private static final String ROW = "/v1/tables/viewers/rows/a";
+    private static final String BAN = "{\"set\": {\"banned\": true}}";
+
+    @AutoClose
+    private final TestGateway gateway = new TestGateway();
+
+    DemandsTest() throws IOException {}
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"If-Match", "If-None-Match", "If-Unmodified-Since", "Content-Range", "X-HTTP-Method-Override"})
+    void aWriteWithAHeaderThatWouldGoUnheededIsRefused(String header) {
+        for (TestGateway.Reply reply : List.of(
+                gateway.post(ROW, BAN, header, "*"),
+                gateway.post("/v1/sources/events/events?stream=s&offset=0", "{}", header, "*"))) {
+            assertThat(reply.status()).isEqualTo(400);
+            assertThat(reply.body()).containsIgnoringCase(header);
+        }
+        assertThat(gateway.node.received(Request.Update.class)).isEmpty();
+        assertThat(gateway.node.received(Request.Produce.class)).isEmpty();
+    }
+
+    @Test
+    void anUpdateWithAQueryIsRefused() {
+        assertThat(gateway.post(ROW + "?if=banned:false", BAN).status()).isEqualTo(400);
+        assertThat(gateway.node.received(Request.Update.class)).isEmpty();
+    }
+
+    @Test
+    void aReadThatOffersItsCacheGetsTheWholeRow() {
+        gateway.post(ROW, BAN);
+
+        assertThat(gateway.get(ROW, "If-None-Match", "\"1\"")
+                        .json()
+                        .at("/row/banned")
+                        .asBoolean())
+                .isTrue();
+        assertThat(gateway.get(ROW, "If-Match", "\"1\"").status()).isEqualTo(400);
+    }
+}

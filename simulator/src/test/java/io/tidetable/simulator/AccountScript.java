@@ -1,0 +1,42 @@
+package io.tidetable.simulator;
+
+import io.tidetable.core.port.Caller;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Steps for tests in which it matters which account calls. */
+abstract class AccountScript extends Script {
+    /** Asks the owner of {@link #ACCOUNT}. */
+    List<Reply> askAs(String account, Request request) {
+        List<Reply> replies = new ArrayList<>();
+        Objects.requireNonNull(owner(partition(ACCOUNT)).incarnation()).node().handle(request, new Caller() {
+            @Override
+            public void reply(Reply reply) {
+                replies.add(reply);
+            }
+
+            @Override
+            public String account() {
+                return account;
+            }
+        });
+        return replies;
+    }
+
+    Reply answerAs(String account, Request request) {
+        List<Reply> replies = askAs(account, request);
+        within(10, () -> !replies.isEmpty());
+        return replies.getFirst();
+    }
+
+    /** Adds 1 to a field of {@link #ACCOUNT}, always under the same request id. */
+    static Request.Update addOne(long born) {
+        var edit = new RowUpdate.Edit(0, true, new byte[] {2});
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), false, List.of(edit)));
+        return new Request.Update(0, 0, 17, 17, born, body);
+    }
+}

@@ -1,0 +1,66 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RequestIdsTest extends AccountScript {
+    private static final Request.Update KEYED = addOne(Request.Update.CALLER_KEY);
+
+    private long events;
+
+    @BeforeEach
+    void startServing() {
+        serve();
+    }
+
+    @Test
+    void aKeyBelongsToItsAccountBeforeAndAfterARestart() {
+        Reply first = answerAs("billing", KEYED);
+        Reply second = answerAs("moderation", KEYED);
+        assertThat(second).isInstanceOf(Reply.Saved.class).isNotEqualTo(first);
+
+        restartAll();
+        world.timeline.runFor(2 * SECOND);
+        assertThat(answerAs("billing", KEYED)).isEqualTo(first);
+        assertThat(answerAs("moderation", KEYED)).isEqualTo(second);
+    }
+
+    @Test
+    void aKeyThatAnEarlierReleaseLoggedWithoutItsAccountIsStillRecognised() {
+        // An id that a client made is logged just as it was sent, as every key once was.
+        Reply first = answerAs("billing", addOne(state.committed()));
+
+        assertThat(answerAs("billing", KEYED)).isEqualTo(first);
+        world.timeline.runFor(2 * SECOND);
+        assertThat(answerAs("billing", KEYED)).isEqualTo(first);
+    }
+
+    @Test
+    void aMadeUpKeyIsRecognisedForItsWholeLifeAndRefusedEverAfter() {
+        long birth = state.committed();
+        Request.Update dated = addOne(Request.Update.datedKey(birth));
+        Reply first = answerAs("billing", dated);
+        Reply keyed = answerAs("billing", new Request.Update(0, 0, 18, 18, Request.Update.CALLER_KEY, dated.body()));
+
+        commitUpTo(birth + Limits.DATED_KEY_EPOCHS - 1);
+        assertThat(answerAs("billing", dated)).isInstanceOf(Reply.Saved.class).isEqualTo(first);
+        assertThat(answerAs("billing", new Request.Update(0, 0, 18, 18, Request.Update.CALLER_KEY, dated.body())))
+                .isEqualTo(keyed);
+
+        commitUpTo(birth + Limits.DATED_KEY_EPOCHS + 5);
+        assertThat(((Reply.Refused) answerAs("billing", dated)).reason()).isEqualTo(Refusal.KEY_EXPIRED);
+    }
+
+    /** An idle cluster runs no epochs. */
+    private void commitUpTo(long epoch) {
+        while (state.committed() < epoch)
+            assertThat(answer(leader(), move(events++))).isInstanceOf(Reply.Committed.class);
+    }
+}
