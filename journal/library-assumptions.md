@@ -51,7 +51,7 @@ moment. A power cut just then leaves a log that names only the new side, so a re
 | `nextOffsets` covers markers, aborted batches and compacted tails. | `FetchCollector.fetchRecords`, `CompletedFetch.nextFetchedRecord` | True. An interceptor that uses the deprecated constructor of `ConsumerRecords` loses them, and is not supported. |
 | An exception from `poll` loses no records, and a `seek` drops what was fetched before it. | `FetchCollector.collectFetch` | True. |
 | With no reset policy, a missing offset is an exception. | `FetchCollector.handleInitializeErrors` | True. |
-| A log that Kafka has cut short is noticed. | `OffsetFetcherUtils`, `ClassicKafkaConsumer.seek` | Only while a consumer reads on. We store no leader epochs, so after a restart a log that has grown back past our offset is not. |
+| A log that Kafka has cut short is noticed. | `OffsetFetcherUtils`, `ClassicKafkaConsumer.seek` | Only if its position has a leader epoch, and `seek(partition, offset)` clears that. See [kafka-leader-epochs.md](kafka-leader-epochs.md). |
 | `currentLag` does not block, and does not notice a dead broker. | `OffsetFetcher.currentLag`, `SubscriptionState.partitionLag` | True. `Progress` believes it for 750 ms. |
 | Lag and end offsets stop at an open transaction. | the same, `ListOffsetsHandler`, `ConsumerConfig` | True, and in the manual. |
 | A value is a heap buffer that is not reused. | `ByteBufferDeserializer`, `DefaultRecord` | True. |

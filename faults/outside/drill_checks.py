@@ -94,12 +94,16 @@ def bench(history):
             yield from call["answer"]["old_reads"]["examples"]
 
 
+# The digits of a stream's offset above these hold the leader epoch.
+KAFKA_OFFSETS = 10 ** 13
+
+
 def offset_of(history, book, offsets):
     probe, = history.entries["probe"]
     if book not in probe["fed_books"]:
         return offsets.get(book, 0)
     pattern = f"kafka:{probe['topic']}:.*:{probe['fed_books'].index(book)}"
-    return next((offset for stream, offset in offsets.items() if re.fullmatch(pattern, stream)), 0)
+    return next((offset % KAFKA_OFFSETS for stream, offset in offsets.items() if re.fullmatch(pattern, stream)), 0)
 
 
 CHECKS = {"drills": drills, "backups": backups, "restores": restores, "three lost": three_lost, "bench": bench}

@@ -79,6 +79,7 @@ class Operator(Client):
             if self.run.await_("the whole topic to be read", is_read):
                 self.run.upset = True
                 feeder.make_topic_again()
+                self.run.await_("the new topic to be started", self.probe.start_new_topic)
         time.sleep(10)
 
     def hang(self):

@@ -1,6 +1,7 @@
 """Puts the probe job on a cluster that a Recorder loads, with the ledger's callers and an operator who runs drills."""
 import gzip
 import json
+import re
 import time
 
 from . import ledger, model
@@ -62,6 +63,12 @@ class Probe:
         self.recorder.record.add("deploy", edition=edition, t0=t0, t1=time.monotonic())
         self.edition = edition
         return done
+
+    def start_new_topic(self):
+        """Whether status asked for a start, and it was deployed."""
+        problems = " ".join(self.commands.run("status")["answer"].get("problems", []))
+        asked = re.search(r"start=WHERE@([\w.-]+),", problems)
+        return asked and self.commands.run("job", "deploy", f"--param=kafka.feed.start=earliest@{asked[1]}")["ok"]
 
     def deploy_words(self, edition, **changes):
         parameters = {"N": self.recorder.model_size, **changes}

@@ -2,12 +2,21 @@ package io.tidetable.client;
 
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls that need the admin right. They block, unless they return a future. */
 public interface Admin {
-    /** Switches to this job at an epoch boundary. */
-    void deploy(JobSpec job);
+    /** Switches to this job at an epoch boundary. The running job's parameters carry over, unless it gives them anew. */
+    default void deploy(JobSpec job) {
+        deploy(job, Set.of());
+    }
+
+    /**
+     * The same, without the running parameters of these names. One that ends in {@code *} is a prefix, so {@code "*"} leaves
+     * just those that the job gives.
+     */
+    void deploy(JobSpec job, Set<String> dropped);
 
     Reply.CurrentJob job();
 

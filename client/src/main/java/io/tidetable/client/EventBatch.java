@@ -4,6 +4,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Limits;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Events for one source, packed as they are written, with no object per event. Set fields by their {@link Schema#field}
@@ -19,6 +20,7 @@ public final class EventBatch {
     private final PackedWriter values = new PackedWriter();
     private final int[] starts;
     private final int[] ends;
+    private final boolean[] given;
     private int count;
 
     public EventBatch(Schema source) {
@@ -26,6 +28,7 @@ public final class EventBatch {
         fields = source.fields().toArray(Catalog.Field[]::new);
         starts = new int[fields.length];
         ends = new int[fields.length];
+        given = new boolean[fields.length];
         discardEvent();
     }
 
@@ -86,7 +89,7 @@ public final class EventBatch {
                 if (fields[i].required()) throw RefusedException.invalid("field '" + fields[i].name() + "' is missing");
                 values.putDefault(begin(i));
                 end(i);
-            }
+            } else given[i] = true;
             inOrder &= starts[i] == (i == 0 ? 0 : ends[i - 1]);
         }
         beginRecord(values.size());
@@ -111,6 +114,14 @@ public final class EventBatch {
         events.clear();
         count = 0;
         discardEvent();
+    }
+
+    /** Sets the bit of each field that an event has given a value since the last call. */
+    public void moveGivenTo(BitSet fieldNumbers) {
+        for (int i = 0; i < given.length; i++) {
+            if (given[i]) fieldNumbers.set(i);
+        }
+        Arrays.fill(given, false);
     }
 
     public Schema source() {

@@ -37,33 +37,50 @@ final class Brokers implements AutoCloseable {
     }
 
     /** Leaves out a partition that has no such offset. */
-    Map<TopicPartition, Long> offsets(Collection<TopicPartition> partitions, OffsetSpec which)
+    Map<TopicPartition, Position> offsets(Collection<TopicPartition> partitions, OffsetSpec which)
             throws ExecutionException, InterruptedException {
         Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
         for (TopicPartition partition : partitions) asked.put(partition, which);
         var options = new ListOffsetsOptions(settings.isolation()).timeoutMs(TIMEOUT_MILLIS);
-        Map<TopicPartition, Long> offsets = new HashMap<>();
+        Map<TopicPartition, Position> offsets = new HashMap<>();
         admin.listOffsets(asked, options).all().get().forEach((partition, found) -> {
-            if (found.offset() >= 0) offsets.put(partition, found.offset());
+            if (found.offset() >= 0)
+                offsets.put(partition, new Position(found.leaderEpoch().orElse(-1), found.offset()));
         });
         return offsets;
     }
 
-    Map<TopicPartition, Long> startOffsets(Topic topic) throws ExecutionException, InterruptedException {
-        boolean fromEnd = settings.start() instanceof Start.Latest || settings.start() instanceof Start.Time;
-        Map<TopicPartition, Long> offsets = offsets(topic.all(), fromEnd ? OffsetSpec.latest() : OffsetSpec.earliest());
-        if (settings.start() instanceof Start.Time(Instant time)) {
-            offsets.putAll(offsets(topic.all(), OffsetSpec.forTimestamp(Math.max(0, time.toEpochMilli()))));
-        } else if (settings.start() instanceof Start.Offsets(var named)) {
-            named.forEach((partition, offset) -> {
-                if (partition >= topic.partitions()) {
-                    throw new IllegalArgumentException(
-                            "start names partition " + partition + ", which the topic lacks");
-                }
-                offsets.put(new TopicPartition(topic.name(), partition), offset);
+    /**
+     * Each start has the epoch of the present leader, so that a loss before the first record is read is noticed too.
+     *
+     * @throws IllegalArgumentException if the start names a place that the topic lacks
+     */
+    Map<TopicPartition, Position> starts(Topic topic) throws ExecutionException, InterruptedException {
+        // Asked first, or a record that came between the two questions would be too new for a time and too old for the
+        // end.
+        Map<TopicPartition, Position> ends = offsets(topic.all(), OffsetSpec.latest());
+        Map<TopicPartition, Position> chosen = switch (settings.start()) {
+            case Start.Latest _ -> Map.of();
+            case Start.Time(Instant time) ->
+                offsets(topic.all(), OffsetSpec.forTimestamp(Math.max(0, time.toEpochMilli())));
+            case Start.Earliest _, Start.Offsets _ -> offsets(topic.all(), OffsetSpec.earliest());
+        };
+        Map<TopicPartition, Position> starts = new HashMap<>(ends);
+        chosen.forEach((partition, at) -> starts.merge(
+                partition, at, (end, _) -> new Position(Math.max(end.leaderEpoch(), at.leaderEpoch()), at.offset())));
+        if (settings.start() instanceof Start.Offsets(var named)) {
+            named.forEach((number, offset) -> {
+                var partition = new TopicPartition(topic.name(), number);
+                Position end = ends.get(partition);
+                if (end == null)
+                    throw new IllegalArgumentException("start names partition " + number + ", which the topic lacks");
+                if (offset > end.offset())
+                    throw new IllegalArgumentException("start names offset " + offset + " of partition " + number
+                            + ", which ends at " + end.offset());
+                starts.put(partition, new Position(end.leaderEpoch(), offset));
             });
         }
-        return offsets;
+        return starts;
     }
 
     @Override

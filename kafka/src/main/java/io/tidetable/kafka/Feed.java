@@ -1,8 +1,7 @@
 package io.tidetable.kafka;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
-import io.tidetable.client.ConflictException;
-import io.tidetable.client.EventBatch;
 import io.tidetable.client.Tidetable;
 import io.tidetable.core.port.Sources;
 import java.time.Duration;
@@ -32,17 +31,25 @@ final class Feed implements AutoCloseable {
             positions.ask(settings.sourceNumber(), stream, position::complete);
             return position;
         }
+
+        /** The same, for each stream whose name starts so. */
+        CompletableFuture<Map<String, Long>> streams(String prefix) {
+            var streams = new CompletableFuture<Map<String, Long>>();
+            positions.list(settings.sourceNumber(), prefix, streams::complete);
+            return streams;
+        }
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
     private static final Duration PROBE = Duration.ofMillis(250);
     private static final Duration RETRY = Duration.ofSeconds(1);
-    private static final int PROBES_PER_DESCRIBE = 4;
     private static final int MAX_PROBLEMS = 8;
 
     private final Task task;
     private final SourceSettings settings;
     private final ClientOptions clientOptions;
+    private final FieldCensus fields;
+    private final FeedMeters meters;
     private final Thread thread;
     private final long createdNanos = System.nanoTime();
     private @Nullable Topic topic;
@@ -50,13 +57,18 @@ final class Feed implements AutoCloseable {
     /** Null until the topic is known. */
     private volatile @Nullable Map<TopicPartition, Progress> partitions;
 
+    /** A reading that a reader has found it cannot follow. */
+    private volatile @Nullable Topic lost;
+
     private volatile @Nullable String trouble;
     private volatile boolean closed;
 
-    Feed(Task task, ClientOptions clientOptions) {
+    Feed(Task task, ClientOptions clientOptions, FieldCensus fields, MeterRegistry registry) {
         this.task = task;
         this.settings = task.settings();
         this.clientOptions = clientOptions;
+        this.fields = fields;
+        this.meters = new FeedMeters(this, settings.source().name(), registry);
         this.thread = Thread.ofPlatform()
                 .name("kafka-" + settings.source().name())
                 .daemon()
@@ -97,7 +109,15 @@ final class Feed implements AutoCloseable {
         return now - createdNanos + task.patienceNanos();
     }
 
-    long lagOffsets() {
+    /** NaN while Kafka's ends are unknown, where 0 would say that all has been read. */
+    double knownLagOffsets() {
+        Map<TopicPartition, Progress> known = partitions;
+        return trouble == null && known != null && known.values().stream().allMatch(Progress::knowsLag)
+                ? (double) lagOffsets()
+                : Double.NaN;
+    }
+
+    private long lagOffsets() {
         Map<TopicPartition, Progress> known = partitions;
         return known == null
                 ? 0
@@ -135,14 +155,15 @@ final class Feed implements AutoCloseable {
     /** Readers go on through a failed probe: Kafka's consumer finds its way back by itself. */
     private void watch(Tidetable cluster, Brokers brokers) throws InterruptedException {
         try {
-            for (long probe = 0; !closed; probe++) {
+            while (!closed) {
                 try {
-                    if (share == null || probe % PROBES_PER_DESCRIBE == 0) follow(brokers.describe(), cluster, brokers);
+                    follow(cluster, brokers);
                     probeEnds(brokers);
                     trouble = null;
                 } catch (ExecutionException | RuntimeException e) {
                     report("cannot follow topic " + settings.topic(), e);
                 }
+                meters.show(fields);
                 Thread.sleep(trouble == null ? PROBE : RETRY);
             }
         } finally {
@@ -151,7 +172,15 @@ final class Feed implements AutoCloseable {
         }
     }
 
-    private void follow(Topic now, Tidetable cluster, Brokers brokers) throws ExecutionException, InterruptedException {
+    private void follow(Tidetable cluster, Brokers brokers) throws ExecutionException, InterruptedException {
+        var starter = new Starter(task, cluster);
+        Topic ending = lost;
+        if (ending != null) {
+            stopReading();
+            starter.end(ending);
+            lost = null;
+        }
+        Topic now = starter.current(brokers.describe());
         if (!now.equals(topic)) {
             stopReading();
             Map<TopicPartition, Progress> own = new LinkedHashMap<>();
@@ -167,31 +196,8 @@ final class Feed implements AutoCloseable {
         if (share != null || own == null) return;
         if (cluster.map().catalog().sources().size() <= settings.sourceNumber())
             cluster.refresh().get();
-        if (!own.isEmpty() && task.position(now.startStream()).get() == 0) {
-            if (!own.containsKey(new TopicPartition(now.name(), 0))) return;
-            if (cluster.position(settings.source().name(), now.startStream()).get() == 0)
-                commitStart(now, cluster, brokers);
-        }
-        share = new Share(task, now, own, cluster);
-    }
-
-    /** Done once for a topic, so that a restart never skips to a later "latest", and a later partition is read whole. */
-    private void commitStart(Topic now, Tidetable cluster, Brokers brokers)
-            throws ExecutionException, InterruptedException {
-        var nothing = new EventBatch(settings.schema());
-        List<CompletableFuture<?>> sends = new ArrayList<>();
-        brokers.startOffsets(now)
-                .forEach((partition, offset) ->
-                        sends.add(cluster.send(now.stream(partition.partition()), 0, offset, nothing)));
-        for (CompletableFuture<?> send : sends) {
-            try {
-                send.get();
-            } catch (ExecutionException e) {
-                // A conflict means that an earlier try got this far, and its choice stands.
-                if (!(e.getCause() instanceof ConflictException)) throw e;
-            }
-        }
-        cluster.send(now.startStream(), 0, 1, nothing).get();
+        if (own.isEmpty() || starter.start(now, own.containsKey(new TopicPartition(now.name(), 0)), brokers))
+            share = new Share(task, now, own, cluster, fields, () -> lost = now);
     }
 
     private void probeEnds(Brokers brokers) throws ExecutionException, InterruptedException {
@@ -200,7 +206,7 @@ final class Feed implements AutoCloseable {
         long askedNanos = System.nanoTime();
         brokers.offsets(own.keySet(), OffsetSpec.latest())
                 .forEach((partition, end) ->
-                        Objects.requireNonNull(own.get(partition)).onEnd(end, askedNanos));
+                        Objects.requireNonNull(own.get(partition)).onEnd(end.offset(), askedNanos));
     }
 
     private void stopReading() {
@@ -218,6 +224,7 @@ final class Feed implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        meters.close();
         thread.interrupt();
     }
 }

@@ -1,21 +1,17 @@
 package io.tidetable.kafka;
 
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.core.port.Sources;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Status;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
 
 /**
  * Reads this node's share of the Kafka topics that the job's parameters name, and sends each partition into the cluster
@@ -29,7 +25,10 @@ public final class KafkaSources implements Sources, AutoCloseable {
     private final ClientOptions clientOptions;
     private final MeterRegistry meters;
     private final Map<String, Feed> feeds = new ConcurrentHashMap<>();
-    private final Set<String> metered = new HashSet<>();
+
+    /** The running job's sources. What is known of their fields outlasts the feeds, which each change of nodes replaces. */
+    private final Map<SourceSettings, FieldCensus> running = new ConcurrentHashMap<>();
+
     private volatile boolean fetches;
     private boolean closed;
 
@@ -50,6 +49,14 @@ public final class KafkaSources implements Sources, AutoCloseable {
         checkParameters(parameters, catalog);
     }
 
+    /** A source that stays as it is must not hold up a deploy, which may be the cure for something else. */
+    @Override
+    public void probe(List<JobSpec.Parameter> parameters, Catalog catalog) {
+        TopicProbe.requireReadable(SourceSettings.parseAll(parameters, catalog).stream()
+                .filter(source -> running.keySet().stream().noneMatch(source::readsAs))
+                .toList());
+    }
+
     @Override
     public synchronized void follow(Plan plan, Positions positions) {
         if (closed) return;
@@ -57,6 +64,8 @@ public final class KafkaSources implements Sources, AutoCloseable {
         Map<String, Feed.Task> tasks = new HashMap<>();
         List<SourceSettings> sources = SourceSettings.parseAll(plan.parameters(), plan.catalog());
         fetches = !sources.isEmpty();
+        running.keySet().retainAll(sources);
+        sources.forEach(this::fieldsOf);
         if (plan.nodes().contains(self)) {
             for (SourceSettings settings : sources) {
                 tasks.put(
@@ -69,32 +78,13 @@ public final class KafkaSources implements Sources, AutoCloseable {
             feeds.remove(source);
             feed.close();
         });
-        tasks.forEach((source, task) -> {
-            feeds.computeIfAbsent(source, _ -> new Feed(task, clientOptions));
-            if (!metered.add(source)) return;
-            gauge(
-                    "tidetable.kafka.lag.offsets",
-                    "Offsets that Kafka holds and no epoch has committed",
-                    source,
-                    Feed::lagOffsets);
-            gauge(
-                    "tidetable.kafka.backlog.seconds",
-                    "Age of the oldest record that may not have been read",
-                    source,
-                    feed -> feed.backlogNanos() / 1e9);
-        });
+        tasks.forEach((source, task) ->
+                feeds.computeIfAbsent(source, _ -> new Feed(task, clientOptions, fieldsOf(task.settings()), meters)));
     }
 
-    /** A gauge outlives feeds, so it looks its feed up each time. */
-    private void gauge(String name, String description, String source, ToDoubleFunction<Feed> value) {
-        Gauge.builder(
-                        name,
-                        () -> Stream.ofNullable(feeds.get(source))
-                                .mapToDouble(value)
-                                .sum())
-                .description(description)
-                .tag("source", source)
-                .register(meters);
+    private FieldCensus fieldsOf(SourceSettings settings) {
+        return running.computeIfAbsent(
+                settings, _ -> new FieldCensus(settings.source().fields()));
     }
 
     @Override
@@ -110,6 +100,10 @@ public final class KafkaSources implements Sources, AutoCloseable {
         List<String> problems = new ArrayList<>();
         feeds.forEach((source, feed) ->
                 feed.problems().forEach(problem -> problems.add(feed.task().settings() + ": " + problem)));
+        running.forEach((settings, fields) -> {
+            if (feeds.containsKey(settings.source().name()))
+                fields.note().ifPresent(note -> problems.add(Status.NOTE + settings + ": " + note));
+        });
         return problems;
     }
 

@@ -1,31 +1,33 @@
 package io.tidetable.kafka;
 
-import io.tidetable.client.EventBatch;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
+import io.tidetable.wire.Request;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One Kafka partition as one stream, whose offsets are Kafka's. Whatever goes wrong, the cure is the same: ask the
+ * One Kafka partition as one stream, whose offsets are {@link Position}s. Whatever goes wrong, the cure is the same: ask the
  * cluster where the stream stands, and read on from there. Used by its reader's thread.
  */
 final class PartitionStream {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionStream.class);
     private static final int BATCH_BYTES = 256 << 10;
     private static final Duration RETRY = Duration.ofMillis(100);
+    private static final Duration RETRY_CLOSED = Duration.ofMinutes(1);
 
     final TopicPartition partition;
     final Progress progress;
@@ -53,7 +55,7 @@ final class PartitionStream {
     }
 
     /** Takes the next step towards reading, without blocking. Whether the partition may be fetched now. */
-    boolean prepare(LongConsumer seek) {
+    boolean prepare(Consumer<Position> seek) {
         if (producer != null && broken.get()) rewindAfter(RETRY);
         if (producer != null) return true;
         if (System.nanoTime() - resumeNanos < 0) return false;
@@ -61,26 +63,48 @@ final class PartitionStream {
         if (!position.isDone()) return false;
         long offset = position.resultNow();
         position = null;
+        if (offset == Request.Produce.CLOSED) {
+            stop("stream " + options.stream() + " has been closed for good", RETRY_CLOSED);
+            return false;
+        }
+        Position at = Position.of(offset);
         broken = new AtomicBoolean();
         producer = cluster.producer(options.withStream(options.stream(), offset));
         progress.onRewound(offset);
-        seek.accept(offset);
+        seek.accept(at);
         return true;
     }
 
-    /** Sends the records, and covers every offset before {@code next}. Waits while too much is uncommitted. */
-    void send(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, long next, EventBatch batch) {
-        for (ConsumerRecord<?, ByteBuffer> record : records) {
-            RecordDecoder.add(record, batch);
-            if (batch.sizeBytes() >= BATCH_BYTES) hand(batch, record.offset() + 1);
-        }
-        hand(batch, next);
+    /** How far records have been handed over, or null while the partition is not being read. */
+    @Nullable
+    Position handed() {
+        return producer == null ? null : Position.of(producer.nextOffset());
     }
 
-    private void hand(EventBatch batch, long to) {
+    /** Sends the records, and covers every offset before {@code next}. Waits while too much is uncommitted. */
+    void send(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next, RecordDecoder events) {
+        Position from = handed();
+        if (from == null) return;
+        for (ConsumerRecord<?, ByteBuffer> record : records) {
+            events.add(record);
+            if (events.batch().sizeBytes() >= BATCH_BYTES)
+                hand(events, from.advance(record.offset() + 1, record.leaderEpoch()));
+        }
+        hand(events, from.advance(next.offset(), next.leaderEpoch()));
+    }
+
+    /** Goes on elsewhere in the log. The dead letter that says why commits with the move, so exactly once. */
+    void jump(Position to, String why, RecordDecoder events) {
+        LOG.warn("Kafka source '{}': {}", options.source(), why);
+        events.addGap(why);
+        hand(events, to);
+    }
+
+    private void hand(RecordDecoder events, Position next) {
+        long to = next.streamOffset();
         if (producer != null && to > producer.nextOffset()) {
             AtomicBoolean flag = broken;
-            CompletableFuture<Long> committed = producer.send(batch, to);
+            CompletableFuture<Long> committed = producer.send(events.batch(), to);
             progress.onHanded(to, System.nanoTime());
             var _ = committed.whenComplete((epoch, failure) -> {
                 if (failure == null) progress.onCommitted(to);
@@ -89,7 +113,7 @@ final class PartitionStream {
             });
             problem = null;
         }
-        batch.clear();
+        events.clear();
     }
 
     /** Lets what was read commit, which may be the last chance for it, and then tries again now and then. */

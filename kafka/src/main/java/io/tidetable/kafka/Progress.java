@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * How far one partition's reading has got, in offsets and in time (R11). The horizon is a moment on this node's clock by
- * which all that Kafka then held has been handed to the cluster. Any thread.
+ * which all that Kafka then held has been handed to the cluster. Ends are Kafka's offsets, and the others are the stream's (see
+ * {@link Position}). Any thread.
  */
 final class Progress {
     /** A consumer does not notice a lost broker, so its word counts only this long after the broker last answered. */
@@ -30,7 +31,7 @@ final class Progress {
     private final Deque<Batch> uncommitted = new ArrayDeque<>();
     private long horizonNanos;
     private long answeredNanos;
-    private long end;
+    private long end = -1;
     private long handed = -1;
     private long committed;
 
@@ -45,7 +46,8 @@ final class Progress {
     synchronized void onEnd(long offset, long askedNanos) {
         end = offset;
         answeredNanos = askedNanos;
-        if (ends.size() == MAX_SAMPLES || (!ends.isEmpty() && ends.getLast().offset() == offset)) ends.removeLast();
+        // An end goes back if Kafka loses records, and reading would then not reach the higher ones.
+        while (!ends.isEmpty() && (ends.size() == MAX_SAMPLES || ends.getLast().offset() >= offset)) ends.removeLast();
         ends.add(new Sample(offset, askedNanos));
         advance();
     }
@@ -98,13 +100,18 @@ final class Progress {
         return uncommitted.isEmpty() ? horizonNanos : uncommitted.getFirst().horizonNanos();
     }
 
+    /** Whether both Kafka and the cluster have said where they stand. */
+    synchronized boolean knowsLag() {
+        return handed >= 0 && end >= 0;
+    }
+
     /** Offsets that Kafka holds and the cluster has not committed. */
     synchronized long lagOffsets() {
-        return handed < 0 ? 0 : Math.max(0, end - committed);
+        return handed < 0 ? 0 : Math.max(0, end - Position.offsetIn(committed));
     }
 
     private void advance() {
-        while (!ends.isEmpty() && ends.getFirst().offset() <= handed) {
+        while (!ends.isEmpty() && ends.getFirst().offset() <= Position.offsetIn(handed)) {
             horizonNanos = Math.max(horizonNanos, ends.remove().nanos());
         }
     }

@@ -1,6 +1,5 @@
 package io.tidetable.kafka;
 
-import io.tidetable.client.EventBatch;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,9 +7,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -29,15 +31,23 @@ final class Reader implements Runnable {
 
     private final SourceSettings settings;
     private final Map<TopicPartition, PartitionStream> streams = new LinkedHashMap<>();
-    private final EventBatch batch;
+    private final RecordDecoder events;
+    private final Runnable endReading;
     private final Topic topic;
     private volatile boolean stopped;
     private volatile @Nullable String problem;
 
-    Reader(SourceSettings settings, Topic topic, List<PartitionStream> streams) {
+    /** @param endReading stops the whole topic until an operator says where to go on */
+    Reader(
+            SourceSettings settings,
+            Topic topic,
+            List<PartitionStream> streams,
+            FieldCensus fields,
+            Runnable endReading) {
         this.settings = settings;
         this.topic = topic;
-        this.batch = new EventBatch(settings.schema());
+        this.events = new RecordDecoder(settings.schema(), fields);
+        this.endReading = endReading;
         for (PartitionStream stream : streams) this.streams.put(stream.partition, stream);
     }
 
@@ -82,7 +92,7 @@ final class Reader implements Runnable {
                 if (readOnce(consumer, watch)) Thread.sleep(LINGER);
             }
         } finally {
-            batch.clear();
+            events.clear();
             streams.values().forEach(stream -> stream.rewindAfter(Duration.ZERO));
             var _ = Thread.interrupted();
             consumer.close(CloseOptions.timeout(Duration.ZERO));
@@ -93,7 +103,7 @@ final class Reader implements Runnable {
     private boolean readOnce(KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicWatch watch) {
         List<PartitionStream> ready = new ArrayList<>();
         for (PartitionStream stream : streams.values()) {
-            if (stream.prepare(offset -> consumer.seek(stream.partition, offset))) {
+            if (stream.prepare(at -> consumer.seek(stream.partition, at.forSeek()))) {
                 consumer.resume(List.of(stream.partition));
                 ready.add(stream);
             } else consumer.pause(List.of(stream.partition));
@@ -104,12 +114,12 @@ final class Reader implements Runnable {
         } catch (OffsetOutOfRangeException e) {
             watch.requireSameTopic();
             e.offsetOutOfRangePartitions()
-                    .forEach((partition, offset) -> onMissing(consumer, stream(partition), offset));
+                    .forEach((partition, offset) -> onMissing(consumer, stream(partition), offset, e));
             return false;
         }
         if (!records.nextOffsets().isEmpty()) watch.requireSameTopic();
         records.nextOffsets()
-                .forEach((partition, next) -> stream(partition).send(records.records(partition), next.offset(), batch));
+                .forEach((partition, next) -> stream(partition).send(records.records(partition), next, events));
 
         boolean allCaughtUp = true;
         for (PartitionStream stream : ready) {
@@ -121,22 +131,54 @@ final class Reader implements Runnable {
         return allCaughtUp && !records.isEmpty();
     }
 
-    private void onMissing(KafkaConsumer<?, ?> consumer, PartitionStream stream, long offset) {
+    private void onMissing(
+            KafkaConsumer<?, ?> consumer, PartitionStream stream, long offset, OffsetOutOfRangeException failure) {
+        Position at = stream.handed();
+        // The consumer may report on a position that it has left since.
+        if (at == null || at.offset() != offset) return;
+        if (failure instanceof LogTruncationException truncation) {
+            OffsetAndMetadata divergent = truncation.divergentOffsets().get(stream.partition);
+            if (divergent == null) onLostTrack(stream, offset);
+            else {
+                String lost = offsets(stream, divergent.offset(), offset)
+                        + " were lost by Kafka after they had been read. They stay applied, and the records that take their offsets are read too";
+                jump(consumer, stream, at.divergeAt(divergent.offset()), lost);
+            }
+            return;
+        }
         long earliest = Objects.requireNonNull(
                 consumer.beginningOffsets(List.of(stream.partition)).get(stream.partition));
-        String where = " of topic " + stream.partition.topic() + ", partition " + stream.partition.partition();
-        String expired = "offsets " + offset + " to " + (earliest - 1) + where + " expired before they were read";
-        if (offset >= earliest) {
-            stream.stop("offset " + offset + where + " is next, but the partition ends before it", RETRY_MISSING);
-        } else if (settings.skipExpired()) {
-            LOG.warn("{}: {}, and are skipped", settings, expired);
-            stream.send(List.of(), earliest, batch);
-            consumer.seek(stream.partition, earliest);
-        } else {
+        String expired = offsets(stream, offset, earliest) + " expired before they were read";
+        if (offset >= earliest) onLostTrack(stream, offset);
+        else if (settings.skipExpired())
+            jump(consumer, stream, at.advance(earliest, Optional.empty()), expired + ", and were skipped");
+        else {
             String cure = "; to go on without them, deploy with kafka."
                     + settings.source().name() + ".expired=skip";
             stream.stop(expired + cure, RETRY_MISSING);
         }
+    }
+
+    private void jump(KafkaConsumer<?, ?> consumer, PartitionStream stream, Position to, String why) {
+        stream.jump(to, why, events);
+        consumer.seek(stream.partition, to.forSeek());
+    }
+
+    /**
+     * Kafka lacks the offset, and its leader epochs do not say where the logs part, as after a restore from a snapshot. To wait
+     * until the log has grown back would skip the records that it grows by.
+     */
+    private void onLostTrack(PartitionStream stream, long offset) {
+        endReading.run();
+        stream.stop("offset " + offset + where(stream) + " is next, but Kafka's log has gone back", RETRY_MISSING);
+    }
+
+    private static String offsets(PartitionStream stream, long from, long to) {
+        return "offsets " + from + " to " + (to - 1) + where(stream);
+    }
+
+    private static String where(PartitionStream stream) {
+        return " of topic " + stream.partition.topic() + ", partition " + stream.partition.partition();
     }
 
     private PartitionStream stream(TopicPartition partition) {

@@ -18,7 +18,13 @@ final class Share implements AutoCloseable {
     private final List<PartitionStream> streams = new ArrayList<>();
     private final Map<Reader, Thread> readers = new LinkedHashMap<>();
 
-    Share(Feed.Task task, Topic topic, Map<TopicPartition, Progress> partitions, Tidetable cluster) {
+    Share(
+            Feed.Task task,
+            Topic topic,
+            Map<TopicPartition, Progress> partitions,
+            Tidetable cluster,
+            FieldCensus fields,
+            Runnable endReading) {
         SourceSettings settings = task.settings();
         var options = ProducerOptions.of(settings.source().name())
                 .withPendingBytes(PENDING_BYTES / Math.max(1, partitions.size()));
@@ -32,7 +38,7 @@ final class Share implements AutoCloseable {
         for (int i = 0; i < threads; i++) {
             List<PartitionStream> own = new ArrayList<>();
             for (int at = i; at < streams.size(); at += threads) own.add(streams.get(at));
-            var reader = new Reader(settings, topic, own);
+            var reader = new Reader(settings, topic, own, fields, endReading);
             readers.put(
                     reader,
                     Thread.ofPlatform()

@@ -16,10 +16,12 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One source's job parameters, {@code kafka.SOURCE.NAME}. A name with a dot in it is Kafka's own, and is passed on.
  *
+ * @param startFor the {@link Topic#reading} that the start is meant for, if it names one
  * @param skipExpired whether to go on past offsets that Kafka has deleted, instead of stopping
  * @param readers the most threads that read this source on one node
  */
@@ -28,6 +30,7 @@ record SourceSettings(
         int sourceNumber,
         String topic,
         Start start,
+        @Nullable String startFor,
         boolean skipExpired,
         int readers,
         Map<String, String> passedOn) {
@@ -99,12 +102,13 @@ record SourceSettings(
         String readers = values.getOrDefault(
                 "readers", Integer.toString(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8)));
         require(readers.matches("[1-9][0-9]?"), "readers is a number from 1 to 99, not '" + readers + "'");
-        Start start = Start.parse(values.getOrDefault("start", "earliest"));
+        String[] start = values.getOrDefault("start", "earliest").split("@", 2);
         return new SourceSettings(
                 catalog.sources().get(number),
                 number,
                 topic,
-                start,
+                Start.parse(start[0]),
+                start.length > 1 ? start[1] : null,
                 expired.equals("skip"),
                 Integer.parseInt(readers),
                 passedOn);
@@ -112,6 +116,11 @@ record SourceSettings(
 
     private static void require(boolean condition, String otherwise) {
         if (!condition) throw new IllegalArgumentException(otherwise);
+    }
+
+    /** Whether both ask the same of the same brokers. */
+    boolean readsAs(SourceSettings other) {
+        return topic.equals(other.topic) && start.equals(other.start) && passedOn.equals(other.passedOn);
     }
 
     Schema schema() {

@@ -6,7 +6,7 @@ import java.time.format.DateTimeParseException;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Where the partitions of a topic start, the first time that a source reads it. */
+/** Where the partitions of a topic start, the first time that a source reads it or when an operator says so. */
 sealed interface Start {
     record Earliest() implements Start {}
 

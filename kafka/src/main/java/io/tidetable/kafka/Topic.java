@@ -7,17 +7,46 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * A topic as Kafka describes it now. Its streams are named by its id too, since the offsets of a topic that was deleted and
  * made again have nothing to do with the old ones.
+ *
+ * @param attempt which reading of this id it is, from 1; see {@link Starter}
  */
-record Topic(String name, String id, int partitions) {
+record Topic(String name, String id, int partitions, int attempt) {
     private static final int NAME_CHARS_IN_STREAM = 200;
+
+    Topic(String name, String id, int partitions) {
+        this(name, id, partitions, 1);
+    }
+
+    Topic attempt(int number) {
+        return new Topic(name, id, partitions, number);
+    }
+
+    /** What an operator calls this reading. Kafka's ids have no dots. */
+    String reading() {
+        return attempt == 1 ? id : id + "." + attempt;
+    }
 
     String stream(int partition) {
         return startStream() + ":" + partition;
     }
 
-    /** A stream with no events, at offset 1 once every partition has been moved to its start. */
+    /** A stream with no events, whose offset is the reading's state. */
     String startStream() {
-        return "kafka:" + name.substring(0, Math.min(name.length(), NAME_CHARS_IN_STREAM)) + ":" + id;
+        return namePrefix() + reading();
+    }
+
+    /** Of the streams of every topic that has had this name. */
+    String namePrefix() {
+        return "kafka:" + name.substring(0, Math.min(name.length(), NAME_CHARS_IN_STREAM)) + ":";
+    }
+
+    /** For a stream under {@link #namePrefix}. */
+    boolean isStartStream(String stream) {
+        return stream.indexOf(':', namePrefix().length()) < 0;
+    }
+
+    boolean owns(String stream) {
+        return stream.equals(startStream()) || stream.startsWith(startStream() + ":");
     }
 
     List<TopicPartition> all() {

@@ -19,10 +19,11 @@ class RecordDecoderTest {
     /** The one event that the value gives, without its length. The value lies inside a larger array, as fetched. */
     private static byte[] decode(FieldType type, String value) {
         var field = new Catalog.Field("x", type, 8, List.of(), Long.MIN_VALUE, true);
-        var batch = new EventBatch(new Schema("events", 0, List.of(field)));
+        var decoder = new RecordDecoder(new Schema("events", 0, List.of(field)), new FieldCensus(List.of(field)));
+        EventBatch batch = decoder.batch();
         byte[] padded = ("<<" + value + ">>").getBytes(UTF_8);
         ByteBuffer bytes = value == null ? null : ByteBuffer.wrap(padded).slice(2, padded.length - 4);
-        RecordDecoder.add(new ConsumerRecord<>("clicks", 3, 99, null, bytes), batch);
+        decoder.add(new ConsumerRecord<>("clicks", 3, 99, null, bytes));
         assertThat(batch.count()).isOne();
         byte[] packed = batch.toBytes();
         return Arrays.copyOfRange(

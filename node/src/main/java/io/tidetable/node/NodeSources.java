@@ -14,6 +14,11 @@ record NodeSources(Sources fetched, PostedBatches port) implements Sources {
     }
 
     @Override
+    public void probe(List<JobSpec.Parameter> parameters, Catalog catalog) {
+        fetched.probe(parameters, catalog);
+    }
+
+    @Override
     public void follow(Plan plan, Positions positions) {
         fetched.follow(plan, positions);
     }

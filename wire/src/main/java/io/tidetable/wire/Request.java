@@ -1,5 +1,7 @@
 package io.tidetable.wire;
 
+import java.util.List;
+
 /**
  * What a client sends to a node. A connection starts with the four bytes of {@link #MAGIC}. Then each message, either
  * way, is a four-byte length and its {@link Codec} form, the first being {@link Hello}. Replies come in any order, and
@@ -145,8 +147,11 @@ public sealed interface Request {
     /** Requests that need the admin right. Answered by {@link Reply.Done}. */
     sealed interface Admin extends ForController {}
 
-    /** Switches to this job at an epoch boundary. */
+    /** Switches to this job at an epoch boundary. The running job's parameters carry over, unless it gives them anew. */
     record Deploy(long id, JobSpec job) implements Admin {}
+
+    /** A {@link Deploy} that does not carry the named parameters over. A name that ends in {@code *} is a prefix. */
+    record DeployDropping(long id, JobSpec job, List<String> dropped) implements Admin {}
 
     /** Drains a node until it next restarts. A node asks for this before it stops. */
     record HandOver(long id, String node) implements Admin {}

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param controller empty if the answering node reaches none; the rest is then its last knowledge
  * @param lagMillis the age of the oldest input that the committed epoch may lack
- * @param problems what is wrong or being waited for, in plain words; empty when healthy
+ * @param problems what is wrong or being waited for, in plain words, and then any {@link #NOTE}s; only notes when healthy
  * @param barrier the nodes that the open epoch is waiting for
  * @param owners for each partition an index into {@code nodes}, or -1
  */
@@ -28,6 +28,9 @@ public record Status(
         List<EpochTiming> recentEpochs,
         List<HotKey> hotKeys,
         Counters counters) {
+
+    /** Starts a line that may show a mistake, or may be as intended. It does not count against health. */
+    public static final String NOTE = "note: ";
 
     /**
      * @param recovering being loaded, or starting a new log segment

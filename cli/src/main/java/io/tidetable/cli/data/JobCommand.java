@@ -7,37 +7,64 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "job", description = "Changes the running job.", subcommands = JobCommand.Deploy.class)
+@Command(
+        name = "job",
+        description = "Shows or changes the running job.",
+        subcommands = {JobCommand.Show.class, JobCommand.Deploy.class})
 public final class JobCommand {
+    @Command(name = "show", description = "Shows the running job's version and parameters, with secrets hidden.")
+    static final class Show extends DataCommand {
+        @Override
+        void run(Tidetable client) {
+            var job = new JobSummary(client.admin().job());
+            report(job.text(), job.json());
+        }
+    }
+
     @Command(
             name = "deploy",
             description =
-                    "Switches to this job at an epoch boundary, and keeps the state. Deploying the old jar rolls back.")
+                    "Switches to this job at an epoch boundary, and keeps the state and the parameters. Deploying the old jar rolls back.")
     static final class Deploy extends DataCommand {
-        @Parameters(paramLabel = "JAR")
-        private Path jar = Path.of("");
+        @Parameters(paramLabel = "JAR", arity = "0..1", description = "Default: the running jar, to change parameters.")
+        private @Nullable Path jar;
+
+        @Option(names = "--param", paramLabel = "K=V", description = "A job parameter to add or change.")
+        private Map<String, String> parameters = new LinkedHashMap<>();
 
         @Option(
-                names = "--param",
-                paramLabel = "K=V",
-                description = "A job parameter. The running job's are not carried over.")
-        private Map<String, String> parameters = new LinkedHashMap<>();
+                names = "--drop-param",
+                paramLabel = "NAME",
+                description = "A running parameter that is not to carry over, or a prefix such as 'kafka.events.*'.")
+        private Set<String> dropped = new LinkedHashSet<>();
 
         @Override
         void run(Tidetable client) throws IOException {
-            if (!Files.isRegularFile(jar) || Files.size(jar) > Limits.JAR_BYTES)
-                throw new IOException(jar + " is not a file of at most " + Limits.JAR_BYTES + " bytes");
             var named = parameters.entrySet().stream()
                     .map(entry -> new JobSpec.Parameter(entry.getKey(), entry.getValue()))
                     .toList();
-            client.admin().deploy(new JobSpec(Files.readAllBytes(jar), named));
-            int version = client.admin().job().version();
-            report("deployed as job version " + version, object().put("job_version", version));
+            client.admin().deploy(new JobSpec(jarBytes(client), named), dropped);
+            var job = new JobSummary(client.admin().job());
+            report("deployed as " + job.text(), job.json());
+        }
+
+        private byte[] jarBytes(Tidetable client) throws IOException {
+            if (jar == null) {
+                if (parameters.isEmpty() && dropped.isEmpty())
+                    throw new IOException("name a jar, or a parameter to change");
+                return client.admin().job().job().jar();
+            }
+            if (!Files.isRegularFile(jar) || Files.size(jar) > Limits.JAR_BYTES)
+                throw new IOException(jar + " is not a file of at most " + Limits.JAR_BYTES + " bytes");
+            return Files.readAllBytes(jar);
         }
     }
 }

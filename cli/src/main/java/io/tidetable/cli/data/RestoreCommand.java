@@ -91,7 +91,7 @@ public final class RestoreCommand extends DataCommand {
         JobSpec running = client.admin().job().job();
         if (Arrays.equals(running.jar(), job.jar()) && running.parameters().equals(job.parameters())) return;
         try {
-            client.admin().deploy(job);
+            client.admin().deploy(job, Set.of("*"));
         } catch (RefusedException e) {
             throw new IllegalStateException(
                     "cannot deploy the backup's job: " + e.getMessage()

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -198,6 +199,44 @@ class DataCommandsTest {
         run("dead-letters", "resend", "--stream", "other").json();
         assertThat(row("refunded").get("sum").asInt()).isEqualTo(-4);
         assertThat(run("dead-letters", "list").json().get("total").asInt()).isZero();
+    }
+
+    @Test
+    void lettersThatNoSourceTakesAreNamedAndHoldUpNoOthers() throws IOException {
+        String letter = """
+                {"key": "%s", "row": {"stage": "%s", "source": "%s", "time": %d, "record": "%s"}}
+                """;
+        String payment;
+        try (Tidetable client = cluster.connect()) {
+            var batch = new EventBatch(client.source("payments"));
+            batch.setString(0, "resent").setLong(1, 7).endEvent();
+            payment = Base64.getEncoder().encodeToString(Arrays.copyOfRange(batch.toBytes(), 1, batch.sizeBytes()));
+        }
+        String letters = letter.formatted("0-tombstone", "(read)", "", 1, "")
+                + letter.formatted("0-orphan", "a_gone", "backup:gone", 1, payment)
+                + letter.formatted("0-sound", "z_last", "payments", 1, payment);
+        run("import", Catalog.DEAD_LETTERS, file(letters)).json();
+
+        Run resend = run("dead-letters", "resend");
+
+        assertThat(resend.json().toString()).isEqualTo("{\"resent\":1,\"kept\":2}");
+        assertThat(resend.err()).contains("0-tombstone", "hold no event", "0-orphan", "no source 'backup:gone'");
+        assertThat(row("resent").get("sum").asInt()).isEqualTo(7);
+        for (String key : List.of("0-tombstone", "0-orphan")) {
+            assertThat(run("dead-letters", "list").json().findValuesAsString("key"))
+                    .contains(key);
+            run("update", Catalog.DEAD_LETTERS, key, "--delete").json();
+        }
+    }
+
+    @Test
+    void parametersCarryOverUntilTheyAreDroppedByName() {
+        run("job", "deploy", jar, "--param", "refunds=2").json();
+        run("job", "deploy", jar).json();
+        assertThat(run("job", "show").json().get("parameters").toString()).isEqualTo("{\"refunds\":\"2\"}");
+        assertThat(run("job", "deploy", "--drop-param", "refund").error()).contains("no parameter [refund]");
+        assertThat(run("job", "deploy", "--drop-param", "refunds").json().get("parameters"))
+                .isEmpty();
     }
 
     @Test

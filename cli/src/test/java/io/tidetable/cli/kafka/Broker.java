@@ -100,6 +100,20 @@ final class Broker implements AutoCloseable {
         process.destroyForcibly().onExit().join();
     }
 
+    /** Cut while the broker is down, it loses its tail as in a crash before the disk had it. */
+    Path firstSegment(String topic, int partition) {
+        return folder.resolve("data").resolve(topic + "-" + partition).resolve("0".repeat(20) + ".log");
+    }
+
+    String topicId(String name) throws Exception {
+        return admin.describeTopics(List.of(name))
+                .allTopicNames()
+                .get()
+                .get(name)
+                .topicId()
+                .toString();
+    }
+
     void createTopic(String name, int partitions) throws Exception {
         admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1)))
                 .all()

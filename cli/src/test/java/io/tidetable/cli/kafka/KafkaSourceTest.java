@@ -2,24 +2,19 @@ package io.tidetable.cli.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
-import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.cli.cluster.LocalNode;
-import io.tidetable.client.Row;
-import io.tidetable.client.Snapshot;
-import io.tidetable.client.Tidetable;
-import io.tidetable.client.TidetableException;
-import io.tidetable.wire.Catalog;
+import io.tidetable.client.EventBatch;
 import io.tidetable.wire.JobSpec;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.time.Duration;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -30,130 +25,18 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.awaitility.core.ConditionFactory;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Five node processes and a real broker. Each test has a topic of its own, and each of its partitions a viewer. An event's
- * {@code watch_ms} and {@code ts} are its number, so a viewer's row shows a lost, doubled or reordered one.
- */
-class KafkaSourceTest {
-    @TempDir
-    static Path folder;
-
-    private static Broker broker;
-    private static LocalCluster cluster;
-    private static Tidetable client;
-    private static KafkaProducer<String, String> producer;
-    private static byte[] jar;
-
-    private String topic;
-
-    @BeforeAll
-    static void start() throws Exception {
-        broker = new Broker(folder.resolve("kafka"));
-        cluster = LocalCluster.start(
-                folder.resolve("cluster"),
-                LocalCluster.Options.DEFAULTS.with("partitions", 32).with("tls", true));
-        client = cluster.connect();
-        jar = client.admin().job().job().jar();
-        producer = broker.producer(Map.of());
-    }
-
-    @AfterAll
-    static void stop() throws Exception {
-        try (var _ = broker;
-                var _ = cluster;
-                var _ = client) {
-            if (producer != null) producer.close(Duration.ZERO);
-        }
-    }
-
-    @BeforeEach
-    void nameTopic(TestInfo test) {
-        topic = test.getTestMethod().orElseThrow().getName();
-    }
-
-    private void deploy(String... settings) {
-        Map<String, String> all = new TreeMap<>(Map.of("topic", topic, "bootstrap.servers", broker.address()));
-        for (int i = 0; i < settings.length; i += 2) all.put(settings[i], settings[i + 1]);
-        List<JobSpec.Parameter> parameters = new ArrayList<>();
-        all.forEach((name, value) -> parameters.add(new JobSpec.Parameter("kafka.events." + name, value)));
-        client.admin().deploy(new JobSpec(jar, parameters));
-    }
-
-    private ProducerRecord<String, String> event(int partition, long number) {
-        return new ProducerRecord<>(topic, partition, null, """
-                {"viewer": "%s-%d", "video": "v", "type": "view", "watch_ms": %d, "ts": %3$d, "extra": [1]}""".formatted(topic, partition, number));
-    }
-
-    private void send(int partition, long first, long last) throws Exception {
-        List<Future<?>> sends = new ArrayList<>();
-        for (long number = first; number <= last; number++) sends.add(producer.send(event(partition, number)));
-        for (Future<?> send : sends) send.get();
-    }
-
-    private static ConditionFactory soon() {
-        return await().atMost(Duration.ofSeconds(90)).ignoreExceptionsInstanceOf(TidetableException.class);
-    }
-
-    private void awaitEvents(int partition, LongStream numbers) {
-        var expected = numbers.summaryStatistics();
-        soon().untilAsserted(() -> {
-            Row row = client.session().get("viewers", topic + "-" + partition).row();
-            assertThat(row).isNotNull();
-            assertThat(List.of(row.getLong("views"), row.getLong("watch_ms"), row.getLong("last_ts")))
-                    .containsExactly(expected.getCount(), expected.getSum(), expected.getMax());
-        });
-    }
-
-    /** Waits until reading has started on this many topics of the test's name. */
-    private void awaitStarts(int count) {
-        soon().until(() -> {
-            try (Snapshot snapshot = client.snapshot()) {
-                return snapshot.streams().stream()
-                                .filter(at -> at.stream().matches("kafka:" + topic + ":[^:]+"))
-                                .count()
-                        == count;
-            }
-        });
-    }
-
-    private static void awaitStale(boolean stale) {
-        soon().until(() -> client.session().get("videos", "v").stale() == stale);
-    }
-
-    private static void awaitProblem(String text) {
-        soon().untilAsserted(() ->
-                assertThat(client.status().join().problems()).anyMatch(problem -> problem.contains(text)));
-    }
-
-    private List<Row> deadLetters() {
-        List<Row> letters = client.withSnapshot(snapshot -> {
-            List<Row> rows = new ArrayList<>();
-            snapshot.scan(Catalog.DEAD_LETTERS, 1, page -> page.forEach((_, row) -> rows.add(row)));
-            return rows;
-        });
-        return letters.stream()
-                .filter(row -> row.getString("cause").contains(topic))
-                .toList();
-    }
-
+class KafkaSourceTest extends KafkaFixture {
     @Test
     void startsOnceAtTheLatestAndReadsLaterPartitionsWhole() throws Exception {
         broker.createTopic(topic, 2);
         send(0, 1, 10);
         deploy("start", "latest");
         awaitStarts(1);
-        client.admin().deploy(new JobSpec(jar, List.of()));
+        stopReading();
         broker.admin()
                 .createPartitions(Map.of(topic, NewPartitions.increaseTo(3)))
                 .all()
@@ -181,6 +64,8 @@ class KafkaSourceTest {
         broker.admin().deleteTopics(List.of(topic)).all().get();
         broker.createTopic(topic, partitions);
         for (int partition = 0; partition < partitions; partition++) send(partition, 1, 10);
+        awaitProblem("it has a new id");
+        deploy("start", "earliest@" + broker.topicId(topic));
         awaitStarts(2);
         for (int partition = 0; partition < partitions; partition++) send(partition, 11, 20);
         for (int partition = 0; partition < partitions; partition++)
@@ -217,7 +102,7 @@ class KafkaSourceTest {
         send(0, 1, 5);
         deploy();
         awaitEvents(0, LongStream.rangeClosed(1, 5));
-        client.admin().deploy(new JobSpec(jar, List.of()));
+        stopReading();
         client.session().sync();
         send(0, 6, 20);
         broker.admin()
@@ -236,6 +121,9 @@ class KafkaSourceTest {
         deploy("expired", "skip");
         awaitEvents(0, LongStream.rangeClosed(1, 20).filter(number -> number <= 5 || number > 12));
         awaitStale(false);
+        assertThat(deadLetters())
+                .singleElement()
+                .matches(letter -> letter.getString("cause").matches("offsets 5 to 11 .* were skipped"));
     }
 
     @Test
@@ -243,21 +131,154 @@ class KafkaSourceTest {
         broker.createTopic(topic, 1);
         send(0, 1, 3);
         assertThatThrownBy(() -> deploy("start", "soon")).hasMessageContaining("start is earliest");
-        for (String password : List.of("not-the-" + Broker.PASSWORD, Broker.PASSWORD)) {
-            deploy(
-                    "bootstrap.servers",
-                    broker.securedAddress(),
-                    "security.protocol",
-                    "SASL_PLAINTEXT",
-                    "sasl.mechanism",
-                    "PLAIN",
-                    "sasl.jaas.config",
-                    "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"reader\" password=\"%s\";"
-                            .formatted(password));
-            if (password.startsWith("not")) awaitProblem("Authentication failed");
-        }
+        assertThatThrownBy(() -> deployWithPassword("not-the-" + Broker.PASSWORD))
+                .hasMessageContaining("Authentication failed")
+                .hasMessageNotContaining(Broker.PASSWORD);
+        deployWithPassword(Broker.PASSWORD);
         awaitEvents(0, LongStream.rangeClosed(1, 3));
         for (LocalNode node : cluster.nodes()) assertThat(node.log()).content().doesNotContain(Broker.PASSWORD);
+    }
+
+    private void deployWithPassword(String password) {
+        deploy(
+                "bootstrap.servers",
+                broker.securedAddress(),
+                "security.protocol",
+                "SASL_PLAINTEXT",
+                "sasl.mechanism",
+                "PLAIN",
+                "sasl.jaas.config",
+                "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"reader\" password=\"%s\";"
+                        .formatted(password));
+    }
+
+    /** The first loss meets a consumer that is reading, and the second one that starts from what is committed. */
+    @Test
+    void recordsThatTakeTheOffsetsOfLostOnesAreReadAndTheLossIsReported() throws Exception {
+        broker.createTopic(topic, 1);
+        send(0, 1, 5);
+        long keptBytes = Files.size(broker.firstSegment(topic, 0));
+        send(0, 6, 15);
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 15));
+
+        crashBroker(keptBytes);
+        send(0, 16, 40);
+        awaitEvents(0, LongStream.rangeClosed(1, 40));
+
+        stopReading();
+        crashBroker(keptBytes);
+        send(0, 41, 80);
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 80));
+        awaitStale(false);
+        assertThat(deadLetters())
+                .map(letter -> letter.getString("cause").replaceFirst(" of topic .* were lost by Kafka.*", ""))
+                .containsExactlyInAnyOrder("offsets 5 to 14", "offsets 5 to 29");
+    }
+
+    private void crashBroker(long keptBytes) throws Exception {
+        producer.close();
+        broker.kill();
+        try (var segment = FileChannel.open(broker.firstSegment(topic, 0), StandardOpenOption.WRITE)) {
+            segment.truncate(keptBytes);
+        }
+        broker.start();
+        producer = broker.producer(Map.of());
+    }
+
+    /** Earlier releases stored Kafka's offsets alone. */
+    @Test
+    void aLossThatNoLeaderEpochLocatesWaitsForAStartThoughTheLogGrowsBack() throws Exception {
+        broker.createTopic(topic, 1);
+        send(0, 1, 5);
+        String id = broker.topicId(topic);
+        var nothing = new EventBatch(client.source("events"));
+        client.send("kafka:" + topic + ":" + id + ":0", 0, 15, nothing).get();
+        client.send("kafka:" + topic + ":" + id, 0, 1, nothing).get();
+        deploy();
+        awaitProblem("start=WHERE@" + id + ".2");
+
+        stopReading();
+        send(0, 6, 30);
+        deploy();
+        awaitProblem("stands at 0:15");
+        awaitStale(true);
+        deploy("start", "0:5@" + id + ".2");
+        awaitEvents(0, LongStream.rangeClosed(6, 30));
+    }
+
+    @Test
+    void aMirrorWaitsForAStartThatNamesItAndSoDoesTheWayBack() throws Exception {
+        broker.createTopic(topic, 1);
+        send(0, 1, 10);
+        deploy("start", "earliest");
+        awaitEvents(0, LongStream.rangeClosed(1, 10));
+        try (var mirror = new Broker(folder.resolve("mirror"));
+                var copier = mirror.producer(Map.of())) {
+            mirror.createTopic(topic, 1);
+            for (int number = 1; number <= 12; number++)
+                copier.send(event(0, number)).get();
+            deploy("start", "earliest", "bootstrap.servers", mirror.address());
+            awaitProblem("start=WHERE@" + mirror.topicId(topic));
+            awaitProblem("stands at 0:10");
+            awaitStale(true);
+            deploy("start", "0:10@" + mirror.topicId(topic), "bootstrap.servers", mirror.address());
+            awaitEvents(0, LongStream.rangeClosed(1, 12));
+        }
+        send(0, 11, 13);
+        deploy();
+        awaitProblem("stands at 0:12");
+        deploy("start", "0:12@" + broker.topicId(topic) + ".2");
+        awaitEvents(0, LongStream.rangeClosed(1, 13));
+    }
+
+    @Test
+    void aDeployWithoutParametersGoesOnReadingAndADroppedSourceTakesItsGaugesAlong() throws Exception {
+        broker.createTopic(topic, 1);
+        deploy();
+        client.admin().deploy(new JobSpec(jar, List.of()));
+        send(0, 1, 3);
+        awaitEvents(0, LongStream.rangeClosed(1, 3));
+        soon().untilAsserted(
+                        () -> assertThat(metrics()).contains("tidetable_kafka_lag_offsets{source=\"events\"} 0.0"));
+
+        stopReading();
+        soon().untilAsserted(() -> assertThat(metrics()).isEmpty());
+    }
+
+    @Test
+    void aMisnamedFieldIsNamedInStatusAndMetrics() throws Exception {
+        broker.createTopic(topic, 1);
+        deploy();
+        producer.send(new ProducerRecord<>(topic, event(0, 1).value().replace("watch_ms", "watchMs")))
+                .get();
+        awaitProblem("[extra, watchMs] arrive and are not read, while [watch_ms] do not arrive");
+        soon().until(() -> client.status().join().healthy());
+        soon().untilAsserted(() -> assertThat(metrics())
+                .contains(
+                        "tidetable_kafka_unread_field{field=\"watchMs\",source=\"events\"} 1.0",
+                        "tidetable_kafka_absent_field{field=\"watch_ms\",source=\"events\"} 1.0"));
+    }
+
+    @Test
+    void aDeployIsRefusedForWhatTheBrokersLackButNotForTheirSilence() throws Exception {
+        broker.createTopic(topic, 1);
+        int version = client.admin().job().version();
+        assertThatThrownBy(() -> deploy("topic", "mistyped")).hasMessageContaining("no topic 'mistyped'");
+        assertThatThrownBy(() -> deploy("start", "0:7")).hasMessageContaining("which ends at 0");
+        assertThatThrownBy(() -> deploy("start", "1:0")).hasMessageContaining("which the topic lacks");
+        assertThat(client.admin().job().version()).isEqualTo(version);
+
+        try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            deploy("bootstrap.servers", "127.0.0.1:" + silent.getLocalPort());
+            awaitProblem("no broker answers");
+            soon().untilAsserted(() -> assertThat(metrics())
+                    .filteredOn(line -> line.contains("lag_offsets"))
+                    .isNotEmpty()
+                    .allMatch(line -> line.endsWith("NaN")));
+            stopReading();
+        }
     }
 
     @Test

@@ -7,6 +7,8 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 
@@ -22,11 +24,15 @@ final class ClientAdmin implements Admin {
     }
 
     @Override
-    public void deploy(JobSpec job) {
+    public void deploy(JobSpec job, Set<String> dropped) {
         if (job.jar().length > Limits.JAR_BYTES)
             throw RefusedException.invalid(
                     "a job's jar takes at most " + Limits.JAR_BYTES + " bytes, not " + job.jar().length);
-        change(id -> new Request.Deploy(id, job), DEPLOY_TIMEOUT);
+        change(
+                id -> dropped.isEmpty()
+                        ? new Request.Deploy(id, job)
+                        : new Request.DeployDropping(id, job, List.copyOf(dropped)),
+                DEPLOY_TIMEOUT);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.JobVersion;
 import io.tidetable.core.state.Trio;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
@@ -66,18 +67,8 @@ final class AdminDesk {
     private void prepare(Asked asked) {
         ClusterState state = office.state();
         switch (asked.forward.request()) {
-            case Request.Deploy deploy
-            when deploy.job().jar().length > Limits.JAR_BYTES ->
-                refuse(asked, "a jar takes at most " + Limits.JAR_BYTES + " bytes");
-            case Request.Deploy deploy -> {
-                office.after(office.tuning().stallAfter().toNanos() * 5, () -> {
-                    if (prepared.isEmpty() && !proposed) refuse(asked, "the job did not finish defining itself");
-                });
-                describe(office, deploy.job(), state.job().catalog(), problem -> refuse(asked, problem), catalog -> {
-                    if (asked.equals(current)) prepared = List.of(new Decision.Deploy(deploy.job(), catalog));
-                    wake.run();
-                });
-            }
+            case Request.Deploy(long _, JobSpec job) -> deploy(asked, job, List.of());
+            case Request.DeployDropping(long _, JobSpec job, List<String> dropped) -> deploy(asked, job, dropped);
             case Request.Drain(long _, String node, boolean draining)
             when draining -> drain(asked, node, new Decision.Vacate(node, true));
             case Request.Drain undo
@@ -87,6 +78,24 @@ final class AdminDesk {
             case Request.AcceptReplay _ -> prepared = List.of(new Decision.AcceptReplay());
             case Request.GetStatus _, Request.GetJob _, Request.Retire _ ->
                 refuse(asked, "this is not for the controller");
+        }
+    }
+
+    private void deploy(Asked asked, JobSpec given, List<String> dropped) {
+        JobVersion running = office.state().job();
+        var change = new ParameterChange(running.spec().parameters(), given.parameters(), dropped);
+        List<String> unknown = change.unknownDrops();
+        if (given.jar().length > Limits.JAR_BYTES) refuse(asked, "a jar takes at most " + Limits.JAR_BYTES + " bytes");
+        else if (!unknown.isEmpty()) refuse(asked, "the running job has no parameter " + unknown + " to drop");
+        else {
+            var job = new JobSpec(given.jar(), change.result());
+            office.after(office.tuning().stallAfter().toNanos() * 5, () -> {
+                if (prepared.isEmpty() && !proposed) refuse(asked, "the job did not finish defining itself");
+            });
+            describe(office, job, running.catalog(), problem -> refuse(asked, change.explain(problem)), catalog -> {
+                if (asked.equals(current)) prepared = List.of(new Decision.Deploy(job, catalog));
+                wake.run();
+            });
         }
     }
 
@@ -132,6 +141,8 @@ final class AdminDesk {
             try {
                 Catalog catalog = office.ports().engine().describe(job, previous);
                 office.ports().sources().check(job.parameters(), catalog);
+                // A first job's input may be set up after its cluster, and a refusal would halt the node.
+                if (previous != null) office.ports().sources().probe(job.parameters(), catalog);
                 return new Described(catalog, "");
             } catch (IllegalArgumentException e) {
                 return new Described(null, String.valueOf(e.getMessage()));

@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Puts together the cluster's status. */
 public final class StatusBoard {
@@ -68,8 +70,12 @@ public final class StatusBoard {
             problems.add(partitions.shortOfCopies() + " partitions are short of three whole copies");
         if (!fresh) problems.add("input is more than two intervals behind, so reads are marked stale");
         problems.addAll(otherProblems);
+        Set<String> notes = new TreeSet<>();
         heartbeats.forEach((peer, heartbeat) -> {
-            heartbeat.problems().forEach(problem -> problems.add(peer.name() + ": " + problem));
+            for (String line : heartbeat.problems()) {
+                if (line.startsWith(Status.NOTE)) notes.add(line);
+                else problems.add(peer.name() + ": " + line);
+            }
             if (heartbeat.diskStalled()) problems.add(peer.name() + ": its disk has stalled");
             if (!heartbeat.stalled().isEmpty())
                 problems.add(peer.name() + ": its messages do not reach "
@@ -85,7 +91,9 @@ public final class StatusBoard {
                 TimeUnit.NANOSECONDS.toMillis(Math.min(lagNanos, office.sinceNanos())),
                 state.intervalMillis(),
                 state.job().number(),
-                problems.stream().limit(MOST_PROBLEMS).toList(),
+                Stream.concat(problems.stream(), notes.stream())
+                        .limit(MOST_PROBLEMS)
+                        .toList(),
                 barrier,
                 partitions,
                 nodes,

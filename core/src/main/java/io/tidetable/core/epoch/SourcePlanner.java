@@ -5,7 +5,11 @@ import io.tidetable.core.port.Sources;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.StreamId;
+import io.tidetable.core.state.StreamPosition;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** Tells this node's {@link Sources} what to fetch, and with whom. */
@@ -37,5 +41,18 @@ public final class SourcePlanner implements Sources.Positions {
         context.host()
                 .execute(() -> nextOffset.accept(
                         context.state().stream(new StreamId(source, stream)).next()));
+    }
+
+    @Override
+    public void list(int source, String prefix, Consumer<Map<String, Long>> nextOffsets) {
+        context.host().execute(() -> {
+            Map<String, Long> found = new TreeMap<>();
+            for (StreamPosition position : context.state().streams()) {
+                StreamId stream = position.stream();
+                if (stream.source() == source && stream.name().startsWith(prefix))
+                    found.put(stream.name(), position.next());
+            }
+            nextOffsets.accept(found);
+        });
     }
 }

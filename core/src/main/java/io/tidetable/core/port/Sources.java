@@ -3,6 +3,8 @@ package io.tidetable.core.port;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** Input that this node fetches or is given, and sends in as a producer. No call may block. The defaults have none. */
@@ -35,6 +37,9 @@ public interface Sources {
     interface Positions {
         /** Any thread. */
         void ask(int source, String stream, LongConsumer nextOffset);
+
+        /** The same by name, for all of a source's streams that start so. The map is the receiver's. Any thread. */
+        void list(int source, String prefix, Consumer<Map<String, Long>> nextOffsets);
     }
 
     /**
@@ -43,6 +48,13 @@ public interface Sources {
      * @throws IllegalArgumentException with the cause, if a job's parameters name input wrongly
      */
     default void check(List<JobSpec.Parameter> parameters, Catalog catalog) {}
+
+    /**
+     * Asks the outside about a deploy that has passed {@link #check}. This one call blocks, for three seconds at most.
+     *
+     * @throws IllegalArgumentException with the cause, if the answer is that the input cannot be read
+     */
+    default void probe(List<JobSpec.Parameter> parameters, Catalog catalog) {}
 
     /** Called after each change of the job or the members. */
     default void follow(Plan plan, Positions positions) {}

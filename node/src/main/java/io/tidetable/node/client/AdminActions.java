@@ -9,6 +9,8 @@ final class AdminActions {
     static String describe(Request.Admin request) {
         return switch (request) {
             case Request.Deploy deploy -> "deploy a jar of " + deploy.job().jar().length + " bytes";
+            case Request.DeployDropping deploy ->
+                "deploy a jar of " + deploy.job().jar().length + " bytes, and drop parameters";
             case Request.Drain drain -> (drain.draining() ? "drain " : "undrain ") + printable(drain.node());
             case Request.HandOver handOver -> "hand over the partitions of " + printable(handOver.node());
             case Request.Retire retire -> "retire " + printable(retire.node());

@@ -1,0 +1,48 @@
+package io.tidetable.cli.kafka;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.tidetable.cli.cluster.ClusterFolder;
+import io.tidetable.cli.cluster.LocalCluster;
+import io.tidetable.client.ClusterFile;
+import io.tidetable.client.Credentials;
+import io.tidetable.node.security.SecretsFolder;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+
+/** The Kafka series of all nodes of a cluster that uses TLS. */
+final class Scrape {
+    private Scrape() {}
+
+    static List<String> kafkaSeries(LocalCluster cluster) throws Exception {
+        SecretsFolder secrets = new ClusterFolder(cluster.dir()).secrets();
+        Credentials admin = Credentials.read(secrets.adminCredentials());
+        byte[] login = (admin.account() + ":" + admin.secret()).getBytes(StandardCharsets.UTF_8);
+        var tls = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(secrets.authority().toFile())
+                .build();
+        List<String> series = new ArrayList<>();
+        try (var http = HttpClient.newBuilder().sslContext(tls.context()).build()) {
+            for (ClusterFile.Member node : ClusterFile.read(cluster.dir()).nodes()) {
+                var request = HttpRequest.newBuilder(URI.create("https://" + node.http() + "/metrics"))
+                        .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(login));
+                var response = http.send(request.build(), BodyHandlers.ofString());
+                if (response.statusCode() != 200) throw new IOException(response.body());
+                response.body()
+                        .lines()
+                        .filter(line -> line.startsWith("tidetable_kafka"))
+                        .forEach(series::add);
+            }
+        }
+        return series;
+    }
+}

@@ -1,0 +1,120 @@
+package io.tidetable.kafka;
+
+import io.tidetable.client.ConflictException;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Starts and ends the readings of a topic. A reading's state is the offset of its {@link Topic#startStream}:
+ *
+ * <pre>
+ * NEW -> STARTED      every partition has been moved to its start
+ * STARTED -> ENDED    another topic of this name is started, or Kafka's log has gone back to a point that it cannot name
+ * </pre>
+ *
+ * Only the first reading of a name starts by itself. Any other may hold records that have been applied, as a mirror does, so
+ * it waits until {@code start} names it.
+ */
+record Starter(Feed.Task task, Tidetable cluster) {
+    private static final long NEW = 0;
+    private static final long STARTED = 1;
+    private static final long ENDED = 2;
+
+    /** The topic's first reading that has not ended. */
+    Topic current(Topic described) throws ExecutionException, InterruptedException {
+        Topic topic = described;
+        while (task.position(topic.startStream()).get() == ENDED) topic = topic.attempt(topic.attempt() + 1);
+        return topic;
+    }
+
+    /**
+     * Whether the reading has started. The node that reads partition 0 starts it.
+     *
+     * @throws IllegalStateException if it waits for an operator
+     */
+    boolean start(Topic topic, boolean readsFirstPartition, Brokers brokers)
+            throws ExecutionException, InterruptedException {
+        long state = task.position(topic.startStream()).get();
+        if (state == NEW && readsFirstPartition)
+            state = cluster.position(task.settings().source().name(), topic.startStream())
+                    .get();
+        if (state == Request.Produce.CLOSED) throw new IllegalStateException("its streams have been closed for good");
+        if (state != NEW || !readsFirstPartition) return state == STARTED;
+
+        Map<String, Long> earlier = task.streams(topic.namePrefix()).get();
+        earlier.keySet().removeIf(topic::owns);
+        requireConsent(topic, earlier);
+        Map<TopicPartition, Position> starts = brokers.starts(topic);
+        // Going back to an earlier topic would apply again what this one has brought meanwhile.
+        for (Map.Entry<String, Long> stream : earlier.entrySet()) {
+            if (topic.isStartStream(stream.getKey()) && stream.getValue() == STARTED)
+                move(stream.getKey(), STARTED, ENDED).get();
+        }
+        commit(topic, starts);
+        return true;
+    }
+
+    /** Parameters carry over, so a start that does not name this reading was meant for another. */
+    private void requireConsent(Topic topic, Map<String, Long> earlier) {
+        boolean nameIsKnown = !earlier.isEmpty();
+        String meantFor = task.settings().startFor();
+        if (meantFor == null ? !nameIsKnown : meantFor.equals(topic.reading())) return;
+        String why = !nameIsKnown
+                ? "start names another topic's id"
+                : topic.attempt() > 1
+                        ? "Kafka has lost records, or another topic of this name was read since, so the committed offsets no longer hold"
+                        : "it has a new id, as a mirror or a topic that was made again has, and its records may have been applied";
+        throw new IllegalStateException(("%s. To go on, deploy with kafka.%s.start=WHERE@%s,"
+                        + " where WHERE is earliest, latest, a time or offsets%s")
+                .formatted(why, task.settings().source().name(), topic.reading(), lastOffsets(topic, earlier)));
+    }
+
+    /** Where the reading before this one stands, in the form that {@code start} takes. */
+    private static String lastOffsets(Topic topic, Map<String, Long> earlier) {
+        String last = earlier.entrySet().stream()
+                .filter(stream -> topic.isStartStream(stream.getKey()) && stream.getValue() == STARTED)
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(topic.attempt(topic.attempt() - 1).startStream());
+        String offsets = earlier.entrySet().stream()
+                .filter(stream -> stream.getKey().startsWith(last + ":"))
+                .map(stream ->
+                        stream.getKey().substring(last.length() + 1) + ":" + Position.offsetIn(stream.getValue()))
+                .collect(Collectors.joining(","));
+        return offsets.isEmpty() ? "" : ". The last reading stands at " + offsets;
+    }
+
+    /** Done once for a reading, so that a restart never skips to a later "latest", and a later partition is read whole. */
+    private void commit(Topic topic, Map<TopicPartition, Position> starts)
+            throws ExecutionException, InterruptedException {
+        List<CompletableFuture<?>> sends = new ArrayList<>();
+        starts.forEach((partition, at) -> sends.add(move(topic.stream(partition.partition()), 0, at.streamOffset())));
+        for (CompletableFuture<?> send : sends) {
+            try {
+                send.get();
+            } catch (ExecutionException e) {
+                // A conflict means that an earlier try got this far, and its choice stands.
+                if (!(e.getCause() instanceof ConflictException)) throw e;
+            }
+        }
+        move(topic.startStream(), NEW, STARTED).get();
+    }
+
+    /** Stops the reading on every node, and through restarts. */
+    void end(Topic topic) throws ExecutionException, InterruptedException {
+        if (task.position(topic.startStream()).get() == STARTED)
+            move(topic.startStream(), STARTED, ENDED).get();
+    }
+
+    private CompletableFuture<?> move(String stream, long from, long to) {
+        return cluster.send(stream, from, to, new EventBatch(task.settings().schema()));
+    }
+}

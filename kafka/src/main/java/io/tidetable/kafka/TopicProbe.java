@@ -1,0 +1,74 @@
+package io.tidetable.kafka;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/**
+ * Asks the brokers about a deploy's topics, since a source that cannot be read makes every read stale. Only their answer
+ * refuses a deploy. Their silence does not, as it may be an outage that the source will outlast.
+ */
+final class TopicProbe {
+    /** Inside the time for which the controller waits for a job to define itself. */
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    /** A broker hears of a topic a moment after its creation has been acknowledged. */
+    private static final Duration NEWS_DELAY = Duration.ofSeconds(1);
+
+    private TopicProbe() {}
+
+    /** @throws IllegalArgumentException naming the source and the cause, and no secret */
+    static void requireReadable(List<SourceSettings> sources) {
+        var threads = Executors.newVirtualThreadPerTaskExecutor();
+        try {
+            List<CompletableFuture<Optional<String>>> answers = sources.stream()
+                    .map(source -> CompletableFuture.supplyAsync(
+                                    () -> objection(source).map(why -> source + ": " + why), threads)
+                            .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS))
+                    .toList();
+            for (var answer : answers) {
+                if (answer.join().isPresent())
+                    throw new IllegalArgumentException(answer.join().get());
+            }
+        } finally {
+            var _ = threads.shutdownNow();
+        }
+    }
+
+    private static Optional<String> objection(SourceSettings source) {
+        try (var brokers = new Brokers(source)) {
+            Topic topic = describe(brokers);
+            if (source.start() instanceof Start.Offsets && source.startFor() == null) brokers.starts(topic);
+            return Optional.empty();
+        } catch (ExecutionException e) {
+            return switch (e.getCause()) {
+                case UnknownTopicOrPartitionException _ ->
+                    Optional.of("the brokers have no topic '" + source.topic() + "'");
+                case AuthenticationException _, AuthorizationException _ -> Optional.of(source.explain(e));
+                case null, default -> Optional.empty();
+            };
+        } catch (IllegalArgumentException e) {
+            return Optional.of(source.explain(e));
+        } catch (KafkaException | InterruptedException e) {
+            return Optional.empty();
+        }
+    }
+
+    private static Topic describe(Brokers brokers) throws ExecutionException, InterruptedException {
+        try {
+            return brokers.describe();
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) throw e;
+            Thread.sleep(NEWS_DELAY);
+            return brokers.describe();
+        }
+    }
+}
