@@ -13,7 +13,7 @@ public record RequestId(long high, long low) {
     public static RequestId of(Request.Update update, String account) {
         if (update.born() != Request.Update.CALLER_KEY) return asSent(update);
         byte[] name = account.getBytes(StandardCharsets.UTF_8);
-        return new RequestId(update.requestHigh() ^ Partitioning.hash(name, 0, name.length), update.requestLow());
+        return new RequestId(update.requestHigh(), update.requestLow() ^ Partitioning.hash(name, 0, name.length));
     }
 
     /** Earlier releases logged callers' keys in this form too, and a retry may cross the upgrade. */
