@@ -13,6 +13,7 @@ import java.util.BitSet;
  */
 public final class EventBatch {
     private static final int UNSET = -1;
+    private static final int NULL = -2;
 
     private final Schema source;
     private final Catalog.Field[] fields;
@@ -81,13 +82,21 @@ public final class EventBatch {
         return end(field);
     }
 
+    /** Names a field without giving it a value. It counts as left out, but cannot be set as well. */
+    public EventBatch setNull(int field) {
+        begin(field);
+        starts[field] = NULL;
+        return this;
+    }
+
     /** Adds the event. Fields that were not set have their defaults, unless they are required. */
     public void endEvent() {
         boolean inOrder = true;
         for (int i = 0; i < fields.length; i++) {
-            if (starts[i] == UNSET) {
+            if (starts[i] == UNSET || starts[i] == NULL) {
                 if (fields[i].required()) throw RefusedException.invalid("field '" + fields[i].name() + "' is missing");
-                values.putDefault(begin(i));
+                starts[i] = values.size();
+                values.putDefault(fields[i]);
                 end(i);
             } else given[i] = true;
             inOrder &= starts[i] == (i == 0 ? 0 : ends[i - 1]);

@@ -1,22 +1,19 @@
 package io.tidetable.cli.data;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
+import io.tidetable.client.Schema;
 import io.tidetable.client.Values;
 import io.tidetable.client.json.Lines;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.SequenceInputStream;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Packs the rows of a CSV file as events. An empty cell counts as a field left out. */
 final class CsvEvents {
@@ -24,56 +21,43 @@ final class CsvEvents {
     /** A noncharacter that stands for bytes that are not UTF-8, so that their line can be named. */
     private static final String UNDECODABLE = "\uFFFF";
 
+    private static final String POSTGRES_NULL = "\\N";
+    private static final Set<String> NULL_MARKERS =
+            Set.of(POSTGRES_NULL, "NULL", "null", "NA", "N/A", "n/a", "#N/A", "None", "<NA>", "NaN", "nan", "-");
+    private static final Pattern TOTAL =
+            Pattern.compile("\\s*((grand |sub-?)?totals?|sum):?\\s*", Pattern.CASE_INSENSITIVE);
+
     private final Spool spool;
     private final Remarks remarks;
+    private final CsvOptions options;
     private final CsvHeader header;
     private final boolean spaced;
     private final EventBatch batch;
-    private final Set<String> emptied = new HashSet<>();
 
-    private CsvEvents(Spool spool, Remarks remarks, CsvHeader header) {
+    /** @param names the source, with the names that its fields have in this file */
+    static void read(Input input, Schema names, CsvOptions options, Spool spool, Remarks remarks) throws IOException {
+        CsvHeader header = CsvHeader.find(input.peek(HEADER_SEARCH_BYTES), names, options.quotes());
+        new CsvEvents(spool, remarks, options, header).read(input);
+    }
+
+    private CsvEvents(Spool spool, Remarks remarks, CsvOptions options, CsvHeader header) {
         this.spool = spool;
         this.remarks = remarks;
+        this.options = options;
         this.header = header;
         spaced = header.spaced();
         batch = new EventBatch(spool.source());
     }
 
-    static void read(Input input, Spool spool, Remarks remarks) throws IOException {
-        new CsvEvents(spool, remarks, CsvHeader.find(input.peek(HEADER_SEARCH_BYTES), spool.source()))
-                .read(input.text());
-    }
-
-    private void read(InputStream in) throws IOException {
+    private void read(Input input) throws IOException {
         remarkOnColumns();
+        remarks.splitBy(options.quotes());
         var decoder = StandardCharsets.UTF_8
                 .newDecoder()
                 .onMalformedInput(CodingErrorAction.REPLACE)
                 .replaceWith(UNDECODABLE);
-        // The library lets a quote that is never closed swallow the rest of the file. It then swallows this empty line
-        // too.
-        InputStream ended = new SequenceInputStream(in, new ByteArrayInputStream(new byte[] {'\n', '\n'}));
-        var reader = CsvHeader.reader(header.separator())
-                .trimWhitespacesAroundQuotes(spaced)
-                .skipEmptyLines(false)
-                .ofCsvRecord(new InputStreamReader(ended, decoder));
-        CsvRecord last = null;
-        try {
-            for (CsvRecord row : reader) {
-                last = row;
-                if (isBlank(row, 0) || row.getStartingLineNumber() == header.line()) continue;
-                if (row.getStartingLineNumber() < header.line())
-                    remarks.say("ignoring line " + row.getStartingLineNumber() + ", which is above the header");
-                else if (header.isRepeatedBy(row))
-                    remarks.say("ignoring line " + row.getStartingLineNumber() + ", which repeats the header");
-                else add(row);
-            }
-        } catch (CsvParseException e) {
-            throw RefusedException.invalid("malformed CSV: " + e.getMessage()
-                    + (e.getCause() == null ? "" : ": " + e.getCause().getMessage()));
-        }
-        if (last != null && !isBlank(last, 0))
-            throw Lines.atLine(last.getStartingLineNumber(), RefusedException.invalid("a quote is never closed"));
+        new CsvRows(new InputStreamReader(input.text(), decoder), input.growing(), header, options, remarks)
+                .forEach(this::take, this::badLine);
         spool.add(batch);
     }
 
@@ -87,22 +71,47 @@ final class CsvEvents {
             remarks.say("there is no column for '" + field.name() + "', so it has its default");
     }
 
-    private void add(CsvRecord row) throws IOException {
+    private void take(long line, List<String> cells) throws IOException {
+        if (isBlank(cells, 0) || line == header.line()) return;
+        if (line < header.line()) remarks.say("ignoring line " + line + ", which is above the header");
+        else if (header.isRepeatedBy(line, cells)) remarks.say("ignoring line " + line + ", which repeats the header");
+        else add(line, cells);
+    }
+
+    private void add(long line, List<String> cells) throws IOException {
         try {
             int columns = header.fields().length;
-            if (row.getFieldCount() < columns || !isBlank(row, columns))
-                throw RefusedException.invalid(
-                        "it has " + row.getFieldCount() + " cells, and the header has " + columns);
+            if (cells.size() < columns || !isBlank(cells, columns))
+                throw RefusedException.invalid("it has " + cells.size() + " cells, and the header has " + columns);
             for (int column = 0; column < columns; column++)
-                if (header.fields()[column] >= 0) set(header.fields()[column], row.getField(column));
+                if (header.fields()[column] >= 0) set(header.fields()[column], cells.get(column));
             batch.endEvent();
+            remarkOnTotal(line, cells);
         } catch (RefusedException e) {
             batch.discardEvent();
-            remarks.badLine(Lines.atLine(row.getStartingLineNumber(), e));
+            badLine(Lines.atLine(line, e));
         }
         if (batch.sizeBytes() < Spool.BATCH_BYTES) return;
         spool.add(batch);
         batch.clear();
+    }
+
+    private void badLine(RefusedException refusal) {
+        remarks.badLine(refusal, spool.records() + batch.count());
+    }
+
+    /** A spreadsheet labels such a row in its first column or its key's. That may also be a real key, so the row is kept. */
+    private void remarkOnTotal(long line, List<String> cells) {
+        for (int column = 0; column < header.fields().length; column++) {
+            int field = header.fields()[column];
+            boolean label = column == 0
+                    || (field >= 0 && spool.source().fields().get(field).required());
+            String cell = cells.get(column);
+            if (label && TOTAL.matcher(cell).matches())
+                remarks.sayOnce(
+                        "total " + cell,
+                        "line " + line + " has '" + cell + "', as a row of totals does. It is taken as an event.");
+        }
     }
 
     private void set(int number, String cell) {
@@ -110,9 +119,27 @@ final class CsvEvents {
         if (cell.contains(UNDECODABLE))
             throw RefusedException.invalid("field '" + field.name() + "' is not UTF-8; name the file's --encoding");
         String text = spaced || field.type() != FieldType.STRING ? cell.strip() : cell;
-        if (!text.isEmpty()) batch.set(number, Values.parse(field, plain(field, text)));
-        else if (field.type() != FieldType.STRING && !field.required() && emptied.add(field.name()))
-            remarks.say("empty cells of '" + field.name() + "' have its default");
+        if (!text.isEmpty() && !text.equals(options.nullMarker())) setValue(number, field, text);
+        else if (field.type() != FieldType.STRING && !field.required())
+            remarks.sayOnce("empty " + field.name(), "empty cells of '" + field.name() + "' have its default");
+    }
+
+    private void setValue(int number, Catalog.Field field, String text) {
+        boolean unstated = options.nullMarker().isEmpty();
+        if (unstated && text.equals(POSTGRES_NULL))
+            throw RefusedException.invalid("field '" + field.name() + "' is \\N" + nullAdvice(text)
+                    + ", and if it is text, any other --null");
+        try {
+            batch.set(number, Values.parse(field, plain(field, text)));
+        } catch (RefusedException e) {
+            throw unstated && NULL_MARKERS.contains(text)
+                    ? RefusedException.invalid(e.getMessage() + nullAdvice(text))
+                    : e;
+        }
+    }
+
+    private static String nullAdvice(String text) {
+        return "; if that means no value, use --null '" + text + "'";
     }
 
     /** Undoes what data frames and spreadsheets do to values. 1.500 and 1.79E+12 stay errors: digits may have been lost. */
@@ -125,9 +152,8 @@ final class CsvEvents {
                 .orElse(text);
     }
 
-    private static boolean isBlank(CsvRecord row, int fromColumn) {
-        for (int column = fromColumn; column < row.getFieldCount(); column++)
-            if (!row.getField(column).isBlank()) return false;
+    private static boolean isBlank(List<String> cells, int fromColumn) {
+        for (int column = fromColumn; column < cells.size(); column++) if (!cells.get(column).isBlank()) return false;
         return true;
     }
 }

@@ -2,7 +2,6 @@ package io.tidetable.cli.data;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
@@ -25,14 +24,16 @@ import java.util.stream.IntStream;
 record CsvHeader(int line, char separator, List<String> names, int[] fields) {
     private static final String SEPARATORS = ",;\t|";
     private static final int SEARCHED_LINES = 20;
+    /** The parser needs some quote character, and no text has this one. */
+    private static final char NO_QUOTE = '\uFFFE';
 
     /** @throws RefusedException if the start of the file has none */
-    static CsvHeader find(String start, Schema source) {
+    static CsvHeader find(String start, Schema source, Quotes quotes) {
         List<String> lines = start.lines().limit(SEARCHED_LINES).toList();
         List<CsvHeader> candidates = new ArrayList<>();
         for (int i = 0; i < lines.size(); i++)
             for (char separator : SEPARATORS.toCharArray())
-                candidates.add(parse(i + 1, lines.get(i), separator, source));
+                candidates.add(parse(i + 1, lines.get(i), separator, quotes, source));
         // Of equals, max keeps the first.
         CsvHeader best = candidates.stream()
                 .max(Comparator.comparingLong(CsvHeader::known))
@@ -47,9 +48,10 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
         return best;
     }
 
-    static CsvReader.CsvReaderBuilder reader(char separator) {
+    static CsvReader.CsvReaderBuilder reader(char separator, Quotes quotes) {
         return CsvReader.builder()
                 .fieldSeparator(separator)
+                .quoteCharacter(quotes == Quotes.NONE ? NO_QUOTE : '"')
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
     }
@@ -64,15 +66,15 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
      *
      * @throws RefusedException if it has the same names in another order, so that the rows after it would be misread
      */
-    boolean isRepeatedBy(CsvRecord row) {
-        if (names.size() < 2 || row.getFieldCount() != names.size() || !names.contains(row.getField(1))) return false;
-        List<String> cells = new ArrayList<>(row.getFields());
+    boolean isRepeatedBy(long rowLine, List<String> row) {
+        if (names.size() < 2 || row.size() != names.size() || !names.contains(row.get(1))) return false;
+        List<String> cells = new ArrayList<>(row);
         // After a byte-order mark, the library takes quotes for text.
         cells.set(0, cells.getFirst().replaceFirst("^\uFEFF\"?(.*?)\"?$", "$1"));
         if (cells.equals(names)) return true;
         if (!cells.containsAll(names)) return false;
         throw Lines.atLine(
-                row.getStartingLineNumber(),
+                rowLine,
                 RefusedException.invalid("it is a header with the columns in another order; send such files apart"));
     }
 
@@ -103,12 +105,12 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
         }
     }
 
-    private static CsvHeader parse(int line, String text, char separator, Schema source) {
+    private static CsvHeader parse(int line, String text, char separator, Quotes quotes, Schema source) {
         List<String> names;
         try {
             names = text.isEmpty()
                     ? List.of()
-                    : reader(separator)
+                    : reader(separator, quotes)
                             .trimWhitespacesAroundQuotes(true)
                             .ofSingleCsvRecord(text)
                             .getFields();

@@ -6,7 +6,6 @@ import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
-import io.tidetable.client.json.EventJson;
 import io.tidetable.wire.Catalog;
 import java.io.IOException;
 import java.util.List;
@@ -23,8 +22,6 @@ import picocli.CommandLine.Parameters;
             "The whole input is checked before any of it is sent. A file's stream is named by its content, so running this again applies nothing twice."
         })
 public final class IngestCommand extends DataCommand {
-    private static final int SNIFFED_BYTES = 4096;
-
     @Parameters(paramLabel = "FILE", description = "A file, or - for standard input, which is a new stream each time.")
     private String file = "";
 
@@ -34,39 +31,41 @@ public final class IngestCommand extends DataCommand {
     @Option(names = "--stream", paramLabel = "NAME", description = "Send the input as this stream, from its offset 0.")
     private @Nullable String streamName;
 
+    @Option(
+            names = "--finished",
+            description = "With --stream: the input is complete, so its last line is sent even without a line end.")
+    private boolean finished;
+
     @Mixin
-    private InputOptions options = new InputOptions();
+    private EventFile events = new EventFile();
 
     @Override
     void run(Tidetable client) throws IOException {
         Schema source = client.source(
                 sourceName != null ? sourceName : onlySource(client.map().catalog()));
-        Remarks remarks = options.remarks(this::remark);
+        Remarks remarks = events.remarks(this::remark);
         try (Spool spool = new Spool(source)) {
-            String hash = options.readAndHash(file, input -> read(input, options.json(remarks), spool, remarks));
+            String hash = events.read(file, streamName != null && !finished, spool, remarks);
             String stream = streamName != null
                     ? streamName
                     : file.equals(Input.STANDARD) ? ProducerOptions.newStreamName("stdin") : "file-" + hash;
             long before = Futures.await(client.position(source.name(), stream));
-            send(client, spool, stream, before);
+            send(client, spool, stream, before, remarks.skips());
             if (streamName != null && before > 0)
                 remark("stream '" + stream + "' had " + before
                         + " events already; the input's first ones were taken to be those");
-            summarize(stream, spool.records(), Math.min(before, spool.records()), remarks.skipped());
+            summarize(stream, spool.records(), Math.min(before, spool.records()), remarks);
         }
     }
 
-    static void read(Input input, EventJson json, Spool spool, Remarks remarks) throws IOException {
-        String start = input.peek(SNIFFED_BYTES).strip();
-        if (start.isEmpty() || start.startsWith("{") || start.startsWith("["))
-            new JsonLinesReader(json::add, spool, remarks).read(input.text());
-        else CsvEvents.read(input, spool, remarks);
-    }
-
-    private void send(Tidetable client, Spool spool, String stream, long committed) throws IOException {
+    private void send(Tidetable client, Spool spool, String stream, long committed, long[] skips) throws IOException {
+        SkipRecord record = new SkipRecord(client, spool.source(), stream);
+        boolean vouched = record.vouchesFor(skips, committed);
         try {
-            // A name that the user chose says nothing of the content, so all is sent for the cluster to compare.
-            spool.sendEvents(client, stream, streamName != null ? 0 : committed, committed);
+            if (vouched) record.add(skips, spool.records());
+            // Unless the name and the record prove which events are committed, all is sent for the cluster to compare.
+            spool.sendEvents(client, stream, vouched && streamName == null ? committed : 0, committed);
+            if (!vouched) record.add(skips, spool.records());
         } catch (ConflictException e) {
             throw new IOException(
                     "stream '" + stream + "' holds other events (its next offset is " + e.nextOffset() + "): "
@@ -74,7 +73,7 @@ public final class IngestCommand extends DataCommand {
                     e);
         } catch (TidetableException e) {
             String how = streamName == null && file.equals(Input.STANDARD)
-                    ? " with the same input and --stream " + stream
+                    ? " with the same input and --finished --stream " + stream
                     : "";
             throw new IOException(
                     e.getMessage() + ". Part of the input may be committed: run this again" + how
@@ -83,7 +82,8 @@ public final class IngestCommand extends DataCommand {
         }
     }
 
-    private void summarize(String stream, long events, long already, long skipped) {
+    private void summarize(String stream, long events, long already, Remarks remarks) {
+        long skipped = remarks.skipped();
         String text = already == 0
                 ? "committed " + events + " events"
                 : already == events
@@ -91,13 +91,14 @@ public final class IngestCommand extends DataCommand {
                         : "committed " + (events - already) + " events; the first " + already
                                 + " were already committed";
         report(
-                text + (skipped == 0 ? "" : "; skipped " + skipped + " bad lines") + " (stream " + printable(stream)
+                text + (skipped == 0 ? "" : "; skipped " + skipped + " bad lines") + (remarks.heldBackFrom() == 0 ? "" : "; held back the unfinished line " + remarks.heldBackFrom()) + " (stream " + printable(stream)
                         + ")",
                 object().put("stream", stream)
                         .put("events", events)
                         .put("applied", events - already)
                         .put("already_committed", already)
-                        .put("skipped_lines", skipped));
+                        .put("skipped_lines", skipped)
+.put("held_back_from_line", remarks.heldBackFrom()));
     }
 
     private static String onlySource(Catalog catalog) {

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.Limits;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,7 +13,6 @@ import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
-import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
@@ -21,9 +21,14 @@ import org.apache.commons.io.input.ReaderInputStream;
 /** A file or standard input, unzipped, as UTF-8 without a byte-order mark. */
 final class Input implements AutoCloseable {
     static final String STANDARD = "-";
+    /** Room for the largest event, with every character escaped. */
+    static final int LINE_BYTES = 8 * Limits.EVENT_BYTES;
+
+    static final String TOO_LONG = "it is longer than " + LINE_BYTES + " bytes";
 
     private static final int BUFFER_BYTES = 1 << 16;
 
+    private final boolean growing;
     private final Progress progress;
     private final MessageDigest digest = sha256();
     private final BufferedInputStream text;
@@ -31,13 +36,15 @@ final class Input implements AutoCloseable {
     /**
      * @param encoding that of a file without a byte-order mark
      * @param hashed whether {@link #contentHash} is wanted; it takes much of the reading thread's time
+     * @param growing whether its last line may still be being written
      */
-    Input(String file, Charset encoding, boolean hashed) throws IOException {
+    Input(String file, Charset encoding, boolean hashed, boolean growing) throws IOException {
+        this.growing = growing;
         Path path = Path.of(file);
         if (Files.isDirectory(path)) throw new IOException(file + " is a folder, not a file");
         InputStream raw = file.equals(STANDARD) ? System.in : Files.newInputStream(path);
         progress = Progress.ofBytes("Checking", Files.isRegularFile(path) ? Files.size(path) : Progress.UNKNOWN);
-        var content = new DigestInputStream(unzipped(new Counted(raw, progress)), digest);
+        var content = new DigestInputStream(Unzipped.ifZipped(new BufferedInputStream(new Counted(raw, progress), BUFFER_BYTES)), digest);
         content.on(hashed);
         BOMInputStream marked = BOMInputStream.builder()
                 .setInputStream(content)
@@ -50,6 +57,10 @@ final class Input implements AutoCloseable {
 
     InputStream text() {
         return text;
+    }
+
+    boolean growing() {
+        return growing;
     }
 
     /** The first bytes, which stay unread. */
@@ -69,14 +80,6 @@ final class Input implements AutoCloseable {
     public void close() throws IOException {
         progress.close();
         text.close();
-    }
-
-    private static InputStream unzipped(InputStream raw) throws IOException {
-        BufferedInputStream in = new BufferedInputStream(raw, BUFFER_BYTES);
-        in.mark(2);
-        boolean gzip = (in.read() | in.read() << Byte.SIZE) == GZIPInputStream.GZIP_MAGIC;
-        in.reset();
-        return gzip ? new GZIPInputStream(in, BUFFER_BYTES) : in;
     }
 
     private static InputStream toUtf8(InputStream in, Charset charset) throws IOException {

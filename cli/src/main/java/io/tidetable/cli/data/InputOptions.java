@@ -2,7 +2,6 @@ package io.tidetable.cli.data;
 
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.json.EventJson;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
@@ -42,23 +41,23 @@ final class InputOptions {
 
     /** A failure names the file. */
     void read(String file, Reading reading) throws IOException {
-        read(file, false, reading);
+        read(file, false, false, reading);
     }
 
     /** Returns the content's hash. */
-    String readAndHash(String file, Reading reading) throws IOException {
-        return read(file, true, reading);
+    String readAndHash(String file, boolean growing, Reading reading) throws IOException {
+        return read(file, true, growing, reading);
     }
 
-    private String read(String file, boolean hashed, Reading reading) throws IOException {
-        try (Input input = new Input(file, encoding, hashed)) {
+    private String read(String file, boolean hashed, boolean growing, Reading reading) throws IOException {
+        try (Input input = new Input(file, encoding, hashed, growing)) {
             reading.read(input);
             return input.contentHash();
         } catch (RefusedException e) {
             throw unread(file, String.valueOf(e.getMessage()), e);
         } catch (CharacterCodingException e) {
             throw unread(file, "its bytes do not fit its encoding", e);
-        } catch (EOFException | ZipException e) {
+        } catch (ZipException e) {
             throw unread(file, "its gzip data is damaged or cut short", e);
         }
     }

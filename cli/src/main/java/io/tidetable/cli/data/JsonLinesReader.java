@@ -4,7 +4,6 @@ import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.json.Lines;
-import io.tidetable.wire.Limits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
@@ -22,14 +21,12 @@ final class JsonLinesReader {
         void add(byte[] text, int from, int to, EventBatch batch);
     }
 
-    private record BadLine(int line, RefusedException cause) {}
+    private record BadLine(int line, int eventsBefore, RefusedException cause) {}
 
-    private record Packed(int lines, List<EventBatch> batches, List<BadLine> badLines) {}
+    /** @param unended whether its last line may still be being written */
+    private record Packed(int lines, List<EventBatch> batches, List<BadLine> badLines, boolean unended) {}
 
     private static final int CHUNK_BYTES = 1 << 20;
-    /** Room for the largest event, with every character escaped. */
-    private static final int LINE_BYTES = 8 * Limits.EVENT_BYTES;
-
     private static final int THREADS = Math.min(Runtime.getRuntime().availableProcessors(), 16);
 
     private final LineFormat format;
@@ -43,43 +40,57 @@ final class JsonLinesReader {
         this.remarks = remarks;
     }
 
-    void read(InputStream in) throws IOException {
+    void read(Input input) throws IOException {
         ArrayDeque<CompletableFuture<Packed>> underWay = new ArrayDeque<>();
         try (ExecutorService pool = Executors.newFixedThreadPool(THREADS)) {
             byte[] rest = new byte[0];
 
             for (boolean more = true; more; ) {
                 byte[] chunk = Arrays.copyOf(rest, rest.length + CHUNK_BYTES);
-                int filled = rest.length + in.readNBytes(chunk, rest.length, CHUNK_BYTES);
+                int filled = rest.length + input.text().readNBytes(chunk, rest.length, CHUNK_BYTES);
                 more = filled == chunk.length;
                 int end = more ? afterLastLine(chunk) : filled;
+                boolean unended = !more && input.growing() && end > 0 && chunk[end - 1] != '\n';
 
-                underWay.add(CompletableFuture.supplyAsync(() -> pack(chunk, end), pool));
+                underWay.add(CompletableFuture.supplyAsync(() -> pack(chunk, end, unended), pool));
 
                 rest = Arrays.copyOfRange(chunk, end, filled);
-                boolean tooLong = rest.length > LINE_BYTES;
+                boolean tooLong = rest.length > Input.LINE_BYTES;
                 while (underWay.size() > (more && !tooLong ? 2 * THREADS : 0))
                     store(Futures.await(underWay.removeFirst()));
-                if (tooLong)
-                    throw Lines.atLine(
-                            nextLine, RefusedException.invalid("it is longer than " + LINE_BYTES + " bytes"));
+                if (tooLong) {
+                    skipLongLine(input.text());
+                    rest = new byte[0];
+                }
             }
         }
     }
 
-    private Packed pack(byte[] chunk, int end) {
+    private void skipLongLine(InputStream in) throws IOException {
+        remarks.badLine(Lines.atLine(nextLine++, RefusedException.invalid(Input.TOO_LONG)), spool.records());
+        int next = in.read();
+        while (next >= 0 && next != '\n') next = in.read();
+    }
+
+    private Packed pack(byte[] chunk, int end, boolean unended) {
         List<EventBatch> batches = new ArrayList<>(List.of(new EventBatch(spool.source())));
         List<BadLine> badLines = new ArrayList<>();
         Lines.Visitor add = (from, to) -> {
             if (batches.getLast().sizeBytes() >= Spool.BATCH_BYTES) batches.add(new EventBatch(spool.source()));
             format.add(chunk, from, to, batches.getLast());
         };
-        int lines = Lines.forEach(chunk, 0, end, add, (line, cause) -> badLines.add(new BadLine(line, cause)));
-        return new Packed(lines, batches, badLines);
+        Lines.Refusals refuse = (line, cause) -> badLines.add(
+                new BadLine(line, batches.stream().mapToInt(EventBatch::count).sum(), cause));
+        return new Packed(Lines.forEach(chunk, 0, end, add, refuse), batches, badLines, unended);
     }
 
+    /** A last line that is a whole object needs no line feed, since nothing could be added to it. */
     private void store(Packed packed) throws IOException {
-        for (BadLine bad : packed.badLines) remarks.badLine(Lines.atLine(nextLine + bad.line, bad.cause));
+        for (BadLine bad : packed.badLines) {
+            long line = nextLine + bad.line;
+            if (packed.unended && bad.line == packed.lines - 1) remarks.heldBack(line);
+            else remarks.badLine(Lines.atLine(line, bad.cause), spool.records() + bad.eventsBefore);
+        }
         nextLine += packed.lines;
         for (EventBatch batch : packed.batches) spool.add(batch);
     }

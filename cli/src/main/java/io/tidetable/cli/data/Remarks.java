@@ -3,17 +3,23 @@ package io.tidetable.cli.data;
 import io.tidetable.client.RefusedException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
-/** What reading an input leaves out. Everything is said, once, on standard error. Any thread. */
+/**
+ * What reading an input leaves out. Everything is said, once, on standard error. Any thread may say something, but
+ * lines are left out by the one that reads them in order.
+ */
 final class Remarks {
     private static final int MOST_NAMES = 100;
 
     private final Consumer<String> say;
     private final boolean skipBadLines;
     private final Set<String> unknownNames = ConcurrentHashMap.newKeySet();
-    private final AtomicLong skipped = new AtomicLong();
+    private final Set<String> topics = ConcurrentHashMap.newKeySet();
+    private final LongStream.Builder skips = LongStream.builder();
+    private long skipped;
+    private long heldBackFrom;
 
     Remarks(Consumer<String> say, boolean skipBadLines) {
         this.say = say;
@@ -24,6 +30,10 @@ final class Remarks {
         say.accept(remark);
     }
 
+    void sayOnce(String topic, String remark) {
+        if (topics.add(topic)) say(remark);
+    }
+
     void unknownField(String name) {
         if (unknownNames.size() >= MOST_NAMES || !unknownNames.add(name)) return;
         say("ignoring the unknown field '" + name + "'");
@@ -31,13 +41,35 @@ final class Remarks {
     }
 
     /** Throws it, unless bad lines are to be skipped. */
-    void badLine(RefusedException refusal) {
+    void badLine(RefusedException refusal, long eventsBefore) {
         if (!skipBadLines) throw refusal;
-        skipped.incrementAndGet();
+        skipped++;
+        skips.add(eventsBefore);
         say("skipping " + refusal.getMessage());
     }
 
+    /** Other quotes may cut a file into other rows, which shifts offsets as a skip before the first event would. */
+    void splitBy(Quotes quotes) {
+        if (quotes != Quotes.DOUBLE) skips.add(quotes == Quotes.NONE ? -1 : -2);
+    }
+
+    void heldBack(long line) {
+        heldBackFrom = line;
+        say("holding back line " + line + ", which has no end yet. A later run sends it; if the input is complete,"
+                + " run this again with --finished.");
+    }
+
     long skipped() {
-        return skipped.get();
+        return skipped;
+    }
+
+    /** For each skip, the number of events before it. Ask once, when all has been read. */
+    long[] skips() {
+        return skips.build().toArray();
+    }
+
+    /** The first line that was held back, or 0. */
+    long heldBackFrom() {
+        return heldBackFrom;
     }
 }

@@ -125,7 +125,7 @@ public final class RestoreCommand extends DataCommand {
         Spool spool = new Spool(client.source(Catalog.IMPORT_PREFIX + table.name()));
         spools.add(spool);
         new InputOptions()
-                .read(file.toString(), input -> new JsonLinesReader(format, spool, remarks).read(input.text()));
+                .read(file.toString(), input -> new JsonLinesReader(format, spool, remarks).read(input));
         if (spool.records() != table.rows())
             throw new IOException(file + " is damaged: it has " + spool.records() + " rows, not " + table.rows()
                     + ". Nothing was sent.");

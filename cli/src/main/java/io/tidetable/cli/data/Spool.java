@@ -33,6 +33,10 @@ final class Spool implements AutoCloseable {
     private static final int ROW_STREAMS = 4;
     private static final int ROW_STREAM_BYTES = 32 << 20;
 
+    interface Visitor {
+        void record(byte[] bytes, int from, int length);
+    }
+
     private final Schema source;
     private final FileChannel file;
     private final DataOutputStream out;
@@ -69,6 +73,18 @@ final class Spool implements AutoCloseable {
         records += batch.count();
     }
 
+    void forEach(Visitor visitor) throws IOException {
+        DataInputStream in = new DataInputStream(Channels.newInputStream(file.position(0)));
+        for (long read = 0; read < records; ) {
+            byte[] bytes = new byte[in.readInt()];
+            in.readFully(bytes);
+            for (PackedReader batch = new PackedReader(bytes, 0, bytes.length); batch.hasMore(); read++) {
+                int length = batch.length();
+                visitor.record(bytes, batch.skip(length), length);
+            }
+        }
+    }
+
     /** Sends the records from that one on, as one stream with the same offsets, and returns once all are committed. */
     void sendEvents(Tidetable client, String stream, long from, long committed) throws IOException {
         send(
@@ -101,7 +117,6 @@ final class Spool implements AutoCloseable {
     }
 
     private void send(Tidetable client, List<ProducerOptions> streams, long committed) throws IOException {
-        DataInputStream in = new DataInputStream(Channels.newInputStream(file.position(0)));
         List<Lane> lanes = new ArrayList<>();
         try (Progress progress = Progress.ofRecords(
                 "Sending",
@@ -112,16 +127,8 @@ final class Spool implements AutoCloseable {
             for (ProducerOptions stream : streams)
                 lanes.add(new Lane(
                         client, stream.withOnCommit(mark -> progress.add(mark.to() - mark.from())), committed));
-            for (long read = 0; read < records; ) {
-                byte[] bytes = new byte[in.readInt()];
-                in.readFully(bytes);
-                for (PackedReader batch = new PackedReader(bytes, 0, bytes.length); batch.hasMore(); read++) {
-                    int length = batch.length();
-                    int start = batch.skip(length);
-                    lanes.get(lanes.size() == 1 ? 0 : laneOfKey(bytes, start, lanes.size()))
-                            .add(bytes, start, length);
-                }
-            }
+            forEach((bytes, from, length) -> lanes.get(lanes.size() == 1 ? 0 : laneOfKey(bytes, from, lanes.size()))
+                    .add(bytes, from, length));
             lanes.forEach(Lane::send);
             lanes.forEach(Lane::awaitCommitted);
         } finally {

@@ -110,6 +110,39 @@ class DataCommandsTest {
         assertThat(row("bad").get("sum").asInt()).isEqualTo(70_001);
     }
 
+    @Test
+    void aSecondRunThatSkipsOtherLinesIsRefused() throws IOException {
+        // Lines that are all alike show no shift to a comparison.
+        String same = payment("shifted", 1).repeat(3);
+        Path file = file(same + "{\"user\": \"shifted\", \"amount_cents\": 100, \"x\": 1}\n" + same);
+        run("ingest", file, "--skip-bad-lines").json();
+        assertThat(run("ingest", file, "--ignore-unknown").error()).contains("skipped other lines", "Nothing was sent");
+        assertThat(run("ingest", file, "--skip-bad-lines").json().get("applied").asInt())
+                .isZero();
+        assertThat(row("shifted").get("sum").asInt()).isEqualTo(6);
+    }
+
+    @Test
+    void linesThatWereSkippedAfterTheLastEventAreTakenByALaterRun() throws IOException {
+        Path file = file(payment("late", 1) + "{\"user\": \"late\", \"amount_cents\": 10, \"x\": 1}\n");
+        run("ingest", file, "--skip-bad-lines").json();
+        run("ingest", file, "--ignore-unknown").json();
+        assertThat(row("late").get("sum").asInt()).isEqualTo(11);
+    }
+
+    @Test
+    void aFileThatGrowsKeepsItsSkipsAndItsUnfinishedLineWaits() throws IOException {
+        String start = "user,amount_cents\ngrows,?\ngrows,1\ngrows,12";
+        Run first = run("ingest", file(start), "--stream", "grows", "--skip-bad-lines");
+        assertThat(first.json().get("held_back_from_line").asInt()).isEqualTo(4);
+        assertThat(first.err()).contains("holding back line 4");
+        Path grown = file(start + "50\ngrows,!\ngrows,7");
+        run("ingest", grown, "--stream", "grows", "--skip-bad-lines").json();
+        assertThat(row("grows").get("sum").asInt()).isEqualTo(1251);
+        run("ingest", grown, "--stream", "grows", "--skip-bad-lines", "--finished").json();
+        assertThat(row("grows").get("sum").asInt()).isEqualTo(1258);
+    }
+
     static Stream<Arguments> csvAsPeopleSaveIt() throws IOException {
         return Stream.of(
                 Arguments.of(

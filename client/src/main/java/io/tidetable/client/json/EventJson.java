@@ -52,13 +52,18 @@ public final class EventJson {
      * @throws RefusedException naming the cause; the batch is then unchanged
      */
     public void add(byte[] json, int from, int to, EventBatch batch) {
-        if (!PlainJson.addEvent(json, from, to, batch, in -> readFields(in, batch.source(), 0)))
-            parse(json, from, to, batch);
+        add(json, from, to, batch.source(), batch);
+    }
+
+    /** The same, for JSON that has other names for the source's fields: those of {@code names}, in the same order. */
+    public void add(byte[] json, int from, int to, Schema names, EventBatch batch) {
+        if (!PlainJson.addEvent(json, from, to, batch, in -> readFields(in, names, 0)))
+            parse(json, from, to, names, batch);
     }
 
     /** As {@link #add}, by Jackson alone. */
-    void parse(byte[] json, int from, int to, EventBatch batch) {
-        Json.addEvent(json, from, to, batch, in -> readFields(in, batch.source(), 0, batch));
+    void parse(byte[] json, int from, int to, Schema names, EventBatch batch) {
+        Json.addEvent(json, from, to, batch, in -> readFields(in, names, 0, batch));
     }
 
     /** Reads an object whose fields are those of {@code names}, which stand {@code shift} later in the batch. */
@@ -111,7 +116,7 @@ public final class EventJson {
             }
             case VALUE_TRUE, VALUE_FALSE -> batch.setBoolean(number, in.getBooleanValue());
             case START_ARRAY -> batch.setFloats(number, floats(in, field));
-            case VALUE_NULL -> {}
+            case VALUE_NULL -> batch.setNull(number);
             default -> throw Values.wrongType(field, "an object");
         }
         return batch;

@@ -90,6 +90,7 @@ public final class ExportJson {
                         hasKey = true;
                     }
                     case ROW -> {
+                        if (hasRow) throw RefusedException.invalid("'row' is named twice");
                         Json.expectObject(token, "'row'");
                         fields.readFields(in, table, 1, batch);
                         hasRow = true;

@@ -114,7 +114,8 @@ final class PlainJson {
         };
         if (read) return;
         at = from;
-        if (!takeWord("null")) delegate(in -> EventJson.readValue(in, number, batch));
+        if (takeWord("null")) batch.setNull(number);
+        else delegate(in -> EventJson.readValue(in, number, batch));
     }
 
     String readString() {

@@ -58,6 +58,9 @@ class JsonTest {
             {"ms":1}                                | 'viewer' is missing
             {"viewer":"ééééééééé"}                  | at most 16 bytes
             {"viewer":"a","viewer":"b"}             | 'viewer' is named twice
+            {"viewer":"a","ms":1,"ms":null}         | 'ms' is named twice
+            {"viewer":"a","ms":null,"ms":1}         | 'ms' is named twice
+            {"viewer":null}                         | 'viewer' is missing
             {"viewer":"\\ud800"}                    | surrogate
             {"viewer":"a"                           | malformed JSON
             {"viewer":"a"} {"viewer":"b"}           | more follows
@@ -95,6 +98,14 @@ class JsonTest {
         EventJson.strict().add(text, 0, text.length, batch);
         Row back = new Row(TABLE, Arrays.copyOfRange(batch.toBytes(), 1, batch.sizeBytes()));
         assertThat(back.values().toArray()).isEqualTo(row.values().toArray());
+    }
+
+    @Test
+    void anExportedLineHasOneRow() {
+        byte[] line = "{\"key\":\"a\",\"row\":{\"ms\":1},\"row\":{}}".getBytes(UTF_8);
+        var rows = new ExportJson(new Schema("t", 1, EVENTS.fields().subList(1, 3)), EventJson.strict());
+        assertThatThrownBy(() -> rows.add(line, 0, line.length, new EventBatch(EVENTS)))
+                .hasMessage("'row' is named twice");
     }
 
     @Test

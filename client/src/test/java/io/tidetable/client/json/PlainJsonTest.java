@@ -64,7 +64,7 @@ class PlainJsonTest {
             String outcome = outcome(TABLE, batch -> events.add(event, 1, event.length - 1, batch));
             assertThat(outcome)
                     .as(new String(event, UTF_8))
-                    .isEqualTo(outcome(TABLE, batch -> events.parse(event, 1, event.length - 1, batch)));
+                    .isEqualTo(outcome(TABLE, batch -> events.parse(event, 1, event.length - 1, TABLE, batch)));
             if (outcome.startsWith("packed")) taken++;
             String epoch = pick(List.of("", "\"epoch\":4,", "\"epoch\":" + pick(OTHERS) + ","));
             byte[] line = padded("{\"key\":" + pick(STRINGS) + "," + epoch + "\"row\":" + object() + "}");

@@ -1,0 +1,117 @@
+package io.tidetable.cli.data;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands a CSV file to the parser, and keeps each line until it is taken. The parser cannot go on after a malformed
+ * row, so a new one must be given the lines that the old one had read ahead.
+ */
+final class CsvLines extends Reader {
+    private final Reader in;
+    private final boolean growing;
+    private final boolean backslashes;
+    private final char[] buffer = new char[1 << 16];
+    private final ArrayDeque<String> handedOut = new ArrayDeque<>();
+    private final ArrayDeque<String> toRepeat = new ArrayDeque<>();
+    private int at;
+    private int end;
+    private String current = "";
+    private int column;
+    private boolean insideQuotes;
+    private boolean heldBack;
+
+    /** @param growing whether a last line without its end is to be held back */
+    CsvLines(Reader in, boolean growing, Quotes quotes) {
+        this.in = in;
+        this.growing = growing;
+        backslashes = quotes == Quotes.BACKSLASH;
+    }
+
+    /** The number of lines that were handed out and not yet taken. */
+    int pending() {
+        return handedOut.size();
+    }
+
+    /** Removes the oldest lines, and returns them as the file has them, each with a line end. */
+    List<String> take(int count) {
+        List<String> lines = new ArrayList<>(count);
+        while (lines.size() < count) lines.add(handedOut.removeFirst());
+        return lines;
+    }
+
+    /** Starts again after the first of these lines, which were the last to be taken. */
+    void rewind(List<String> taken) {
+        while (!handedOut.isEmpty()) toRepeat.addFirst(handedOut.removeLast());
+        taken.subList(1, taken.size()).reversed().forEach(toRepeat::addFirst);
+        current = "";
+        column = 0;
+        insideQuotes = false;
+    }
+
+    boolean heldBack() {
+        return heldBack;
+    }
+
+    @Override
+    public int read(char[] into, int from, int length) throws IOException {
+        if (column == current.length()) {
+            String line = toRepeat.isEmpty() ? nextLine() : toRepeat.removeFirst();
+            if (line == null) return -1;
+            handedOut.add(line);
+            current = backslashes ? withDoubledQuotes(line) : line;
+            column = 0;
+        }
+        int count = Math.min(length, current.length() - column);
+        current.getChars(column, column + count, into, from);
+        column += count;
+        return count;
+    }
+
+    @Override
+    public void close() {}
+
+    /** Of a line that is too long, only enough is kept to tell that it is. */
+    private @Nullable String nextLine() throws IOException {
+        StringBuilder line = new StringBuilder();
+        while (fill()) {
+            int from = at;
+            while (at < end && buffer[at] != '\n' && buffer[at] != '\r') at++;
+            if (line.length() <= Input.LINE_BYTES) line.append(buffer, from, at - from);
+            if (at == end) continue;
+            char ending = buffer[at++];
+            line.append(ending);
+            if (ending == '\r' && fill() && buffer[at] == '\n') line.append(buffer[at++]);
+            return line.toString();
+        }
+        if (line.isEmpty()) return null;
+        heldBack = growing;
+        return growing ? null : line.append("\r\n").toString();
+    }
+
+    private boolean fill() throws IOException {
+        if (at < end) return true;
+        at = 0;
+        end = Math.max(in.read(buffer), 0);
+        return end > 0;
+    }
+
+    /** The parser knows no escapes. Outside quotes, a backslash is text. */
+    private String withDoubledQuotes(String line) {
+        StringBuilder plain = new StringBuilder();
+        for (int i = 0; i < line.length(); i++) {
+            char next = line.charAt(i);
+            if (insideQuotes && (line.startsWith("\\\"", i) || line.startsWith("\\\\", i)))
+                plain.append(line.charAt(++i) == '"' ? "\"\"" : "\\");
+            else {
+                insideQuotes ^= next == '"';
+                plain.append(next);
+            }
+        }
+        return plain.toString();
+    }
+}

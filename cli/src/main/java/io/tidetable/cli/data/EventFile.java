@@ -1,0 +1,67 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.client.Schema;
+import io.tidetable.client.json.EventJson;
+import io.tidetable.wire.Catalog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Reads a file of events, as JSON Lines or CSV, in the way that the options ask. */
+final class EventFile {
+    private static final int SNIFFED_BYTES = 4096;
+
+    @Mixin
+    private InputOptions options = new InputOptions();
+
+    @Mixin
+    private CsvOptions csv = new CsvOptions();
+
+    @Option(
+            names = "--column",
+            paramLabel = "FIELD=NAME",
+            description = "Read a field from the CSV column or the JSON member of that name. May be repeated.")
+    private Map<String, String> columns = new LinkedHashMap<>();
+
+    Remarks remarks(Consumer<String> say) {
+        return options.remarks(say);
+    }
+
+    /**
+     * Returns the content's hash.
+     *
+     * @param growing whether its last line may still be being written
+     */
+    String read(String file, boolean growing, Spool spool, Remarks remarks) throws IOException {
+        Schema names = asNamedInFile(spool.source());
+        EventJson json = options.json(remarks);
+        JsonLinesReader.LineFormat events = (text, from, to, batch) -> json.add(text, from, to, names, batch);
+        return options.readAndHash(file, growing, input -> {
+            String start = input.peek(SNIFFED_BYTES).strip();
+            if (start.isEmpty() || start.startsWith("{") || start.startsWith("["))
+                new JsonLinesReader(events, spool, remarks).read(input);
+            else CsvEvents.read(input, names, csv, spool, remarks);
+        });
+    }
+
+    private Schema asNamedInFile(Schema source) {
+        List<Catalog.Field> fields = new ArrayList<>(source.fields());
+        columns.forEach((name, column) -> {
+            Catalog.Field field = fields.get(source.field(name));
+            fields.set(
+                    source.field(name),
+                    new Catalog.Field(
+                            column, field.type(), field.size(), field.choices(), field.least(), field.required()));
+        });
+        List<String> names = fields.stream().map(Catalog.Field::name).toList();
+        for (String column : columns.values())
+            if (names.indexOf(column) != names.lastIndexOf(column))
+                throw new IllegalArgumentException("--column: two fields would be read from '" + column + "'");
+        return new Schema(source.name(), source.number(), fields);
+    }
+}

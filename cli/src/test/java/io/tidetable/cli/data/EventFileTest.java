@@ -1,0 +1,160 @@
+package io.tidetable.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.client.Row;
+import io.tidetable.client.Schema;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** Files as other programs write them, and damaged ones, read without a cluster. */
+class EventFileTest {
+    private static final Schema ORDERS = new Schema(
+            "orders",
+            0,
+            List.of(
+                    new Catalog.Field("user", FieldType.STRING, 64, List.of(), Long.MIN_VALUE, true),
+                    new Catalog.Field("cents", FieldType.INTEGER, 0, List.of(), Long.MIN_VALUE, false),
+                    new Catalog.Field("note", FieldType.STRING, 64, List.of(), Long.MIN_VALUE, false)));
+
+    private final List<String> said = new ArrayList<>();
+
+    @TempDir
+    Path folder;
+
+    private boolean growing;
+
+    @Test
+    void aGzipFileThatIsCutOrHasABitFlippedIsNeverReadInPart() throws IOException {
+        var members = new ByteArrayOutputStream();
+        members.write(zipped("{\"user\":\"a\"}\n"));
+        int second = members.size();
+        members.write(zipped("{\"user\":\"b\"}\n"));
+        byte[] whole = members.toByteArray();
+        assertThat(read(whole)).containsExactly("[a, 0, ]", "[b, 0, ]");
+
+        for (int length = second + 1; length < whole.length; length++) {
+            byte[] cut = Arrays.copyOf(whole, length);
+            assertThatThrownBy(() -> read(cut)).hasMessageContaining("damaged or cut short");
+        }
+        for (int bit = 8 * second; bit < 8 * whole.length; bit++) {
+            byte[] flipped = whole.clone();
+            flipped[bit / 8] ^= (byte) (1 << bit % 8);
+            try {
+                assertThat(read(flipped)).containsExactly("[a, 0, ]", "[b, 0, ]");
+            } catch (IOException e) {
+                assertThat(e).hasMessageContaining("damaged or cut short");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "user,note,cents\r\na,\"x\r\ny\",1250\r\né,,34\r\n",
+                "user,note,cents\ra,\"x\r\ny\",1250\ré,,34\r",
+                "{\"user\":\"a\",\"note\":\"x\\r\\ny\",\"cents\":1250}\n{\"user\":\"é\",\"cents\":34}\n"
+            })
+    void aFileThatIsBeingWrittenGivesOnlyItsFinalEvents(String text) throws IOException {
+        growing = true;
+        byte[] bytes = text.getBytes(UTF_8);
+        List<String> all = List.of("[a, 1250, x\r\ny]", "[é, 34, ]");
+        assertThat(read(bytes)).isEqualTo(all);
+        for (int length = "user,note,cents".length(); length < bytes.length; length++) {
+            List<String> some = read(Arrays.copyOf(bytes, length), "--skip-bad-lines");
+            assertThat(some).isEqualTo(all.subList(0, some.size()));
+        }
+        assertThat(said).anyMatch(remark -> remark.startsWith("holding back line 2"));
+        assertThat(said).noneMatch(remark -> remark.startsWith("skipping"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\t", ","})
+    void strayQuotesDoNotMakeOneEventOfThreeRows(String separator) throws IOException {
+        String text = "user;note\na;\"open\nb;plain\nc;size 7\"\n".replace(";", separator);
+        assertThatThrownBy(() -> read(text)).hasMessageContainingAll("line 2", "line 4", "--quotes none");
+        assertThat(read(text, "--quotes", "none"))
+                .containsExactly("[a, 0, \"open]", "[b, 0, plain]", "[c, 0, size 7\"]");
+        assertThat(read(text, "--quotes", "double")).hasSize(1);
+        assertThat(read(text, "--skip-bad-lines")).containsExactly("[b, 0, plain]", "[c, 0, size 7\"]");
+    }
+
+    @Test
+    void everyKindOfBadLineCanBeSkippedAndCostsNoOther() throws IOException {
+        String tooLong = "x".repeat(Input.LINE_BYTES + (2 << 20));
+        String csv = "user,note\na,\"x\"y\nb,\"1\n2\"\nc," + tooLong + "\nd,\ne,\"open\nf,\n";
+        assertThat(read(csv, "--skip-bad-lines")).containsExactly("[b, 0, 1\n2]", "[d, 0, ]", "[f, 0, ]");
+        String json = "{\"user\":\"" + tooLong + "\"}\n{\"user\":\"g\"}\n{";
+        assertThat(read(json, "--skip-bad-lines")).containsExactly("[g, 0, ]");
+        assertThat(said.stream().filter(remark -> remark.startsWith("skipping")).map(remark -> remark.split("[ :]", -1)[2]))
+                .containsExactly("2", "5", "7", "1", "3");
+    }
+
+    @Test
+    void sparksQuotesAreNamedAndRead() throws IOException {
+        String text = "user,note\na,\"x \\\"y\\\" \\\\\"\nb,\\\\host\n";
+        assertThatThrownBy(() -> read(text)).hasMessageContainingAll("line 2", "--quotes backslash");
+        assertThat(read(text, "--quotes", "backslash")).containsExactly("[a, 0, x \"y\" \\]", "[b, 0, \\\\host]");
+    }
+
+    @Test
+    void aNullMarkerIsNamedAndRead() throws IOException {
+        assertThatThrownBy(() -> read("user,note\na,\\N\n")).hasMessageContaining("--null '\\N'");
+        assertThatThrownBy(() -> read("user,cents\na,NULL\n")).hasMessageContaining("--null 'NULL'");
+        assertThat(read("user,cents,note\na,\\N,\\N\n", "--null", "\\N")).containsExactly("[a, 0, ]");
+    }
+
+    @Test
+    void aRowOfTotalsGetsARemark() throws IOException {
+        assertThat(read("cents,user,note\n10,a,total\n10,Total,\n")).hasSize(2);
+        assertThat(said).singleElement().asString().startsWith("line 3 has 'Total'");
+    }
+
+    @Test
+    void aFieldIsReadFromAColumnOfAnotherName() throws IOException {
+        String[] mapping = {"--column", "user=Buyer ID", "--column", "note=user"};
+        assertThat(read("user,Buyer ID\nx,a\n", mapping)).containsExactly("[a, 0, x]");
+        assertThat(read("{\"user\":\"x\",\"Buyer ID\":\"a\"}", mapping)).containsExactly("[a, 0, x]");
+        assertThatThrownBy(() -> read("user\na\n", "--column", "note=user")).hasMessageContaining("two fields");
+    }
+
+    private List<String> read(String text, String... options) throws IOException {
+        return read(text.getBytes(UTF_8), options);
+    }
+
+    private List<String> read(byte[] content, String... options) throws IOException {
+        EventFile file = new EventFile();
+        new CommandLine(file).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(options);
+        List<String> events = new ArrayList<>();
+        try (Spool spool = new Spool(ORDERS)) {
+            file.read(Files.write(folder.resolve("input"), content).toString(), growing, spool, file.remarks(said::add));
+            spool.forEach((bytes, from, length) -> events.add(new Row(ORDERS, Arrays.copyOfRange(bytes, from, from + length))
+                    .values()
+                    .toString()));
+        }
+        return events;
+    }
+
+    private static byte[] zipped(String text) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(bytes)) {
+            out.write(text.getBytes(UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+}
