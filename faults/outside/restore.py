@@ -4,7 +4,6 @@ import time
 
 from . import ledger, model
 from .clients import keys_body
-from .commands import BUILT
 from .connections import Http
 from .ledger_clients import post
 from .record import OK
@@ -22,9 +21,7 @@ class Restore:
     def load(self):
         """Runs the command again whenever a fault interrupts it."""
         backup = self.probe.backup
-        # After a rollback to the first jar, a backup holds a field that its own job lacks.
-        flags = ["--ignore-unknown"] if (backup / "job.jar").read_bytes() == (BUILT / "first.jar").read_bytes() else []
-        if self.recorder.await_("a restore", lambda: self.commands.run("restore", backup, *flags)["ok"]):
+        if self.recorder.await_("a restore", lambda: self.commands.run("restore", backup)["ok"]):
             self._backup = backup
 
     def finish(self):

@@ -1,5 +1,6 @@
 package io.tidetable.client;
 
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
 import java.util.Set;
@@ -17,6 +18,9 @@ public interface Admin {
      * just those that the job gives.
      */
     void deploy(JobSpec job, Set<String> dropped);
+
+    /** The first step of a restore: switches to this job, with that catalog's tables in place of an empty cluster's own. */
+    void restoreJob(JobSpec job, Catalog catalog);
 
     Reply.CurrentJob job();
 

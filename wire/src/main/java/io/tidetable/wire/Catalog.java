@@ -22,6 +22,9 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     /** Dead letters are sent again in streams of this name, followed by a dash and their stage. */
     public static final String RESEND_STREAM = "dead-letters";
 
+    /** A restore gives this prefix to the cluster's own tables and sources, which are empty, to free their names. */
+    public static final String REPLACED_PREFIX = "replaced:";
+
     /**
      * @param size the most bytes of a string or bytes field, or the length of a float vector
      * @param least the lowest value that an event may give an integer
@@ -34,6 +37,11 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
 
     /** @param live false if the current job no longer reads it */
     public record Source(String name, List<Field> fields, boolean live) {}
+
+    /** Whether a table or source is there only to keep its number from being used again. */
+    public static boolean isReplaced(String name) {
+        return name.startsWith(REPLACED_PREFIX) || name.startsWith(IMPORT_PREFIX + REPLACED_PREFIX);
+    }
 
     /** The table's number, or -1. */
     public int tableIndex(String name) {

@@ -153,6 +153,9 @@ public sealed interface Request {
     /** A {@link Deploy} that does not carry the named parameters over. A name that ends in {@code *} is a prefix. */
     record DeployDropping(long id, JobSpec job, List<String> dropped) implements Admin {}
 
+    /** Switches to a backup's job, with the backup's tables and sources in place of the cluster's own. */
+    record RestoreJob(long id, JobSpec job, Catalog catalog) implements Admin {}
+
     /** Drains a node until it next restarts. A node asks for this before it stops. */
     record HandOver(long id, String node) implements Admin {}
 

@@ -40,7 +40,9 @@ public final class BackupCommand extends DataCommand {
         Files.setPosixFilePermissions(Durably.createFolder(folder), PosixFilePermissions.fromString("rwx------"));
         List<BackupManifest.Offset> streams = offsets(snapshot);
         List<BackupManifest.Table> tables = new ArrayList<>();
-        for (Catalog.Table table : snapshot.catalog().tables())
+        Catalog catalog = BackupCatalog.of(snapshot.catalog());
+        BackupCatalog.write(catalog, folder);
+        for (Catalog.Table table : catalog.tables())
             tables.add(new BackupManifest.Table(
                     table.name(),
                     TableExport.toFile(snapshot, table.name(), BackupManifest.tableFile(folder, tables.size()))));
@@ -53,9 +55,7 @@ public final class BackupCommand extends DataCommand {
                 BackupManifest.checksum(job.jar()),
                 job.parameters(),
                 tables,
-                snapshot.catalog().sources().stream()
-                        .filter(Catalog.Source::live)
-                        .toList(),
+                catalog.sources().stream().filter(Catalog.Source::live).toList(),
                 streams);
     }
 

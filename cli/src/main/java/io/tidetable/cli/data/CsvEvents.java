@@ -127,8 +127,8 @@ final class CsvEvents {
     private void setValue(int number, Catalog.Field field, String text) {
         boolean unstated = options.nullMarker().isEmpty();
         if (unstated && text.equals(POSTGRES_NULL))
-            throw RefusedException.invalid("field '" + field.name() + "' is \\N" + nullAdvice(text)
-                    + ", and if it is text, any other --null");
+            throw RefusedException.invalid(
+                    "field '" + field.name() + "' is \\N" + nullAdvice(text) + ", and if it is text, any other --null");
         try {
             batch.set(number, Values.parse(field, plain(field, text)));
         } catch (RefusedException e) {
@@ -153,7 +153,8 @@ final class CsvEvents {
     }
 
     private static boolean isBlank(List<String> cells, int fromColumn) {
-        for (int column = fromColumn; column < cells.size(); column++) if (!cells.get(column).isBlank()) return false;
+        for (int column = fromColumn; column < cells.size(); column++)
+            if (!cells.get(column).isBlank()) return false;
         return true;
     }
 }

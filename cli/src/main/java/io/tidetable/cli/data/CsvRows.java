@@ -102,8 +102,7 @@ final class CsvRows {
     }
 
     private Malformed misquoted(List<String> text, String problem) {
-        boolean escaped =
-                options.quotes() == Quotes.DOUBLE && text.getFirst().contains("\\\"");
+        boolean escaped = options.quotes() == Quotes.DOUBLE && text.getFirst().contains("\\\"");
         return new Malformed(
                 text, problem + (escaped ? "; if \\\" stands for a quote, use --quotes backslash" : OR_AS_TEXT));
     }

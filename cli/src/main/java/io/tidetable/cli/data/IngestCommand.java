@@ -91,14 +91,17 @@ public final class IngestCommand extends DataCommand {
                         : "committed " + (events - already) + " events; the first " + already
                                 + " were already committed";
         report(
-                text + (skipped == 0 ? "" : "; skipped " + skipped + " bad lines") + (remarks.heldBackFrom() == 0 ? "" : "; held back the unfinished line " + remarks.heldBackFrom()) + " (stream " + printable(stream)
-                        + ")",
+                text + (skipped == 0 ? "" : "; skipped " + skipped + " bad lines")
+                        + (remarks.heldBackFrom() == 0
+                                ? ""
+                                : "; held back the unfinished line " + remarks.heldBackFrom())
+                        + " (stream " + printable(stream) + ")",
                 object().put("stream", stream)
                         .put("events", events)
                         .put("applied", events - already)
                         .put("already_committed", already)
                         .put("skipped_lines", skipped)
-.put("held_back_from_line", remarks.heldBackFrom()));
+                        .put("held_back_from_line", remarks.heldBackFrom()));
     }
 
     private static String onlySource(Catalog catalog) {

@@ -44,7 +44,8 @@ final class Input implements AutoCloseable {
         if (Files.isDirectory(path)) throw new IOException(file + " is a folder, not a file");
         InputStream raw = file.equals(STANDARD) ? System.in : Files.newInputStream(path);
         progress = Progress.ofBytes("Checking", Files.isRegularFile(path) ? Files.size(path) : Progress.UNKNOWN);
-        var content = new DigestInputStream(Unzipped.ifZipped(new BufferedInputStream(new Counted(raw, progress), BUFFER_BYTES)), digest);
+        var content = new DigestInputStream(
+                Unzipped.ifZipped(new BufferedInputStream(new Counted(raw, progress), BUFFER_BYTES)), digest);
         content.on(hashed);
         BOMInputStream marked = BOMInputStream.builder()
                 .setInputStream(content)

@@ -2,7 +2,6 @@ package io.tidetable.cli.data;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
-import io.tidetable.client.RefusedException;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.EventJson;
@@ -17,7 +16,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -35,26 +33,23 @@ public final class RestoreCommand extends DataCommand {
     @Parameters(paramLabel = "FOLDER")
     private Path folder = Path.of("");
 
-    @Option(
-            names = "--ignore-unknown",
-            description = "Leave out tables and fields that only earlier jobs had, and name them.")
-    private boolean ignoreUnknown;
+    /** Scripts for earlier releases pass it. No table or field of a backup is unknown any more. */
+    @Option(names = "--ignore-unknown", hidden = true)
+    boolean ignoreUnknown;
 
     @Override
     void run(Tidetable client) throws IOException {
         BackupManifest manifest = BackupManifest.read(folder);
         JobSpec job = manifest.job(folder);
         String stream = "restore-" + manifest.id();
-        client.withSnapshot(snapshot -> requireEmpty(snapshot, manifest, stream));
+        Catalog catalog = BackupCatalog.read(folder, manifest);
+        boolean begun = client.withSnapshot(snapshot -> requireEmpty(snapshot, manifest, stream));
         // Kafka must not be read before the rows and offsets are back.
-        deploy(
-                client,
-                new JobSpec(
-                        job.jar(),
-                        job.parameters().stream()
-                                .filter(parameter -> !parameter.name().startsWith(KAFKA_PARAMETERS))
-                                .toList()));
-        var sources = new RestoredSources(manifest.sources(), client.map().catalog());
+        if (!begun) {
+            client.admin().restoreJob(withoutKafka(job), catalog);
+            awaitJob(client);
+        }
+        var sources = new RestoredSources(catalog.sources(), client.map().catalog());
         List<Spool> spools = new ArrayList<>();
         try {
             for (int i = 0; i < manifest.tables().size(); i++)
@@ -87,17 +82,22 @@ public final class RestoreCommand extends DataCommand {
         return false;
     }
 
+    private static JobSpec withoutKafka(JobSpec job) {
+        return new JobSpec(
+                job.jar(),
+                job.parameters().stream()
+                        .filter(parameter -> !parameter.name().startsWith(KAFKA_PARAMETERS))
+                        .toList());
+    }
+
     private static void deploy(Tidetable client, JobSpec job) {
         JobSpec running = client.admin().job().job();
         if (Arrays.equals(running.jar(), job.jar()) && running.parameters().equals(job.parameters())) return;
-        try {
-            client.admin().deploy(job, Set.of("*"));
-        } catch (RefusedException e) {
-            throw new IllegalStateException(
-                    "cannot deploy the backup's job: " + e.getMessage()
-                            + ". Start the cluster with its job.jar and the parameters in backup.json, except Kafka's.",
-                    e);
-        }
+        client.admin().deploy(job, Set.of("*"));
+        awaitJob(client);
+    }
+
+    private static void awaitJob(Tidetable client) {
         client.session().sync();
         Futures.await(client.refresh());
     }
@@ -107,16 +107,7 @@ public final class RestoreCommand extends DataCommand {
             throws IOException {
         if (table.rows() == 0) return;
         Remarks remarks = new Remarks(this::remark, false);
-        if (client.map().catalog().tableIndex(table.name()) < 0) {
-            if (!ignoreUnknown) throw onlyInBackup("table '" + table.name() + "'");
-            remark("ignoring the " + table.rows() + " rows of the unknown table '" + table.name() + "'");
-            return;
-        }
-        Consumer<String> unknownField = name -> {
-            if (!ignoreUnknown) throw onlyInBackup("field '" + printable(name) + "' of table '" + table.name() + "'");
-            remarks.unknownField(name);
-        };
-        var lines = new ExportJson(client.table(table.name()), EventJson.ignoringUnknown(unknownField));
+        var lines = new ExportJson(client.table(table.name()), EventJson.strict());
         JsonLinesReader.LineFormat letters = (text, from, to, batch) -> {
             byte[] letter = sources.redirect(text, from, to);
             lines.add(letter, 0, letter.length, batch);
@@ -124,8 +115,7 @@ public final class RestoreCommand extends DataCommand {
         JsonLinesReader.LineFormat format = table.name().equals(Catalog.DEAD_LETTERS) ? letters : lines::add;
         Spool spool = new Spool(client.source(Catalog.IMPORT_PREFIX + table.name()));
         spools.add(spool);
-        new InputOptions()
-                .read(file.toString(), input -> new JsonLinesReader(format, spool, remarks).read(input));
+        new InputOptions().read(file.toString(), input -> new JsonLinesReader(format, spool, remarks).read(input));
         if (spool.records() != table.rows())
             throw new IOException(file + " is damaged: it has " + spool.records() + " rows, not " + table.rows()
                     + ". Nothing was sent.");
@@ -141,12 +131,6 @@ public final class RestoreCommand extends DataCommand {
                         0,
                         offset.nextOffset(),
                         new EventBatch(client.source(sources.name(offset.source())))));
-    }
-
-    private static IllegalStateException onlyInBackup(String what) {
-        return new IllegalStateException(
-                "the backup has a " + what
-                        + ", which only an earlier job had. Nothing was sent. To leave it out, run this again with --ignore-unknown.");
     }
 
     private static IllegalStateException notEmpty(String why) {

@@ -9,8 +9,8 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Matches a backup's sources with those of the cluster that restores it. The job is the same, but a retry source's name
- * and the order of a source's fields also depend on the jobs that a cluster ran before.
+ * Matches a backup's sources with those of the cluster that restores it. Backups of earlier releases lack the sources
+ * that their job had dropped, and without those a retry source may get another name.
  */
 final class RestoredSources {
     /** No source has it, so a letter that would be misread is kept, and never sent. */
@@ -26,6 +26,7 @@ final class RestoredSources {
         for (Catalog.Source old : backedUp) {
             Catalog.Source now = byRole.get(role(old.name()));
             if (now != null && packAlike(old.fields(), now.fields())) takerOfLetters.put(old.name(), now.name());
+            else if (!old.live() && catalog.sourceIndex(old.name()) >= 0) takerOfLetters.put(old.name(), old.name());
         }
     }
 

@@ -139,7 +139,8 @@ class DataCommandsTest {
         Path grown = file(start + "50\ngrows,!\ngrows,7");
         run("ingest", grown, "--stream", "grows", "--skip-bad-lines").json();
         assertThat(row("grows").get("sum").asInt()).isEqualTo(1251);
-        run("ingest", grown, "--stream", "grows", "--skip-bad-lines", "--finished").json();
+        run("ingest", grown, "--stream", "grows", "--skip-bad-lines", "--finished")
+                .json();
         assertThat(row("grows").get("sum").asInt()).isEqualTo(1258);
     }
 
@@ -319,23 +320,37 @@ class DataCommandsTest {
     }
 
     @Test
-    void aRestoreOfWhatOnlyEarlierJobsHadNamesTheFlagThatLeavesItOut() throws IOException {
-        Path backup = folder.resolve("of-two-jobs");
-        Path row = file("{\"key\": \"old\", \"row\": {\"likes\": 1}}");
+    void aRestoreGivesTheTablesAndFieldsThatWereBackedUpAndNoOthers() throws IOException {
+        Path backup = folder.resolve("after-a-rollback");
+        Path again = folder.resolve("of-the-restored");
         var options = LocalCluster.Options.DEFAULTS.with("partitions", 16);
-        try (var tidewater = LocalCluster.start(folder.resolve("fourth"), options)) {
-            Run.on(tidewater, "import", "videos", row).json();
-            Run.on(tidewater, "job", "deploy", jar).json();
-            Run.on(tidewater, "update", "totals", "new", "--add", "sum=1").json();
-            Run.on(tidewater, "backup", backup).json();
+        try (var first = LocalCluster.start(folder.resolve("fourth"), options.with("job", jar))) {
+            Run.on(first, "job", "deploy", jar, "--param", "extended=1").json();
+            Run.on(first, "update", "viewers", "ann", "--set", "banned=why").json();
+            Run.on(first, "update", "totals", "ann", "--set", "visits=3").json();
+            Run.on(first, "job", "deploy", jar, "--param", "extended=0").json();
+            Run.on(first, "backup", backup).json();
         }
-        try (var ledger = LocalCluster.start(folder.resolve("fifth"), options.with("job", jar))) {
-            assertThat(Run.on(ledger, "restore", backup).error()).contains("table 'videos'", "--ignore-unknown");
+        // This cluster starts with Tidewater, whose viewers have other fields, and 'banned' another type.
+        try (var second = LocalCluster.start(folder.resolve("fifth"), options)) {
+            Run.on(second, "restore", backup).json();
 
-            assertThat(Run.on(ledger, "restore", backup, "--ignore-unknown").err())
-                    .contains("'videos'");
-            assertThat(rows(ledger)).hasSize(1);
+            assertThat(Run.on(second, "get", "viewers", "ann", "--sync").json().at("/rows/0"))
+                    .hasToString("{\"banned\":\"why\"}");
+            assertThat(rows(second)).singleElement().asString().contains("\"visits\":3");
+            assertThat(Run.on(second, "get", "videos", "v").error())
+                    .contains("unknown table 'videos'")
+                    .doesNotContain(Catalog.REPLACED_PREFIX);
+            Run.on(second, "ingest", file(payment("ann", 2))).json();
+            second.stop();
+            second.revive();
+            Run.on(second, "backup", again).json();
         }
+        Catalog before = BackupCatalog.read(backup, BackupManifest.read(backup));
+        Catalog after = BackupCatalog.read(again, BackupManifest.read(again));
+        assertThat(after.tables()).isEqualTo(before.tables());
+        assertThat(after.sources()).containsExactlyInAnyOrderElementsOf(before.sources());
+        assertThat(BackupManifest.read(again).rows()).isEqualTo(2);
     }
 
     @Test

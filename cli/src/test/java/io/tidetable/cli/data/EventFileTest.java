@@ -101,7 +101,9 @@ class EventFileTest {
         assertThat(read(csv, "--skip-bad-lines")).containsExactly("[b, 0, 1\n2]", "[d, 0, ]", "[f, 0, ]");
         String json = "{\"user\":\"" + tooLong + "\"}\n{\"user\":\"g\"}\n{";
         assertThat(read(json, "--skip-bad-lines")).containsExactly("[g, 0, ]");
-        assertThat(said.stream().filter(remark -> remark.startsWith("skipping")).map(remark -> remark.split("[ :]", -1)[2]))
+        assertThat(said.stream()
+                        .filter(remark -> remark.startsWith("skipping"))
+                        .map(remark -> remark.split("[ :]", -1)[2]))
                 .containsExactly("2", "5", "7", "1", "3");
     }
 
@@ -142,10 +144,12 @@ class EventFileTest {
         new CommandLine(file).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(options);
         List<String> events = new ArrayList<>();
         try (Spool spool = new Spool(ORDERS)) {
-            file.read(Files.write(folder.resolve("input"), content).toString(), growing, spool, file.remarks(said::add));
-            spool.forEach((bytes, from, length) -> events.add(new Row(ORDERS, Arrays.copyOfRange(bytes, from, from + length))
-                    .values()
-                    .toString()));
+            file.read(
+                    Files.write(folder.resolve("input"), content).toString(), growing, spool, file.remarks(said::add));
+            spool.forEach((bytes, from, length) ->
+                    events.add(new Row(ORDERS, Arrays.copyOfRange(bytes, from, from + length))
+                            .values()
+                            .toString()));
         }
         return events;
     }

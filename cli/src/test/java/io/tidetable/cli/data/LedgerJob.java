@@ -23,6 +23,10 @@ public final class LedgerJob implements Job {
         var sum = totals.integer("sum");
         var lastNote = totals.string("note");
         totals.floats("vector", 2);
+        if (job.intParameter("extended", 0) == 1) {
+            totals.integer("visits");
+            job.table("viewers").string("banned");
+        }
         payments.keyBy(user).fold("add_up", totals, (payment, row, context) -> {
             if (payment.get(amount) < 0 && !refunds) throw new IllegalArgumentException("no refunds");
             row.add(sum, payment.get(amount));

@@ -2,6 +2,7 @@ package io.tidetable.client.internal;
 
 import io.tidetable.client.Admin;
 import io.tidetable.client.RefusedException;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Reply;
@@ -33,6 +34,11 @@ final class ClientAdmin implements Admin {
                         ? new Request.Deploy(id, job)
                         : new Request.DeployDropping(id, job, List.copyOf(dropped)),
                 DEPLOY_TIMEOUT);
+    }
+
+    @Override
+    public void restoreJob(JobSpec job, Catalog catalog) {
+        change(id -> new Request.RestoreJob(id, job, catalog), DEPLOY_TIMEOUT);
     }
 
     @Override

@@ -76,7 +76,13 @@ final class Topology {
 
     private static Schema find(Map<String, Schema> schemas, String kind, String name) {
         Schema schema = schemas.get(name);
-        if (schema == null) throw new UnknownNameException(kind, name, List.copyOf(schemas.keySet()));
+        if (schema == null)
+            throw new UnknownNameException(
+                    kind,
+                    name,
+                    schemas.keySet().stream()
+                            .filter(known -> !Catalog.isReplaced(known))
+                            .toList());
         return schema;
     }
 }

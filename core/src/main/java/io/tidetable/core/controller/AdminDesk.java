@@ -67,8 +67,16 @@ final class AdminDesk {
     private void prepare(Asked asked) {
         ClusterState state = office.state();
         switch (asked.forward.request()) {
-            case Request.Deploy(long _, JobSpec job) -> deploy(asked, job, List.of());
-            case Request.DeployDropping(long _, JobSpec job, List<String> dropped) -> deploy(asked, job, dropped);
+            case Request.Deploy(long _, JobSpec job) ->
+                deploy(asked, job, List.of(), state.job().catalog());
+            case Request.DeployDropping(long _, JobSpec job, List<String> dropped) ->
+                deploy(asked, job, dropped, state.job().catalog());
+            case Request.RestoreJob(long _, JobSpec job, Catalog backup) ->
+                deploy(
+                        asked,
+                        job,
+                        List.of(ParameterChange.ALL),
+                        RestoredCatalog.of(state.job().catalog(), backup));
             case Request.Drain(long _, String node, boolean draining)
             when draining -> drain(asked, node, new Decision.Vacate(node, true));
             case Request.Drain undo
@@ -81,7 +89,7 @@ final class AdminDesk {
         }
     }
 
-    private void deploy(Asked asked, JobSpec given, List<String> dropped) {
+    private void deploy(Asked asked, JobSpec given, List<String> dropped, Catalog previous) {
         JobVersion running = office.state().job();
         var change = new ParameterChange(running.spec().parameters(), given.parameters(), dropped);
         List<String> unknown = change.unknownDrops();
@@ -92,7 +100,7 @@ final class AdminDesk {
             office.after(office.tuning().stallAfter().toNanos() * 5, () -> {
                 if (prepared.isEmpty() && !proposed) refuse(asked, "the job did not finish defining itself");
             });
-            describe(office, job, running.catalog(), problem -> refuse(asked, change.explain(problem)), catalog -> {
+            describe(office, job, previous, problem -> refuse(asked, change.explain(problem)), catalog -> {
                 if (asked.equals(current)) prepared = List.of(new Decision.Deploy(job, catalog));
                 wake.run();
             });

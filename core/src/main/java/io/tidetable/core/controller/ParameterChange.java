@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * @param dropped names, or prefixes that end in {@code *}
  */
 record ParameterChange(List<Parameter> running, List<Parameter> given, List<String> dropped) {
-    private static final String ALL = "*";
+    static final String ALL = "*";
 
     List<Parameter> result() {
         return Stream.concat(carried(), given.stream()).toList();

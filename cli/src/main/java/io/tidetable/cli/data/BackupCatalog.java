@@ -1,0 +1,70 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.wire.Catalog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A backup's tables and sources. Its job alone does not give them, since those that earlier jobs had stay. */
+final class BackupCatalog {
+    private static final String FILE = "catalog.json";
+
+    /** Nodes lay out rows by what this file says, so it must not be damaged. */
+    private record Checked(int crc32c, JsonNode catalog) {}
+
+    private BackupCatalog() {}
+
+    /** Leaves out what an earlier restore replaced. */
+    static Catalog of(Catalog cluster) {
+        return new Catalog(
+                cluster.version(),
+                cluster.tables().stream()
+                        .filter(table -> !Catalog.isReplaced(table.name()))
+                        .toList(),
+                cluster.sources().stream()
+                        .filter(source -> !Catalog.isReplaced(source.name()))
+                        .toList());
+    }
+
+    static void write(Catalog catalog, Path dir) throws IOException {
+        JsonNode json = JsonMapper.shared().valueToTree(catalog);
+        BackupManifest.writeDurably(
+                dir.resolve(FILE),
+                JsonMapper.shared()
+                        .writerWithDefaultPrettyPrinter()
+                        .writeValueAsBytes(new Checked(checksum(json), json)));
+    }
+
+    static Catalog read(Path dir, BackupManifest manifest) throws IOException {
+        Path file = dir.resolve(FILE);
+        if (!Files.exists(file)) return fromImportSources(manifest.sources());
+        try {
+            Checked checked = JsonMapper.shared().readValue(file, Checked.class);
+            if (checksum(checked.catalog) != checked.crc32c)
+                throw new IOException(file + " is damaged: its checksum is wrong");
+            return JsonMapper.shared().treeToValue(checked.catalog, Catalog.class);
+        } catch (JacksonException e) {
+            throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    /** Backups of earlier releases have no such file, but each table's import source has a key and the table's fields. */
+    private static Catalog fromImportSources(List<Catalog.Source> sources) {
+        List<Catalog.Table> tables = sources.stream()
+                .filter(source -> source.name().startsWith(Catalog.IMPORT_PREFIX))
+                .map(source -> new Catalog.Table(
+                        source.name().substring(Catalog.IMPORT_PREFIX.length()),
+                        source.fields().subList(1, source.fields().size()),
+                        0))
+                .toList();
+        return new Catalog(0, tables, sources);
+    }
+
+    private static int checksum(JsonNode json) {
+        return BackupManifest.checksum(JsonMapper.shared().writeValueAsBytes(json));
+    }
+}
