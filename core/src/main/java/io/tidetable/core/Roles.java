@@ -70,7 +70,7 @@ final class Roles {
         this.membership = membership;
         programs = new Programs(context, this::reconcile);
         keeper = new Keeper(context);
-        replicas = new Replicas(context, keeper, programs, this::reconcile);
+        replicas = new Replicas(context, lease, keeper, programs, this::reconcile);
         checkpointer = new Checkpointer(context, lease, replicas, keeper);
         copies = new LogCopies(context, keeper::countsAsWhole);
         logs = new OwnedLogs(context, replicas);
@@ -123,6 +123,7 @@ final class Roles {
         reads.publish();
         followScans();
         updates.reconcile();
+        replicas.tend();
         checkpointer.startDue();
         keeper.audit();
         prepareOneLink();

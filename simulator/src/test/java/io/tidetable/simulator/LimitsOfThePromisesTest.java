@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Setup;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -19,7 +20,11 @@ import org.junit.jupiter.api.Test;
 class LimitsOfThePromisesTest {
     abstract static class Case extends Script {
         Case(Mode mode, int nodes) {
-            super(mode, setup(nodes, 16, 16, false));
+            this(mode, setup(nodes, 16, 16, false));
+        }
+
+        Case(Mode mode, Setup setup) {
+            super(mode, setup);
             serve();
         }
 
@@ -47,9 +52,10 @@ class LimitsOfThePromisesTest {
     }
 
     @Nested
-    class WithASoundJob extends Case {
-        WithASoundJob() {
-            super(Mode.FAULTS, 8);
+    class WithoutStandbys extends Case {
+
+        WithoutStandbys() {
+            super(Mode.FAULTS, withoutStandbys(8, 16, 16));
         }
 
         /** The row expires in an epoch that leaves its partition alone, so the checkpoint is named after one that had it. */
@@ -69,6 +75,13 @@ class LimitsOfThePromisesTest {
 
             assertThat(state.recentlyCommitted(written)).isTrue();
             assertRefused(read(lately, written), Refusal.EPOCH_GONE);
+        }
+    }
+
+    @Nested
+    class WithASoundJob extends Case {
+        WithASoundJob() {
+            super(Mode.FAULTS, 8);
         }
 
         @Test

@@ -209,26 +209,6 @@ class ScenariosTest extends Script {
     }
 
     @Test
-    void aPartitionThatCannotBeRebuiltDoesNotHoldUpTheRepairOfOthers() {
-        work();
-        quieten();
-        Server owner = world.serverAt(state.placement(0).assigned().owner().address());
-
-        owner.kill();
-        for (Server server : world.servers) {
-            if (server.running())
-                Objects.requireNonNull(server.incarnation()).pieces().drop(0, _ -> true);
-        }
-        world.timeline.runFor(20 * SECOND);
-
-        assertThat(state.layout().settled()).isFalse();
-        assertThat(IntStream.range(1, state.partitions()).filter(state::settled).mapToObj(state::placement))
-                .isNotEmpty()
-                .allMatch(Placement::fullyCopied);
-        owner.start();
-    }
-
-    @Test
     void afterARestartOfAllEveryNodeKeepsItsSeats() {
         work();
         List<List<String>> before = trios();

@@ -173,6 +173,15 @@ abstract class Script {
     }
 
     static Setup setup(int nodes, int partitions, int readableEpochs, boolean balance, long bulkBytesPerSecond) {
+        return setup(nodes, partitions, readableEpochs, balance, bulkBytesPerSecond, true);
+    }
+
+    static Setup withoutStandbys(int nodes, int partitions, int readableEpochs) {
+        return setup(nodes, partitions, readableEpochs, false, 1 << 20, false);
+    }
+
+    private static Setup setup(
+            int nodes, int partitions, int readableEpochs, boolean balance, long bulkBytesPerSecond, boolean standbys) {
         Tuning tuning = new Tuning(
                 Duration.ofMillis(1500),
                 Duration.ofSeconds(2),
@@ -189,7 +198,7 @@ abstract class Script {
                 1 << 12,
                 bulkBytesPerSecond,
                 4,
-                true,
+                standbys,
                 balance);
         var delays = new Setup.Delays(200 * MICRO, 500 * MICRO, 500 * MICRO, 20 * MILLI);
         return new Setup(nodes, nodes, partitions, 500, tuning, new Sizes(1 << 12, 1 << 14, 1 << 10), 64, delays, true);

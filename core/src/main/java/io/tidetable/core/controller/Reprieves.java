@@ -17,6 +17,7 @@ final class Reprieves {
     private final ClusterState state;
     private final Detector detector;
     private final Map<Peer, Long> sinceNanos = new HashMap<>();
+    private final Map<Peer, Long> neededNanos = new HashMap<>();
 
     Reprieves(Office office, Detector detector) {
         this.office = office;
@@ -32,7 +33,10 @@ final class Reprieves {
     /** The first call for a member starts its time. */
     boolean spareStalled(Peer member) {
         sinceNanos.keySet().removeIf(peer -> !state.isMember(peer));
-        if (detector.inDoubt(member) || !needed(member)) return false;
+        if (needed(member)) neededNanos.put(member, office.now());
+        // The recovery can end before the heartbeats that take back the complaints have come.
+        neededNanos.values().removeIf(last -> office.now() - last > state.intervalNanos());
+        if (detector.inDoubt(member) || !neededNanos.containsKey(member)) return false;
         return office.now() - sinceNanos.computeIfAbsent(member, _ -> office.now()) < lengthNanos();
     }
 

@@ -60,6 +60,11 @@ final class CheckpointPace {
 
     /** Whether epochs are on time, with no recovery under way. */
     boolean calm() {
+        return calm(context, lease);
+    }
+
+    static boolean calm(Context context, Lease lease) {
+        ClusterState state = context.state();
         return state.layout().settled() && context.now() - lease.horizonNanos() < 2 * state.intervalNanos();
     }
 

@@ -37,6 +37,7 @@ public final class Keeper {
     private final Checkpoints[] cleanedFor;
     private final @Nullable Placement[] cleanedIn;
     private final BitSet emptied = new BitSet();
+    private Consumer<List<Piece>> lineageArrived = _ -> {};
     private long nextTicket;
     private int audited;
 
@@ -48,6 +49,11 @@ public final class Keeper {
         checkpointDisk = new DiskWatch(context);
         cleanedFor = new Checkpoints[state.partitions()];
         cleanedIn = new Placement[state.partitions()];
+    }
+
+    /** @param arrived gets lineage as it comes, before it is synced and before its epoch commits */
+    void onLineage(Consumer<List<Piece>> arrived) {
+        lineageArrived = arrived;
     }
 
     /** Sends each piece to its partition's trio. It calls back once all are synced, and never if a member is lost first. */
@@ -118,6 +124,7 @@ public final class Keeper {
                     pieces.forEach(piece -> stored(piece.id()));
                     context.send(from, Lane.PROMPT, new ToKeeper.Stored(ticket));
                 }));
+                if (pieces.getFirst().id().kind() == PieceId.Kind.LINEAGE) lineageArrived.accept(pieces);
             }
             case ToKeeper.ListPieces(long ticket, int partition) ->
                 context.send(from, Lane.BULK, new ToKeeper.Inventory(ticket, store.inventory(partition)));

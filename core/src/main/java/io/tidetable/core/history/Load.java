@@ -3,6 +3,7 @@ package io.tidetable.core.history;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Piece;
+import io.tidetable.core.port.PieceId;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.Checkpoints;
 import java.util.ArrayDeque;
@@ -28,6 +29,26 @@ final class Load {
         BROKEN
     }
 
+    record Cost(long checkpointBytes, long checkpointNanos, long lineageBytes, long lineageNanos) {
+
+        static final Cost NONE = new Cost(0, 0, 0, 0);
+
+        Cost plus(Cost other) {
+            return new Cost(
+                    checkpointBytes + other.checkpointBytes,
+                    checkpointNanos + other.checkpointNanos,
+                    lineageBytes + other.lineageBytes,
+                    lineageNanos + other.lineageNanos);
+        }
+
+        long nanos() {
+            return checkpointNanos + lineageNanos;
+        }
+    }
+
+    /** @param differing the first epoch whose digests differ */
+    private record Outcome(Cost cost, Optional<Replay.Folded> differing) {}
+
     private final Context context;
     private final Keeper keeper;
     private final Replay replay;
@@ -36,22 +57,29 @@ final class Load {
     private final long head;
     private final Checkpoints recorded;
     private final List<History.Copy> copies;
+    /** A replica that goes on from its head may have readers. */
+    private final boolean continues;
+
+    /** The parts of an epoch's lineage that have come so far. */
+    private final List<Piece> parts = new ArrayList<>();
+
     private final boolean local;
     private final long heldBytes;
     private final Deque<List<History.Copy>> unread = new ArrayDeque<>();
     private @Nullable List<Piece> ready;
-    private Replay.Cost cost = Replay.Cost.NONE;
+    private Cost cost = Cost.NONE;
     private Consumer<Result> done = _ -> {};
     private boolean reading;
     private boolean applying;
     private boolean broken;
 
-    Load(Context context, Keeper keeper, Replay replay) {
+    Load(Context context, Keeper keeper, Replica replica, Replay replay) {
         this.context = context;
         this.keeper = keeper;
         this.replay = replay;
 
-        replica = replay.replica();
+        this.replica = replica;
+        continues = replica.head > 0;
         head = context.state().head(replica.partition());
         recorded = context.state().checkpoints(replica.partition());
         copies = new ArrayList<>(keeper.own(replica.partition()));
@@ -70,7 +98,7 @@ final class Load {
         return heldBytes;
     }
 
-    Replay.Cost cost() {
+    Cost cost() {
         return cost;
     }
 
@@ -121,18 +149,14 @@ final class Load {
     }
 
     private void advance() {
-        broken |= !context.state().placement(replica.partition()).loadedOn(context.self());
+        broken |= replica.spoiled;
         if (ready != null && !applying && !broken) {
             apply(ready);
             ready = null;
         }
         if (ready == null && !reading && !broken && !unread.isEmpty()) read(unread.removeFirst());
         if (reading || applying) return;
-        if (!broken) {
-            replica.head = head;
-            // A checkpoint that was written but never recorded saves the replay, but frees nothing until another is.
-            if (head > recorded.newest()) replica.debt.add(0, 1, context.now());
-        }
+        if (!broken) replica.head = head;
         done.accept(broken ? Result.BROKEN : Result.DONE);
     }
 
@@ -151,27 +175,42 @@ final class Load {
 
     private void apply(List<Piece> pieces) {
         applying = true;
-        boolean owned =
-                context.state().placement(replica.partition()).assigned().ownedBy(context.self());
+        boolean owned = Duty.of(context, replica.partition()) == Duty.OWNER;
         context.workers()
-                .run(
-                        owned ? Workers.Urgency.BARRIER : Workers.Urgency.BACKGROUND,
-                        () -> replay.apply(pieces),
-                        outcome -> {
-                            applying = false;
-                            cost = cost.plus(outcome.cost());
-                            replica.debt.add(
-                                    outcome.cost().lineageNanos(),
-                                    outcome.cost().lineageBytes(),
-                                    context.now());
-                            if (!outcome.divergence().isEmpty() && !replica.diverged) {
-                                replica.diverged = true;
-                                replica.divergedAfter = replica.head == 0
-                                        ? recorded.newest()
-                                        : Math.min(replica.head, recorded.newest());
-                                replica.problem = outcome.divergence();
-                            }
-                            advance();
+                .run(owned ? Workers.Urgency.BARRIER : Workers.Urgency.BACKGROUND, () -> work(pieces), outcome -> {
+                    applying = false;
+                    cost = cost.plus(outcome.cost);
+                    replica.debt.follow(recorded.newest());
+                    replica.debt.add(outcome.cost.lineageNanos, outcome.cost.lineageBytes, context.now());
+                    if (!replica.diverged)
+                        outcome.differing.ifPresent(folded -> {
+                            replica.diverged = true;
+                            replica.differedAt = folded.epoch();
+                            replica.problem = folded.divergence();
                         });
+                    advance();
+                });
+    }
+
+    /** On a worker. */
+    private Outcome work(List<Piece> pieces) {
+        Cost spent = Cost.NONE;
+        Optional<Replay.Folded> differing = Optional.empty();
+        for (Piece piece : pieces) {
+            if (piece.id().kind() == PieceId.Kind.CHECKPOINT) {
+                long start = context.now();
+                CheckpointWriter.restore(piece, replica, replay.catalog());
+                spent = spent.plus(new Cost(piece.bytes(), context.now() - start, 0, 0));
+                continue;
+            }
+            parts.add(piece);
+            if (!piece.id().last()) continue;
+            Replay.Folded folded = replay.fold(replica, parts, continues);
+            parts.clear();
+            replica.ledger.add(folded.requestIds());
+            spent = spent.plus(new Cost(0, 0, folded.bytes(), folded.nanos()));
+            if (differing.isEmpty() && !folded.divergence().isEmpty()) differing = Optional.of(folded);
+        }
+        return new Outcome(spent, differing);
     }
 }

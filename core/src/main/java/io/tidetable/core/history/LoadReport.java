@@ -6,24 +6,25 @@ import org.slf4j.LoggerFactory;
 
 /** Adds up loads that overlap. When the last has ended it logs them in one line, if epochs waited for any. */
 final class LoadReport {
+
     private static final Logger LOG = LoggerFactory.getLogger(LoadReport.class);
 
     private long sinceNanos;
-    private int underWay;
     private int partitions;
-    private boolean awaited;
-    private Replay.Cost cost = Replay.Cost.NONE;
+    private Load.Cost cost = Load.Cost.NONE;
 
-    void queued(long now) {
-        if (underWay++ == 0) sinceNanos = now;
+    void began(long now) {
+        if (partitions == 0) sinceNanos = now;
     }
 
-    void ended(Replay.Cost more, boolean owned, long now) {
-        awaited |= owned;
+    void add(Load.Cost more, boolean owned) {
+        if (!owned) return;
         partitions++;
         cost = cost.plus(more);
-        if (--underWay > 0) return;
-        if (awaited && cost.checkpointBytes() + cost.lineageBytes() > 0)
+    }
+
+    void end(long now) {
+        if (cost.checkpointBytes() + cost.lineageBytes() > 0)
             LOG.info(
                     "loaded {} partitions in {} ms: {} MB of checkpoints took workers {} ms, and {} MB of lineage {} ms",
                     partitions,
@@ -33,7 +34,6 @@ final class LoadReport {
                     cost.lineageBytes() / 1_000_000,
                     TimeUnit.NANOSECONDS.toMillis(cost.lineageNanos()));
         partitions = 0;
-        awaited = false;
-        cost = Replay.Cost.NONE;
+        cost = Load.Cost.NONE;
     }
 }

@@ -21,6 +21,7 @@ final class ReplayDebt {
     private long nanos;
     private long bytes;
     private long sinceNanos;
+    private long checkpointed;
     private long baseBytes;
     private long deltaBytes;
     private long expectedDeltaBytes;
@@ -41,6 +42,12 @@ final class ReplayDebt {
         if (bytes == 0) sinceNanos = now;
         nanos += busyNanos;
         bytes += lineageBytes;
+    }
+
+    /** For a replica that is not serving, whose debt the owner's checkpoints pay. */
+    void follow(long newestCheckpoint) {
+        if (checkpointed != newestCheckpoint) clear();
+        checkpointed = newestCheckpoint;
     }
 
     long nanos() {

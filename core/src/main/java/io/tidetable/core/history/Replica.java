@@ -1,40 +1,60 @@
 package io.tidetable.core.history;
 
 import io.tidetable.core.port.Rows;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One partition in this node's memory, as its owner or as an heir that is warming up.
+ * One partition in this node's memory, as its owner or as a standby.
  *
  * <pre>
- * loading -> (caught up <-> replaying, as an heir) -> serving
- * loading -> diverged -> serving, once an operator has accepted it
- * diverged, as an heir -> dropped, once the owner has a newer checkpoint to start from
+ * loading -> standby <-> serving
+ * standby -> loading, when it has missed some lineage
+ * standby -> spoiled, when a digest differs or memory is short; an empty replica then takes its place
+ * loading -> diverged -> serving, for an owner, once an operator has accepted it
  * </pre>
  *
- * A serving replica has readers, so it never replays again: only epochs change it.
+ * Epochs change a serving replica, and {@link Folds} a standby. It has one writer at a time.
  */
 public final class Replica {
+
     final Rows rows;
     final RequestLedger ledger = new RequestLedger();
     final ReplayDebt debt = new ReplayDebt();
+    final Arrivals arrivals = new Arrivals();
 
-    /** The last epoch that changed it. */
+    /** The last committed epoch that changed it. */
     long head;
 
-    /** The first epoch that can be read: the committed one when it began to serve. */
+    /** The epoch that a standby has folded beyond its head, until it is known to have committed or is taken back. */
+    Replay.@Nullable Folded ahead;
+
+    /** The request ids of a standby's head. The next fold adds them to the ledger, which spares the protocol thread. */
+    RequestLedger.@Nullable Applied unfiled;
+
+    /** Whether it has ever been level with its partition, and so may have readers. */
+    boolean readable;
+
+    /** The first epoch that can be read: the committed one when it first was level. */
     long readableFrom;
 
+    /** The last epoch that can be read while it is not serving. */
+    volatile long readableThrough = -1;
+
     boolean loading;
+    boolean folding;
     boolean inEpoch;
     boolean serving;
 
-    /** Why it is not caught up, if an operator should know. */
+    /** Its rows are of no more use, and are freed as soon as no worker has them. */
+    boolean spoiled;
+
+    /** Why it is not level, if an operator should know. */
     String problem = "";
 
     boolean diverged;
 
-    /** A checkpoint after this epoch would spare a new load some of the replay that diverged. */
-    long divergedAfter;
+    /** The epoch whose replay gave another digest, or 0. A standby is only built from a checkpoint that covers it. */
+    long differedAt;
 
     /** The epoch that a checkpoint is reading, or 0. */
     long pinned;
@@ -66,9 +86,25 @@ public final class Replica {
         return readableFrom;
     }
 
+    /** R9: a standby has matched every digest up to this committed epoch. Any thread. */
+    public long readableThrough() {
+        return readableThrough;
+    }
+
     /** While an epoch has it, even an aborted one, it is not closed. */
     public void inEpoch(boolean inEpoch) {
         this.inEpoch = inEpoch;
+    }
+
+    /** Whether a worker may be writing its rows. */
+    boolean busy() {
+        return loading || folding || inEpoch;
+    }
+
+    /** For whoever is its writer. */
+    void fileRequestIds() {
+        if (unfiled != null) ledger.add(unfiled);
+        unfiled = null;
     }
 
     /** Call when an epoch that changed this partition has committed. */

@@ -195,6 +195,11 @@ public final class ClusterState implements ControlLog.Machine {
         return recent.stream().anyMatch(e -> e.epoch() == epoch);
     }
 
+    /** {@link #recentlyCommitted} knows of no epoch before this one. */
+    public long oldestRecent() {
+        return recent.getFirst().epoch();
+    }
+
     public Peer controller() {
         return controller;
     }

@@ -22,7 +22,7 @@ public record Placement(Trio assigned, Trio active, List<String> whole, String s
         return whole.size() == Trio.SIZE;
     }
 
-    /** Whether that incarnation is to have the rows in memory. */
+    /** Whether that incarnation is the owner or the successor, which need the rows in memory. */
     public boolean loadedOn(Peer node) {
         return assigned.ownedBy(node)
                 || (successor.equals(node.name()) && assigned.peers().contains(node));

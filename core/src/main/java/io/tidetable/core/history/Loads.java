@@ -1,0 +1,149 @@
+package io.tidetable.core.history;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Programs;
+import io.tidetable.core.state.ClusterState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Starts the loads that replicas need. Those for partitions that this node owns or is about to own start at once, as
+ * many as memory allows. Nobody waits for a standby, so those are built one at a time, with a rest after each.
+ */
+final class Loads {
+
+    private static final Duration RETRY = Duration.ofMillis(500);
+
+    /** Loads start in waves, so that the store can read their pieces together. They hold this many chunks' worth at most. */
+    private static final int CHUNKS_AHEAD = 64;
+
+    /** And this many more for each worker, which is two loads of a large partition. */
+    private static final int CHUNKS_PER_WORKER = 16;
+
+    /** The rest is this many times as long as the load kept a worker, so building standbys takes a quarter of a core. */
+    private static final int REST_FACTOR = 3;
+
+    private final Context context;
+    private final ClusterState state;
+    private final Keeper keeper;
+    private final Programs programs;
+    private final BooleanSupplier roomForStandby;
+    private final Consumer<Replica> ended;
+    private final Deque<Replica> awaited = new ArrayDeque<>();
+    private final Deque<Replica> standbys = new ArrayDeque<>();
+    private final LoadReport report = new LoadReport();
+    private long heldBytes;
+    private int running;
+    private boolean buildingStandby;
+
+    /** @param roomForStandby whether the node has time and memory to spare */
+    Loads(Context context, Keeper keeper, Programs programs, BooleanSupplier roomForStandby, Consumer<Replica> ended) {
+        this.context = context;
+        this.state = context.state();
+        this.keeper = keeper;
+        this.programs = programs;
+        this.roomForStandby = roomForStandby;
+        this.ended = ended;
+    }
+
+    /** Forgets those that have not started. */
+    void clear() {
+        awaited.clear();
+        standbys.clear();
+    }
+
+    void add(Replica replica, Duty duty) {
+        switch (duty) {
+            case OWNER -> awaited.addFirst(replica);
+            case SUCCESSOR -> awaited.addLast(replica);
+            case STANDBY -> {
+                // A new heir waits for the repair's checkpoint, rather than fetch the same bytes a second time.
+                if (!state.placement(replica.partition())
+                        .whole()
+                        .contains(context.self().name())) return;
+                if (replica.head > 0) standbys.addFirst(replica);
+                else standbys.addLast(replica);
+            }
+            case NONE -> {}
+        }
+    }
+
+    void start() {
+        if ((awaited.isEmpty() && standbys.isEmpty()) || !programs.ready()) return;
+        // Lineage that came late may have done a load's work since the last decision.
+        awaited.removeIf(this::needless);
+        while (!standbys.isEmpty() && needless(standbys.getFirst())) standbys.removeFirst();
+        long room = (long) context.tuning().chunkBytes()
+                * (CHUNKS_AHEAD + CHUNKS_PER_WORKER * context.workers().count());
+        if (heldBytes > room / 2) return;
+        while (heldBytes < room && !awaited.isEmpty()) start(awaited.removeFirst(), _ -> {});
+        if (running > 0 || buildingStandby || standbys.isEmpty() || !roomForStandby.getAsBoolean()) return;
+        buildingStandby = true;
+        start(
+                standbys.removeFirst(),
+                cost -> context.host().after(REST_FACTOR * cost.nanos(), () -> {
+                    buildingStandby = false;
+                    start();
+                }));
+    }
+
+    private boolean needless(Replica replica) {
+        return replica.busy()
+                || replica.spoiled
+                || replica.ahead != null
+                || replica.head == state.head(replica.partition());
+    }
+
+    private void start(Replica replica, Consumer<Load.Cost> then) {
+        replica.loading = true;
+        if (replica.differedAt != 0 && !replica.diverged) {
+            replica.differedAt = 0;
+            replica.problem = "";
+        }
+        Load load =
+                new Load(context, keeper, replica, new Replay(state.job().catalog(), programs.all(), context.host()));
+        if (running++ == 0) report.began(context.now());
+        heldBytes += load.heldBytes();
+        load.start(result -> {
+            running--;
+            heldBytes -= load.heldBytes();
+            boolean owned = Duty.of(context, replica.partition()) == Duty.OWNER;
+            report.add(load.cost(), owned);
+            if (running == 0 && awaited.isEmpty()) report.end(context.now());
+            loaded(replica, result, owned);
+            then.accept(load.cost());
+            start();
+        });
+    }
+
+    private void loaded(Replica replica, Load.Result result, boolean owned) {
+        if (result != Load.Result.NO_CHAIN || replica.head != 0) {
+            replica.spoiled |= result != Load.Result.DONE;
+            if (!replica.diverged) replica.problem = "";
+            release(replica);
+            return;
+        }
+        int partition = replica.partition();
+        if (owned)
+            replica.problem =
+                    "partition %d cannot be rebuilt: no live node holds its history up to epoch %d; it was on %s"
+                            .formatted(
+                                    partition,
+                                    state.head(partition),
+                                    state.placement(partition).active().names());
+        context.host().after(RETRY.toNanos(), () -> release(replica));
+    }
+
+    private void release(Replica replica) {
+        replica.loading = false;
+        ended.accept(replica);
+    }
+
+    /** Whether loads that somebody waits for have yet to start or to end. */
+    boolean underWay() {
+        return !awaited.isEmpty() || running > (buildingStandby ? 1 : 0);
+    }
+}

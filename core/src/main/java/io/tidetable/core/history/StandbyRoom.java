@@ -1,0 +1,34 @@
+package io.tidetable.core.history;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
+import java.util.List;
+
+/** Decides whether this node can afford standbys. They go well before its memory is full, when it would refuse input. */
+record StandbyRoom(Context context, Lease lease) {
+
+    /** Shares of the memory limit. They lie apart, or each standby that is built would have another dropped. */
+    private static final double BUILD_BELOW = 0.8;
+
+    private static final double KEEP_BELOW = 0.9;
+
+    /** Memory is only seen to be free after a while, so each look drops no more than this part of the standbys. */
+    private static final int DROP_DIVISOR = 16;
+
+    boolean mayBuild() {
+        return CheckpointPace.calm(context, lease) && used() < BUILD_BELOW;
+    }
+
+    boolean isShort() {
+        return used() >= KEEP_BELOW;
+    }
+
+    List<Replica> toDrop(List<Replica> standbys) {
+        return context.memoryFull() ? standbys : standbys.subList(0, Math.ceilDiv(standbys.size(), DROP_DIVISOR));
+    }
+
+    private double used() {
+        return (double) context.ports().engine().memoryBytes()
+                / context.config().memoryLimitBytes();
+    }
+}

@@ -1,0 +1,48 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.state.Placement;
+import io.tidetable.simulator.world.Server;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Recovery from checkpoints and lineage alone, which a standby would hide. */
+class ColdPathTest extends Script {
+
+    ColdPathTest() {
+        super(Mode.FAULTS, withoutStandbys(5, 5, 2));
+    }
+
+    @AfterEach
+    void settles() {
+        try (trial) {
+            trial.settle(Set.of());
+            trial.judge();
+        }
+    }
+
+    @Test
+    void aPartitionThatCannotBeRebuiltDoesNotHoldUpTheRepairOfOthers() {
+        work();
+        quieten();
+        Server owner = world.serverAt(state.placement(0).assigned().owner().address());
+
+        owner.kill();
+        for (Server server : world.servers) {
+            if (server.running())
+                Objects.requireNonNull(server.incarnation()).pieces().drop(0, _ -> true);
+        }
+        world.timeline.runFor(20 * SECOND);
+
+        assertThat(state.layout().settled()).isFalse();
+        assertThat(IntStream.range(1, state.partitions()).filter(state::settled).mapToObj(state::placement))
+                .isNotEmpty()
+                .allMatch(Placement::fullyCopied);
+        owner.start();
+    }
+}
