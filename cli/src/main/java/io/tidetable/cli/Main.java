@@ -4,6 +4,7 @@ import io.tidetable.cli.bench.BenchCommand;
 import io.tidetable.cli.bench.DemoCommand;
 import io.tidetable.cli.bench.ScenarioCommand;
 import io.tidetable.cli.cluster.ClusterCommand;
+import io.tidetable.cli.data.AcceptClockCommand;
 import io.tidetable.cli.data.AcceptReplayCommand;
 import io.tidetable.cli.data.BackupCommand;
 import io.tidetable.cli.data.CloseStreamsCommand;
@@ -64,6 +65,7 @@ public final class Main {
             DrainCommand.class,
             RetireCommand.class,
             AcceptReplayCommand.class,
+            AcceptClockCommand.class,
             BenchCommand.class,
             ScenarioCommand.class,
             CommandLine.HelpCommand.class);

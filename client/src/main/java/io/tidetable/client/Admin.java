@@ -35,4 +35,7 @@ public interface Admin {
 
     /** Accepts the state of partitions whose replay gave another digest (R15). */
     void acceptReplay();
+
+    /** Lets batch time jump ahead to the nodes' clocks, which expires the rows that are due by then (R11). */
+    void acceptClock();
 }

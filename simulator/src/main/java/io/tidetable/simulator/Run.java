@@ -91,9 +91,10 @@ public final class Run {
         if (dice.chance(0.25) && nemesis.harmNoticed()) loseTwoDisks(nemesis.gone());
     }
 
-    /** The three things for which the cluster may wait for an operator. */
+    /** The things for which the cluster may wait for an operator. */
     private void operate(Nemesis nemesis) {
         nemesis.gone().forEach(trial.operator::retire);
+        trial.operator.acceptClockIfAsked();
         if (mode == Mode.NOT_DETERMINISTIC) trial.operator.acceptReplay();
         var state = trial.epochs.state();
         if (state.cluster() != 0 && LedgerJob.hangs(state.job().spec())) trial.operator.deploy();

@@ -168,6 +168,9 @@ public sealed interface Request {
     /** Accepts the replayed state of partitions whose replay gave another digest. */
     record AcceptReplay(long id) implements Admin {}
 
+    /** Says that the nodes' clocks are right, so that batch time jumps ahead to them. */
+    record AcceptClock(long id) implements Admin {}
+
     /** Answered by {@link Reply.CurrentJob}. Parameters may hold secrets, so it needs the admin right. */
     record GetJob(long id) implements Admin {}
 }

@@ -76,6 +76,11 @@ final class ClientAdmin implements Admin {
         change(Request.AcceptReplay::new, dispatcher.options().timeout());
     }
 
+    @Override
+    public void acceptClock() {
+        change(Request.AcceptClock::new, dispatcher.options().timeout());
+    }
+
     private void change(LongFunction<Request> request, Duration timeout) {
         var call =
                 new NodeCall<>(dispatcher, Reply.Done.class, request).writing().taking(timeout.dividedBy(2));

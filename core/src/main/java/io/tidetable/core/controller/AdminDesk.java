@@ -32,13 +32,15 @@ final class AdminDesk {
     private record Described(@Nullable Catalog catalog, String problem) {}
 
     private final Office office;
+    private final Runnable acceptClock;
     private final Runnable wake;
     private final Deque<Asked> waiting = new ArrayDeque<>();
     private @Nullable Asked current;
     private List<Decision> prepared = List.of();
     private boolean proposed;
 
-    AdminDesk(Office office, Runnable wake) {
+    AdminDesk(Office office, Runnable acceptClock, Runnable wake) {
+        this.acceptClock = acceptClock;
         this.office = office;
         this.wake = wake;
     }
@@ -83,6 +85,11 @@ final class AdminDesk {
             when !state.knows(undo.node()) -> refuse(asked, "there is no node named '" + undo.node() + "'");
             case Request.Drain undo -> prepared = List.of(new Decision.Vacate(undo.node(), false));
             case Request.HandOver(long _, String node) -> drain(asked, node, new Decision.Drain(node, true));
+            case Request.AcceptClock _ -> {
+                acceptClock.run();
+                done(asked);
+                office.after(0, wake);
+            }
             case Request.AcceptReplay _ -> prepared = List.of(new Decision.AcceptReplay());
             case Request.GetStatus _, Request.GetJob _, Request.Retire _ ->
                 refuse(asked, "this is not for the controller");
@@ -118,12 +125,15 @@ final class AdminDesk {
     }
 
     void decided() {
-        if (!proposed || current == null) return;
+        if (proposed && current != null) done(current);
+    }
+
+    private void done(Asked asked) {
         LOG.info(
                 "account '{}' did {}",
-                current.forward.account(),
-                current.forward.request().getClass().getSimpleName());
-        answer(current, new Reply.Done(current.forward.request().id()));
+                asked.forward.account(),
+                asked.forward.request().getClass().getSimpleName());
+        answer(asked, new Reply.Done(asked.forward.request().id()));
         proposed = false;
         current = null;
     }

@@ -47,6 +47,7 @@ final class Barrier {
     private final Leases leases;
     private final Stragglers stragglers;
     private final Runnable wake;
+    private final BatchClock clock;
     private final Map<Peer, ToController.Report> reports = new LinkedHashMap<>();
     private final Map<Peer, ToController.Prepared> prepared = new LinkedHashMap<>();
     private Phase phase = Phase.WAITING;
@@ -69,6 +70,7 @@ final class Barrier {
         this.leases = leases;
         this.stragglers = stragglers;
         this.wake = wake;
+        clock = new BatchClock(committedMillis(), office.now());
         manifest = Manifest.of(Map.of(), state, false);
         tick = office.ports().host().randomLong();
         dueNanos = office.now();
@@ -122,6 +124,7 @@ final class Barrier {
     }
 
     private void open(long now) {
+        readClocks();
         leftOut = state.members().stream()
                 .map(Member::peer)
                 .filter(peer -> !reports.containsKey(peer))
@@ -146,25 +149,29 @@ final class Barrier {
         openNanos = now;
         prepared.clear();
 
-        epoch = new CommittedEpoch(state.nextEpoch(), batchTimeMillis());
+        epoch = new CommittedEpoch(state.nextEpoch(), Math.max(committedMillis() + 1, clock.millis()));
         var message = ToRunner.Opening.of(
                 new ToRunner.Open(state.version(), epoch, manifest.attempts()),
                 state.layout().owners());
         state.layout().owners().forEach(owner -> office.send(owner, message));
     }
 
-    /**
-     * Batch time never goes back, so one clock that ran ahead would expire rows for good. It follows the lower median of
-     * a majority's clocks, and all but stands still for an epoch that fewer reported to.
-     */
-    private long batchTimeMillis() {
-        long least = state.recent(1).getFirst().timeMillis() + 1;
-        if (reports.size() <= state.members().size() / 2) return least;
+    /** The lower median of a majority's clocks, so that a few that are wrong count for nothing. */
+    private void readClocks() {
+        if (reports.size() <= state.members().size() / 2) return;
         long[] clocks = reports.values().stream()
                 .mapToLong(ToController.Report::wallMillis)
                 .sorted()
                 .toArray();
-        return Math.max(least, clocks[(clocks.length - 1) / 2]);
+        clock.follow(clocks[(clocks.length - 1) / 2], tickNanos, state.job().catalog());
+    }
+
+    private long committedMillis() {
+        return state.recent(1).getFirst().timeMillis();
+    }
+
+    void acceptClock() {
+        clock.accept();
     }
 
     void ran(Peer from, long number) {
@@ -262,6 +269,7 @@ final class Barrier {
     List<String> problems() {
         List<String> problems = new ArrayList<>(0);
         if (!full.isEmpty()) problems.add("input is pushed back on, because memory is at its limit on " + full);
+        clock.problem().ifPresent(problems::add);
         long openFor = office.now() - openNanos;
         if (phase == Phase.OPEN && openFor > 2 * state.intervalNanos())
             problems.add("epoch %d has waited %d ms for %s".formatted(epoch.epoch(), millis(openFor), waitingFor()));

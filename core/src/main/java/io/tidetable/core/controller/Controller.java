@@ -74,7 +74,7 @@ final class Controller {
                 brokenLinks,
                 office.tuning().heirSpread(),
                 Math.max(Planner.LEAST_NODES, office.config().seeds().size()));
-        admin = new AdminDesk(office, this::step);
+        admin = new AdminDesk(office, barrier::acceptClock, this::step);
         outage = new Outage(office);
     }
 

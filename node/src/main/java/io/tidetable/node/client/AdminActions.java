@@ -15,6 +15,7 @@ final class AdminActions {
             case Request.Drain drain -> (drain.draining() ? "drain " : "undrain ") + printable(drain.node());
             case Request.HandOver handOver -> "hand over the partitions of " + printable(handOver.node());
             case Request.Retire retire -> "retire " + printable(retire.node());
+            case Request.AcceptClock _ -> "accept the clocks";
             case Request.AcceptReplay _ -> "accept replayed state";
             case Request.GetJob _ -> "fetch the job";
         };

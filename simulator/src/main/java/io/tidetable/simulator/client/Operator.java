@@ -57,4 +57,11 @@ public final class Operator {
     public void acceptReplay() {
         connections.call(clients.anyServer(), Request.AcceptReplay::new, _ -> {});
     }
+
+    public void acceptClockIfAsked() {
+        status(status -> {
+            if (status.problems().stream().anyMatch(problem -> problem.contains("accept-clock")))
+                connections.call(clients.anyServer(), Request.AcceptClock::new, _ -> {});
+        });
+    }
 }

@@ -1,0 +1,81 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.wire.Catalog;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * R11: batch time. It never goes back and rows expire by it, so calendar clocks that ran ahead would destroy rows for good.
+ * It therefore moves at the pace of the monotonic clock, and the calendar clocks only steer it.
+ *
+ * <p>It jumps to clocks that are far ahead if an operator says that they are right, or if that takes next to nothing off
+ * any row's life. In the second case clocks that were seen to be stepped must first have stayed there for a while.
+ */
+final class BatchClock {
+    /** It gains at most this share of the time that passes, which makes up for drift and for a failover. */
+    private static final int GAIN_DIVISOR = 20;
+
+    /** A jump is harmless up to this share of the shortest lifetime of a row. */
+    private static final int HARMLESS_DIVISOR = 100;
+
+    private static final Duration PROBATION = Duration.ofMinutes(10);
+    private static final Duration WORTH_TELLING = Duration.ofMinutes(1);
+
+    private long millis;
+    private long readNanos;
+    private long behindMillis;
+    private long inStepNanos;
+
+    /** No monotonic clock spans the time since the last controller's last epoch, so a first lead is no sign of a step. */
+    private boolean first = true;
+
+    private boolean accepted;
+
+    /** @param committedMillis 0 in a new cluster, which takes whatever time the clocks give */
+    BatchClock(long committedMillis, long nowNanos) {
+        millis = committedMillis;
+        accepted = committedMillis == 0;
+        readNanos = nowNanos;
+        inStepNanos = nowNanos;
+    }
+
+    /** Call at each tick that a majority answered, with the median of their clocks. */
+    void follow(long wallMillis, long nowNanos, Catalog catalog) {
+        long passed = TimeUnit.NANOSECONDS.toMillis(nowNanos - readNanos);
+        readNanos += TimeUnit.MILLISECONDS.toNanos(passed);
+        // While the clocks are behind it goes at half speed, so that rows still expire.
+        millis = Math.clamp(wallMillis, millis + passed / 2, millis + passed + Math.ceilDiv(passed, GAIN_DIVISOR));
+        boolean believed = first || nowNanos - inStepNanos >= PROBATION.toNanos();
+        if (accepted || (believed && wallMillis - millis <= harmlessMillis(catalog)))
+            millis = Math.max(millis, wallMillis);
+        behindMillis = wallMillis - millis;
+        if (behindMillis <= 0) inStepNanos = nowNanos;
+        first = false;
+        accepted = false;
+    }
+
+    private static long harmlessMillis(Catalog catalog) {
+        return catalog.tables().stream()
+                .filter(table -> table.expiryMillis() > 0)
+                .mapToLong(table -> table.expiryMillis() / HARMLESS_DIVISOR)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    long millis() {
+        return millis;
+    }
+
+    /** An operator says that the clocks are right. */
+    void accept() {
+        accepted = true;
+    }
+
+    Optional<String> problem() {
+        if (behindMillis < WORTH_TELLING.toMillis()) return Optional.empty();
+        return Optional.of(
+                "batch time is %d s behind the nodes' clocks; if they are right, run accept-clock, and the rows that are due by then expire"
+                        .formatted(TimeUnit.MILLISECONDS.toSeconds(behindMillis)));
+    }
+}

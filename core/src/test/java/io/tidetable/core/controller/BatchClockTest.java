@@ -1,0 +1,72 @@
+package io.tidetable.core.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.wire.Catalog;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BatchClockTest {
+    private static final long START = 1_800_000_000_000L;
+    private static final long DAY = Duration.ofDays(1).toMillis();
+
+    private final BatchClock clock = new BatchClock(START, 0);
+    private long passedMillis;
+
+    @Test
+    void aStopIsSkippedAtOnceOnlyIfThatCostsNoRowAHundredthOfItsLife() {
+        run(1, DAY / 100, DAY);
+        assertThat(offsetMillis()).isEqualTo(DAY / 100);
+
+        var afterLongerStop = new BatchClock(START, 0);
+        afterLongerStop.follow(START + DAY / 99, 0, catalog(DAY));
+        assertThat(afterLongerStop.millis()).isEqualTo(START);
+    }
+
+    @Test
+    void whereNothingExpiresAStepIsFollowedAfterTenMinutes() {
+        run(1, 0, 0);
+        run(599, 2 * DAY, 0);
+        assertThat(offsetMillis()).isLessThanOrEqualTo(30_000);
+        assertThat(clock.problem()).isPresent();
+        run(1, 2 * DAY, 0);
+        assertThat(offsetMillis()).isEqualTo(2 * DAY);
+        assertThat(clock.problem()).isEmpty();
+    }
+
+    @Test
+    void whereRowsExpireALongJumpWaitsForAnOperatorWhoseWordCountsOnce() {
+        run(3600, 2 * DAY, DAY);
+        assertThat(offsetMillis()).isEqualTo(180_000);
+        clock.accept();
+        run(1, 2 * DAY, DAY);
+        run(1, 4 * DAY, DAY);
+        assertThat(offsetMillis()).isEqualTo(2 * DAY + 50);
+    }
+
+    @Test
+    void itGoesOnWhileTheClocksAreBehindAndCatchesUpWithoutAJump() {
+        run(10, -DAY, 1000);
+        assertThat(offsetMillis()).isEqualTo(-5000);
+        run(50, 0, 1000);
+        assertThat(offsetMillis()).isEqualTo(-2500);
+        run(51, 0, 1000);
+        assertThat(offsetMillis()).isZero();
+    }
+
+    private void run(int seconds, long clocksAheadMillis, long expiryMillis) {
+        for (int i = 0; i < seconds; i++) {
+            passedMillis += 1000;
+            clock.follow(START + passedMillis + clocksAheadMillis, passedMillis * 1_000_000, catalog(expiryMillis));
+        }
+    }
+
+    private long offsetMillis() {
+        return clock.millis() - START - passedMillis;
+    }
+
+    private static Catalog catalog(long expiryMillis) {
+        return new Catalog(1, List.of(new Catalog.Table("t", List.of(), expiryMillis)), List.of());
+    }
+}

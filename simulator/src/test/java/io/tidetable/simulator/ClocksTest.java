@@ -1,0 +1,69 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** All calendar clocks are two days ahead, under a job whose rows expire. */
+class ClocksTest extends Script {
+    private static final long AHEAD_MILLIS = Duration.ofDays(2).toMillis();
+
+    @BeforeEach
+    void begin() {
+        serve();
+        assertThat(answer(leader(), new Request.Deploy(0, LedgerJob.version(2))))
+                .isInstanceOf(Reply.Done.class);
+        world.timeline.runFor(2 * SECOND);
+    }
+
+    @AfterEach
+    void end() {
+        trial.close();
+    }
+
+    @Test
+    void forSecondsTheyExpireNoRowAndLeaveNoTrace() {
+        long written = ((Reply.Committed) answer(leader(), move(0))).epoch();
+        long before = batchTimeMillis();
+        stepClocks(AHEAD_MILLIS);
+        var row = (Reply.Row) read(new Ledger.Key(Ledger.LATELY, "t"), written + 1);
+        assertThat(row.found()).isTrue();
+        world.timeline.runFor(5 * SECOND);
+        stepClocks(0);
+        world.timeline.runFor(5 * SECOND);
+
+        assertThat(batchTimeMillis() - before).isBetween(9500L, 11_500L);
+        assertThat(status().problems()).isEmpty();
+    }
+
+    @Test
+    void afterAStopBatchTimeWaitsForAnOperatorAndStatusSaysSo() {
+        long before = batchTimeMillis();
+        stepClocks(AHEAD_MILLIS);
+        restartAll();
+        world.timeline.runFor(2 * SECOND);
+        assertThat(batchTimeMillis() - before).isBetween(1000L, 20_000L);
+        assertThat(status().problems()).anyMatch(problem -> problem.contains("accept-clock"));
+
+        assertThat(answer(follower(), new Request.AcceptClock(0))).isInstanceOf(Reply.Done.class);
+        world.timeline.runFor(2 * SECOND);
+        assertThat(batchTimeMillis() - before).isGreaterThan(AHEAD_MILLIS);
+        assertThat(status().problems()).noneMatch(problem -> problem.contains("accept-clock"));
+    }
+
+    private void stepClocks(long millis) {
+        world.servers.forEach(server -> server.handicaps.wallStepMillis = millis);
+    }
+
+    private long batchTimeMillis() {
+        return state.recent(1).getFirst().timeMillis();
+    }
+}
