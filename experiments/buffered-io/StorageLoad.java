@@ -147,7 +147,7 @@ Storage open(Path folder) throws Exception {
     var threads = new Threads(protocol, Executors.newSingleThreadExecutor(), Executors.newSingleThreadExecutor(),
             Executors.newSingleThreadExecutor(), readers, readers, readers, Throwable::printStackTrace);
     Disk disk = FileDisk.lock(folder, direct ? DiskIo.DIRECT : DiskIo.BUFFERED);
-    Storage store = Storage.open(disk, new Sizes(Sizes.DEFAULTS.journalBytes(), Sizes.DEFAULTS.fileBytes(), stepBytes), threads, 1);
+    Storage store = Storage.open(disk, new Sizes(Sizes.DEFAULTS.journalBytes(), Sizes.DEFAULTS.fileBytes(), stepBytes), threads, new io.tidetable.core.port.DamageLog(), 1);
     store.mark().claim(1);
     return store;
 }

@@ -2,6 +2,7 @@ package io.tidetable.control;
 
 import io.tidetable.control.net.Sockets;
 import io.tidetable.control.seats.Roster;
+import io.tidetable.core.port.DamageLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +26,7 @@ public record ControlConfig(
         String address,
         List<String> seeds,
         Optional<Tls> tls,
+        DamageLog damage,
         Consumer<Throwable> onFatal) {
     /** PEM files for mutual TLS. The key is PKCS #8. */
     public record Tls(Path authority, Path certificate, Path key) {}

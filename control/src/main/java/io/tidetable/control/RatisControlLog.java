@@ -25,6 +25,7 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
     private final PooledDialer dialer;
     private final RatisHost host;
     private final SeatDriver seats;
+    private final ControlScrub scrub;
     private final ControlPort port;
     private final AtomicBoolean ended = new AtomicBoolean();
 
@@ -48,8 +49,10 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
             port.close();
             throw e;
         }
+        this.scrub = new ControlScrub(host, seats, config.damage());
         Thread.ofPlatform().daemon().name("control-port").start(() -> port.run(this::handle));
-        Thread.ofPlatform().daemon().name("control-seats").start(this::keepSeats);
+        Thread.ofPlatform().daemon().name("control-seats").start(() -> keep(seats::run));
+        Thread.ofPlatform().daemon().name("control-scrub").start(() -> keep(scrub::run));
     }
 
     /**
@@ -103,6 +106,7 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
     public void close() {
         ended.set(true);
         port.close();
+        scrub.stop();
         seats.stop();
         dialer.close();
     }
@@ -118,9 +122,18 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
         };
     }
 
-    private void keepSeats() {
+    /** Verifies the files now. */
+    void scrub() {
+        scrub.pass();
+    }
+
+    private interface Loop {
+        void run() throws InterruptedException;
+    }
+
+    private void keep(Loop loop) {
         try {
-            seats.run();
+            loop.run();
         } catch (InterruptedException | RuntimeException | Error e) {
             fail(e);
         }

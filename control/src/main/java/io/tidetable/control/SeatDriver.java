@@ -4,8 +4,10 @@ import io.tidetable.control.net.Dialer;
 import io.tidetable.control.net.Kind;
 import io.tidetable.control.seats.Call;
 import io.tidetable.control.seats.Report;
+import io.tidetable.control.seats.Seat;
 import io.tidetable.control.seats.SeatHost;
 import io.tidetable.control.seats.SeatKeeper;
+import io.tidetable.core.port.DamageLog;
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Codec;
 import java.io.IOException;
@@ -58,6 +60,9 @@ final class SeatDriver {
                 host,
                 new SecureRandom(),
                 () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        if (keeper.openedDamaged())
+            config.damage()
+                    .foundAtOpening(DamageLog.Kind.CONTROL_LOG, "some of the control log's files cannot be read");
         this.voters = keeper.voters();
         this.problem = keeper.problem();
     }
@@ -87,6 +92,15 @@ final class SeatDriver {
         stopped = true;
         wake.release();
         host.leave();
+    }
+
+    synchronized void ledgerDamaged() {
+        if (!stopped) keeper.ledgerDamaged();
+    }
+
+    synchronized void seatDamaged(Seat seat) {
+        keeper.seatDamaged(seat);
+        wake.release();
     }
 
     void candidates(List<Peer> nodes) {

@@ -9,6 +9,7 @@ import io.tidetable.control.net.Dialer;
 import io.tidetable.control.net.Kind;
 import io.tidetable.control.net.PooledDialer;
 import io.tidetable.control.net.Sockets;
+import io.tidetable.core.port.DamageLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -67,8 +68,8 @@ final class ControlPortTest {
 
     @Test
     void fewerThanFiveSeedsAreRefused() {
-        assertThatThrownBy(
-                        () -> new ControlConfig("n", root, "h", "h:1", List.of("h:1"), Optional.empty(), cause -> {}))
+        assertThatThrownBy(() -> new ControlConfig(
+                        "n", root, "h", "h:1", List.of("h:1"), Optional.empty(), new DamageLog(), cause -> {}))
                 .hasMessageContaining("five or more different seeds");
     }
 

@@ -10,6 +10,7 @@ import io.tidetable.control.seats.Call;
 import io.tidetable.control.seats.Report;
 import io.tidetable.control.seats.Roster;
 import io.tidetable.control.seats.Seat;
+import io.tidetable.core.port.DamageLog;
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Codec;
 import java.io.IOException;
@@ -40,6 +41,9 @@ import org.awaitility.core.ConditionFactory;
 final class TestCluster implements AutoCloseable {
     /** Below the ephemeral range, so that no outgoing connection takes a stopped node's port. */
     private static final AtomicInteger NEXT_PORT = new AtomicInteger(20_000 + new Random().nextInt(10_000));
+
+    /** Of all nodes together. */
+    final DamageLog damage = new DamageLog();
 
     private final Path root;
     private final List<String> addresses;
@@ -80,6 +84,10 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
+    void scrub(int index) {
+        nodes.get(index).log.scrub();
+    }
+
     void useTls(Optional<ControlConfig.Tls> material) {
         tls = material;
     }
@@ -90,7 +98,14 @@ final class TestCluster implements AutoCloseable {
                     i,
                     new TestNode(
                             onFatal -> new ControlConfig(
-                                    "n" + i, folder(i), "127.0.0.1", address(i), addresses.subList(0, 5), tls, onFatal),
+                                    "n" + i,
+                                    folder(i),
+                                    "127.0.0.1",
+                                    address(i),
+                                    addresses.subList(0, 5),
+                                    tls,
+                                    damage,
+                                    onFatal),
                             dialer -> (to, kind, body, timeout) -> {
                                 if (cutOff.contains(i) != cutOff.contains(addresses.indexOf(to)))
                                     throw new IOException("the link is cut");

@@ -4,8 +4,10 @@ import io.tidetable.core.epoch.Intake;
 import io.tidetable.core.epoch.Runner;
 import io.tidetable.core.epoch.SourcePlanner;
 import io.tidetable.core.history.Checkpointer;
+import io.tidetable.core.history.CopyAudit;
 import io.tidetable.core.history.Keeper;
 import io.tidetable.core.history.Replicas;
+import io.tidetable.core.history.Scrub;
 import io.tidetable.core.log.GroupCommit;
 import io.tidetable.core.log.LogCopies;
 import io.tidetable.core.log.OwnedLogs;
@@ -49,6 +51,7 @@ final class Roles {
     private final Replicas replicas;
     private final Checkpointer checkpointer;
     private final LogCopies copies;
+    private final Scrub scrub;
     private final OwnedLogs logs;
     private final GroupCommit groupCommit;
     private final Updates updates;
@@ -72,7 +75,9 @@ final class Roles {
         keeper = new Keeper(context);
         replicas = new Replicas(context, lease, keeper, programs, this::reconcile);
         checkpointer = new Checkpointer(context, lease, replicas, keeper);
-        copies = new LogCopies(context, keeper::countsAsWhole);
+        CopyAudit audit = new CopyAudit(context, keeper);
+        copies = new LogCopies(context, audit::countsAsWhole);
+        scrub = new Scrub(context, audit, copies::snapshot);
         logs = new OwnedLogs(context, replicas);
         groupCommit = new GroupCommit(context);
         updates = new Updates(context, lease, replicas, logs, groupCommit);
@@ -125,7 +130,7 @@ final class Roles {
         updates.reconcile();
         replicas.tend();
         checkpointer.startDue();
-        keeper.audit();
+        scrub.beat();
         prepareOneLink();
     }
 
@@ -176,7 +181,8 @@ final class Roles {
                 replicas.warm(),
                 membership.retiring(),
                 checkpointer.load(intake.backlogBytes()),
-                problems));
+                problems,
+                scrub.notices()));
     }
 
     void receive(Peer from, Envelope envelope) {

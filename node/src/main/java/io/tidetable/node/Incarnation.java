@@ -5,6 +5,7 @@ import io.tidetable.client.HomeNode;
 import io.tidetable.core.Node;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.ControlLog;
+import io.tidetable.core.port.DamageLog;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Ports;
 import io.tidetable.core.port.Sources;
@@ -34,7 +35,12 @@ import org.slf4j.LoggerFactory;
 final class Incarnation implements AutoCloseable {
     /** What outlives incarnations. */
     record Surroundings(
-            ServerConfig config, PeerTrust trust, ClientPolicy policy, ControlLog controlLog, Sources sources) {}
+            ServerConfig config,
+            PeerTrust trust,
+            ClientPolicy policy,
+            ControlLog controlLog,
+            Sources sources,
+            DamageLog damage) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
     private static final long WORKERS_END_MILLIS = 1_000;
@@ -87,6 +93,8 @@ final class Incarnation implements AutoCloseable {
                 storage.journal(),
                 storage.pieces(),
                 storage.mark(),
+                storage.scrubber(),
+                around.damage,
                 engine,
                 around.sources);
         host.execute(() -> {
@@ -105,6 +113,7 @@ final class Incarnation implements AutoCloseable {
                     around.config.diskIo(),
                     host::execute,
                     host::fail,
+                    around.damage,
                     around.config.threads().workerPriority().forReaders()::applyToThisThread);
         } catch (IOException | RuntimeException e) {
             host.close();

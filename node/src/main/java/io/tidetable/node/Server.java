@@ -6,6 +6,7 @@ import io.tidetable.client.HomeNode;
 import io.tidetable.control.ControlConfig;
 import io.tidetable.control.RatisControlLog;
 import io.tidetable.core.Node;
+import io.tidetable.core.port.DamageLog;
 import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.gateway.Gateway;
 import io.tidetable.gateway.GatewayConfig;
@@ -35,6 +36,7 @@ public final class Server {
 
     private final ServerConfig config;
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final DamageLog damage = DamageMeters.watch(registry);
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private volatile Optional<Supervisor> supervisor = Optional.empty();
 
@@ -71,7 +73,7 @@ public final class Server {
                         config.id(), own.clientOptions(config.advertised(), tls).withHome(home()), registry)) {
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
             var sources = new NodeSources(kafka, gateway.posted());
-            var around = new Incarnation.Surroundings(config, trust, policy, controlLog, sources);
+            var around = new Incarnation.Surroundings(config, trust, policy, controlLog, sources, damage);
             supervisor = Optional.of(new Supervisor(around, doorway, stopped, registry));
             supervisor.get().run();
         }
@@ -105,6 +107,7 @@ public final class Server {
                 config.advertised().toString(),
                 config.protocol().seeds(),
                 Optional.of(config.secrets().controlTls()),
+                damage,
                 stopped::completeExceptionally);
     }
 

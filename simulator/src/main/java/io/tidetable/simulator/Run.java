@@ -61,6 +61,8 @@ public final class Run {
         trial.clients.start(false);
         world.timeline.runFor(8 * SECOND);
         trial.settle(Set.of());
+        if (world.servers.stream().anyMatch(server -> server.damage.count() > 0))
+            throw new Violation("Calm", "a node reported damage");
         if (world.trace.tally().containsKey(Server.RESTARTS)) throw new Violation("Calm", "a node restarted");
     }
 
@@ -84,11 +86,18 @@ public final class Run {
             lookAtRuins();
             return;
         }
+        if (nemesis.rotted()) trial.awaitScrub();
         trial.settle(nemesis.gone());
-        if (nemesis.harmNoticed()
-                && world.trace.tally().keySet().stream().anyMatch(what -> what.contains("is damaged")))
+        world.trace.count("damage found while running", damageFound());
+        if (!nemesis.rotted() && damageFound() > 0)
             throw new Violation("R13", "a node found its copy damaged, though its disk had been left alone");
-        if (dice.chance(0.25) && nemesis.harmNoticed()) loseTwoDisks(nemesis.gone());
+        if (dice.chance(0.25) || nemesis.rotted()) loseTwoDisks(nemesis.gone());
+    }
+
+    private long damageFound() {
+        return world.servers.stream()
+                .mapToLong(server -> server.damage.countWhileRunning())
+                .sum();
     }
 
     /** The things for which the cluster may wait for an operator. */

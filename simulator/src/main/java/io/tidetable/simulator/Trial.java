@@ -101,6 +101,18 @@ final class Trial implements AutoCloseable {
         world.trace.count("virtual seconds", world.now() / SECOND);
     }
 
+    /** Until every running node has verified all its files as they are now, and has had time to say what it lacks. */
+    void awaitScrub() {
+        long[] before = world.servers.stream()
+                .mapToLong(server -> server.damage.passes())
+                .toArray();
+        await(() -> world.servers.stream()
+                .filter(server -> server.running() && server.damage.passes() < before[server.index] + 2)
+                .map(server -> server + " has not ended a whole pass of its scrub. ")
+                .collect(Collectors.joining()));
+        world.timeline.runFor(SECOND);
+    }
+
     void awaitWhole() {
         await(() -> status().filter(Settled::whole).isPresent() ? "" : "status does not show three copies");
     }

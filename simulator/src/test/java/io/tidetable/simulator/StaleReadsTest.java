@@ -159,6 +159,7 @@ class StaleReadsTest extends Script {
                 usual.warm(),
                 List.of(),
                 usual.load(),
+                List.of(),
                 List.of());
         Objects.requireNonNull(leader().incarnation())
                 .node()

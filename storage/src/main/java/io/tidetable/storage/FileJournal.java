@@ -66,6 +66,11 @@ final class FileJournal implements Journal {
         enqueue(new Entry(record, null));
     }
 
+    /** Any thread. */
+    JournalFiles.Verified verify() throws IOException {
+        return files.verify();
+    }
+
     long diskBytes() {
         return files.diskBytes();
     }

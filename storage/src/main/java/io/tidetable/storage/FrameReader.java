@@ -29,12 +29,28 @@ final class FrameReader implements AutoCloseable {
 
     /** Verifies the whole file, and gives every intact frame without its sections. */
     void scan(Consumer<Frame> found) throws IOException {
-        readAheadTo = file.size();
-        for (long offset = findMarker(0); offset >= 0; ) {
+        long size = file.size();
+        scan(0, size, size, found);
+    }
+
+    /** The same for the frames that start from {@code from} to about {@code to}, and end by {@code end}. Gives where to go on. */
+    long scan(long from, long to, long end, Consumer<Frame> found) throws IOException {
+        readAheadTo = end;
+        long offset = from;
+        while (offset < to) {
+            offset = findMarker(offset);
+            if (offset < 0) return end;
             Frame frame = parse(offset, false);
             if (frame != null) found.accept(frame);
-            offset = findMarker(offset + (frame == null ? Frame.ALIGNMENT : frame.length()));
+            offset += frame == null ? Frame.ALIGNMENT : frame.length();
         }
+        return offset;
+    }
+
+    /** Between the steps of a scan: the eight bytes at a multiple of eight, or 0 past the end. */
+    long wordAt(long offset) throws IOException {
+        position = offset;
+        return take(numbers.array(), Long.BYTES) ? numbers.getLong(0) : 0;
     }
 
     /** Null if it is damaged. The frame lies before {@code end}, and what else does is read along with it. */

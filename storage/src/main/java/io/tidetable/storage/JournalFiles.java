@@ -1,10 +1,13 @@
 package io.tidetable.storage;
 
+import io.tidetable.core.port.DamageLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * generation:8 | index in the generation:4 | records in the base:4
  * </pre>
  *
- * Used by one thread at a time.
+ * Used by one thread at a time, but for {@link #verify}.
  */
 final class JournalFiles {
     /** A file that a large snapshot grew to this many times the usual size is made anew. */
@@ -24,11 +27,21 @@ final class JournalFiles {
 
     private static final long MOST_LEAP = (1 << 24) - 1;
 
+    /** The part of a file that a recovery would need. */
+    private record Synced(int turn, long generation, int records, long end) {}
+
+    record Verified(long bytes, boolean intact) {}
+
     private final Folder folder;
     private final long leap;
     private final Disk.@Nullable File[] files = new Disk.File[2];
     private final long[] sizes = new long[2];
     private volatile long diskBytes;
+    private volatile @Nullable Synced synced;
+
+    /** At opening: the newest generation that has a frame beyond a missing one. */
+    private long holedGeneration = -1;
+
     private int current = 1;
     private long generation;
     private int nextIndex;
@@ -57,11 +70,15 @@ final class JournalFiles {
                 current = turn;
             }
         }
+        if (holedGeneration >= (best.isEmpty() ? 0 : generationOf(best.getFirst())))
+            folder.damage().foundAtOpening(DamageLog.Kind.JOURNAL, "some records in the journal cannot be read");
         // The last process may have begun a generation of which no frame is whole.
         // Under the same number, this one's torn writes could complete those frames.
         generation += leap;
         List<byte[]> records = new ArrayList<>();
         if (best.isEmpty()) return records;
+        Frame last = best.getLast();
+        synced = new Synced(current, generationOf(last), best.size(), last.offset() + last.length());
         try (FrameReader reader = reader(current)) {
             for (Frame found : best) {
                 Frame frame = reader.read(found.offset(), sizes[current]);
@@ -75,34 +92,60 @@ final class JournalFiles {
     /** Also raises the generation above that of every frame seen, so that leftovers never join a later one. */
     private List<Frame> scan(int turn) throws IOException {
         List<Frame> run = new ArrayList<>();
+        var readable = new AtomicBoolean();
         try (FrameReader reader = reader(turn)) {
             reader.scan(frame -> {
                 generation = Math.max(generation, generationOf(frame));
                 boolean fits =
                         run.isEmpty() ? frame.offset() == 0 : generationOf(frame) == generationOf(run.getFirst());
                 if (fits && ByteBuffer.wrap(frame.head()).getInt(8) == run.size()) run.add(frame);
+                else holedGeneration = Math.max(holedGeneration, generationOf(frame));
+                readable.set(true);
             });
         }
+        if (!readable.get() && sizes[turn] > 0) setAside(turn);
         boolean counts = !run.isEmpty()
                 && run.size() >= ByteBuffer.wrap(run.getFirst().head()).getInt(12);
         return counts ? run : List.of();
+    }
+
+    private void setAside(int turn) throws IOException {
+        String name = FileJournal.FILES.get(turn);
+        folder.damage().foundAtOpening(DamageLog.Kind.JOURNAL, "nothing in " + name + " can be read");
+        file(turn).close();
+        files[turn] = null;
+        resize(turn, 0);
+        folder.aside().add(name);
+    }
+
+    /** Reads the synced records again, from the file that now has the name. */
+    Verified verify() throws IOException {
+        Synced part = synced;
+        if (part == null) return new Verified(0, true);
+        var intact = new AtomicInteger();
+        try (Disk.File file = folder.disk().open(FileJournal.FILES.get(part.turn));
+                var reader = new FrameReader(folder.buffers(), file, marker(part.turn))) {
+            reader.scan(0, part.end, part.end, frame -> {
+                if (generationOf(frame) == part.generation) intact.incrementAndGet();
+            });
+        }
+        // After two switches the file is overwritten, and after one it is no longer needed.
+        boolean superseded = Objects.requireNonNull(synced).generation != part.generation;
+        return new Verified(part.end, superseded || intact.get() == part.records);
     }
 
     /** Starts a generation, whose base is the next {@code base} records. All of the last one must be synced. */
     void switchFile(int base) throws IOException {
         current = 1 - current;
         String name = FileJournal.FILES.get(current);
-        Disk.File file = files[current];
-        if (file != null && sizes[current] > (long) OVERSIZE * folder.sizes().journalBytes()) {
-            file.close();
+        // It is opened anew, since a file that was deleted or replaced meanwhile would take writes that no recovery
+        // finds.
+        if (files[current] != null) file(current).close();
+        if (sizes[current] > (long) OVERSIZE * folder.sizes().journalBytes())
             folder.disk().delete(name);
-            resize(current, 0);
-            file = null;
-        }
-        if (file == null) {
-            files[current] = folder.disk().open(name);
-            folder.disk().syncFolder();
-        }
+        files[current] = folder.disk().open(name);
+        resize(current, file(current).size());
+        if (sizes[current] == 0) folder.disk().syncFolder();
         generation++;
         nextIndex = 0;
         baseRecords = base;
@@ -123,6 +166,7 @@ final class JournalFiles {
             writer.sync();
             resize(current, Math.max(sizes[current], writer.offset()));
         }
+        synced = new Synced(current, generation, nextIndex, end);
     }
 
     long diskBytes() {

@@ -5,6 +5,7 @@ import io.tidetable.core.port.PieceId;
 import io.tidetable.core.port.PieceStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,10 @@ final class LoggedPieces implements PieceStore {
             log(kind).open();
             log(kind).segments().tidy();
         }
+    }
+
+    Collection<PieceLog> logs() {
+        return logs.values();
     }
 
     private PieceLog log(PieceId.Kind kind) {
@@ -92,7 +97,7 @@ final class LoggedPieces implements PieceStore {
         for (Place place : places) {
             PieceLog log = log(place.id().kind());
             Piece piece = found.get(place);
-            if (piece == null) log.index().forget(place);
+            if (piece == null) log.lose(place);
             else pieces.add(piece);
             if (--place.segment().pins == 0 && place.segment().liveBytes == 0) log.planSoon();
         }

@@ -2,13 +2,12 @@ package io.tidetable.storage;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidetable.core.port.ClusterMark;
+import io.tidetable.core.port.DamageLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The file that says whose data the folder holds. Every format version starts it this way:
@@ -21,32 +20,32 @@ final class Mark implements ClusterMark {
     static final String FILE = "cluster";
     static final int VERSION = 1;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Mark.class);
     private static final long MAGIC = 0x5449444544415441L;
     private static final int CHECKED_BYTES = 28;
+    private static final int FILE_BYTES = CHECKED_BYTES + Integer.BYTES;
 
     private final Disk disk;
     private final Tasks tasks;
+    private final SetAside aside;
     private volatile long cluster;
     private long secret;
 
-    Mark(Disk disk, Tasks tasks, long seed) throws IOException {
+    Mark(Disk disk, Tasks tasks, SetAside aside, DamageLog damage, long seed) throws IOException {
         this.disk = disk;
         this.tasks = tasks;
+        this.aside = aside;
         this.secret = seed;
         if (disk.list().contains(FILE)) read();
+        if (cluster == 0 && !dataFiles().isEmpty())
+            damage.foundAtOpening(
+                    DamageLog.Kind.MARK,
+                    "the file '" + FILE
+                            + "' is missing or damaged, so the folder's other files cannot be read, and are set aside");
     }
 
     private void read() throws IOException {
-        ByteBuffer bytes = allocate();
-        try (Disk.File file = disk.open(FILE)) {
-            file.sync();
-            file.read(bytes, 0);
-        }
-        if (bytes.getLong(0) != MAGIC || bytes.getInt(CHECKED_BYTES) != checksum(bytes)) {
-            LOG.warn("The data folder's file '{}' is damaged, so the folder counts as empty", FILE);
-            return;
-        }
+        ByteBuffer bytes = stored();
+        if (bytes.getLong(0) != MAGIC || bytes.getInt(CHECKED_BYTES) != checksum(bytes)) return;
         if (bytes.getInt(8) != VERSION) {
             throw new IOException("the data folder has format version " + bytes.getInt(8)
                     + ", but this program reads only version " + VERSION);
@@ -66,22 +65,54 @@ final class Mark implements ClusterMark {
         if (cluster != 0)
             throw new IllegalStateException("the data folder belongs to cluster " + cluster + ", not " + id);
         try {
-            for (String name : disk.list()) {
-                if (FileJournal.FILES.contains(name) || Segment.isName(name)) disk.delete(name);
-            }
+            List<String> unreadable = dataFiles();
+            for (String name : unreadable) aside.add(name);
+            if (!unreadable.isEmpty() && disk.list().contains(FILE)) aside.add(FILE);
             disk.syncFolder();
-            ByteBuffer bytes =
-                    allocate().putLong(MAGIC).putInt(VERSION).putLong(id).putLong(secret);
-            try (Disk.File file = disk.open(FILE)) {
-                file.write(bytes.putInt(checksum(bytes)).clear(), 0);
-                file.sync();
-            }
-            disk.syncFolder();
+            write(id);
         } catch (IOException e) {
             tasks.fail(e);
             throw new UncheckedIOException(e);
         }
         cluster = id;
+    }
+
+    /** Writes the file anew if it is no longer what it was. Returns whether it had to. */
+    boolean mend() throws IOException {
+        ByteBuffer stored = stored();
+        if (stored.slice(0, FILE_BYTES).equals(encode(cluster).slice(0, FILE_BYTES))) return false;
+        // It may be the mark of files that were set aside, put back while the node ran.
+        if (stored.getLong(0) == MAGIC) aside.add(FILE);
+        write(cluster);
+        return true;
+    }
+
+    private ByteBuffer stored() throws IOException {
+        ByteBuffer bytes = allocate();
+        try (Disk.File file = disk.open(FILE)) {
+            file.sync();
+            file.read(bytes, 0);
+        }
+        return bytes.clear();
+    }
+
+    private ByteBuffer encode(long id) {
+        ByteBuffer bytes = allocate().putLong(MAGIC).putInt(VERSION).putLong(id).putLong(secret);
+        return bytes.putInt(checksum(bytes)).clear();
+    }
+
+    private void write(long id) throws IOException {
+        try (Disk.File file = disk.open(FILE)) {
+            file.write(encode(id), 0);
+            file.sync();
+        }
+        disk.syncFolder();
+    }
+
+    private List<String> dataFiles() throws IOException {
+        return disk.list().stream()
+                .filter(name -> FileJournal.FILES.contains(name) || Segment.isName(name))
+                .toList();
     }
 
     /** The files to open: none without a mark, since nothing says whose they are. */
@@ -102,7 +133,7 @@ final class Mark implements ClusterMark {
     }
 
     private ByteBuffer allocate() {
-        return disk.allocate((int) Frame.roundUp(CHECKED_BYTES + Integer.BYTES, disk.blockBytes()));
+        return disk.allocate((int) Frame.roundUp(FILE_BYTES, disk.blockBytes()));
     }
 
     private static int checksum(ByteBuffer bytes) {

@@ -40,4 +40,14 @@ final class PieceIndex {
     void forget(Place place) {
         if (holds(place)) partition(place.id().partition()).removeIf(place.id()::equals);
     }
+
+    /** Walks the whole index, so it is for rare use. */
+    List<Place> placesIn(Segment segment) {
+        List<Place> places = new ArrayList<>();
+        for (PartitionIndex rows : partitions) {
+            for (int row = 0; row < rows.size(); row++)
+                if (rows.segment(row).equals(segment)) places.add(rows.place(row));
+        }
+        return places;
+    }
 }

@@ -1,11 +1,13 @@
 package io.tidetable.storage;
 
+import io.tidetable.core.port.DamageLog;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.PieceId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -16,12 +18,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends the pieces of one kind. The protocol thread keeps the index and plans one round at a time: a step of compaction,
  * then the waiting puts, under one sync. So on disk the later copy of a piece is always the newer one.
  */
 final class PieceLog {
+    private static final Logger LOG = LoggerFactory.getLogger(PieceLog.class);
+
     /** Bounds how long the first put of a round waits for the others. */
     private static final int STEPS_PER_ROUND = 8;
 
@@ -33,6 +39,7 @@ final class PieceLog {
     private final PieceIndex index;
     private final Segments segments;
     private final Deque<Put> queue = new ArrayDeque<>();
+    private final BitSet harmed = new BitSet();
     private long queuedBytes;
     private @Nullable Compaction compaction;
     private boolean writing;
@@ -50,32 +57,62 @@ final class PieceLog {
 
     /** Verifies every file, and indexes the intact pieces. */
     void open() throws IOException {
-        Deque<CompletableFuture<List<Place>>> scans = new ArrayDeque<>();
+        Deque<CompletableFuture<SegmentScan>> scans = new ArrayDeque<>();
         for (Segment segment : segments.discover()) {
             scans.add(CompletableFuture.supplyAsync(
                     () -> scan(segment), folder.threads().opening()));
         }
         try {
-            while (!scans.isEmpty()) scans.remove().join().forEach(index::put);
+            while (!scans.isEmpty()) take(scans.remove().join());
         } catch (CompletionException e) {
             throw new IOException("cannot read the data folder: " + e.getMessage(), e);
         }
     }
 
-    private List<Place> scan(Segment segment) {
-        List<Place> places = new ArrayList<>();
+    private SegmentScan scan(Segment segment) {
         try {
-            segment.open(folder.disk());
-            // The last process may have died before its sync, and what is listed counts as durable.
-            segment.file().sync();
-            segment.diskBytes = segment.file().size();
-            try (var reader = new FrameReader(folder.buffers(), segment.file(), segment.marker)) {
-                reader.scan(frame -> places.add(Place.of(frame, kind, segment)));
-            }
+            return SegmentScan.of(folder, kind, segment);
         } catch (IOException e) {
             throw new UncheckedIOException(segment.name + ": " + e.getMessage(), e);
         }
-        return places;
+    }
+
+    private void take(SegmentScan scan) throws IOException {
+        String name = scan.segment().name;
+        scan.places().forEach(index::put);
+        if (scan.unreadable()) {
+            folder.damage().foundAtOpening(damageKind(), "nothing in " + name + " can be read");
+            segments.setAside(scan.segment());
+        } else if (scan.holes()) {
+            folder.damage().foundAtOpening(damageKind(), "some pieces in " + name + " cannot be read");
+        } else if (scan.brokenEnd()) {
+            LOG.warn("the last piece in {} is damaged, or a crash cut its writing short", name);
+        }
+    }
+
+    /** Forgets a piece that has failed its checksum, unless it has moved or gone meanwhile. */
+    void lose(Place place) {
+        if (!index.holds(place)) return;
+        if (!place.segment().damaged) condemn(place.segment(), "a piece");
+        index.forget(place);
+        harmed.set(place.id().partition());
+    }
+
+    /** @param what the part of the file that is damaged */
+    void condemn(Segment segment, String what) {
+        segment.damaged = true;
+        folder.damage().found(damageKind(), what + " in " + segment.name + " can no longer be read");
+        planSoon();
+    }
+
+    /** Adds the partitions that have lost a piece since the last call. */
+    void takeHarmed(BitSet into) {
+        into.or(harmed);
+        harmed.clear();
+    }
+
+    private DamageLog.Kind damageKind() {
+        return kind == PieceId.Kind.LINEAGE ? DamageLog.Kind.LINEAGE : DamageLog.Kind.CHECKPOINT;
     }
 
     PieceIndex index() {
@@ -173,10 +210,11 @@ final class PieceLog {
 
         private void publish() {
             target.end = end;
+            target.frames += moved.size() + added.size();
             target.diskBytes = Math.max(target.diskBytes, end);
             for (Place old : moves) {
                 Place fresh = moved.get(old);
-                if (fresh == null) index.forget(old);
+                if (fresh == null) lose(old);
                 else if (index.holds(old)) index.put(fresh);
                 else target.dense = false;
             }

@@ -7,15 +7,11 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Pieces that lie so close together in one file that they are read in one go. */
 record Run(List<Place> places) {
     /** A gap of up to this part of a step costs less to read than another request does. */
     private static final int GAP_DIVISOR = 32;
-
-    private static final Logger LOG = LoggerFactory.getLogger(Run.class);
 
     /** Runs of about a step at most, unless one piece is longer. */
     static List<Run> merge(Collection<Place> places, int stepBytes) {
@@ -51,8 +47,6 @@ record Run(List<Place> places) {
                 if (frame != null
                         && Place.of(frame, place.id().kind(), segment()).equals(place)) {
                     into.put(place, new Piece(place.id(), frame.sections()));
-                } else {
-                    LOG.warn("{} is damaged in {} at offset {}", place.id(), segment().name, place.offset());
                 }
             }
         }

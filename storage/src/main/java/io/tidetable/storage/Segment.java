@@ -21,6 +21,12 @@ final class Segment {
     long diskBytes;
     /** Where the next group goes. */
     long end;
+    /** How many intact frames lie before {@link #end}, live or dead. */
+    int frames;
+
+    /** Its name may now stand for another file than the open one, so it is neither appended to nor recycled. */
+    boolean damaged;
+
     /** The frames that the index points to. */
     long liveBytes;
 

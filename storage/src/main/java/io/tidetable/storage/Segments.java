@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,18 @@ final class Segments {
         return List.copyOf(sealed);
     }
 
+    /** Takes a discovered file out of use. */
+    void setAside(Segment segment) throws IOException {
+        sealed.remove(segment);
+        segment.file().close();
+        folder.aside().add(segment.name);
+    }
+
+    /** The files that may hold live pieces, oldest first. */
+    List<Segment> inUse() {
+        return Stream.concat(sealed.stream(), Stream.ofNullable(active)).toList();
+    }
+
     /** A new one is opened by its first writer. */
     Segment active() {
         if (active == null) {
@@ -69,7 +82,7 @@ final class Segments {
         long fileBytes = fileBytes();
         long full = Math.clamp(activeRecycledBytes, fileBytes, 2 * fileBytes);
         boolean largeAndDead = active != null && active.liveBytes == 0 && active.diskBytes > fileBytes;
-        if (active != null && active.pins == 0 && (active.end >= full || largeAndDead)) {
+        if (active != null && active.pins == 0 && (active.end >= full || largeAndDead || active.damaged)) {
             sealed.add(active);
             active = null;
             sealedSinceDeletion++;
@@ -85,7 +98,9 @@ final class Segments {
             // A larger file would be sealed with a dead tail, which no compaction could win back.
             boolean waits = isLarge(spare) && sealedSinceDeletion < SEALS_PER_DELETION;
             long room = waits ? 2 * liveBytes : liveBytes / 4;
-            if (spare.diskBytes <= 2 * fileBytes && spareBytes + spare.diskBytes <= Math.max(2 * fileBytes, room)) {
+            if (!spare.damaged
+                    && spare.diskBytes <= 2 * fileBytes
+                    && spareBytes + spare.diskBytes <= Math.max(2 * fileBytes, room)) {
                 spareBytes += spare.diskBytes;
                 continue;
             }

@@ -1,8 +1,10 @@
 package io.tidetable.storage;
 
 import io.tidetable.core.port.ClusterMark;
+import io.tidetable.core.port.DamageLog;
 import io.tidetable.core.port.Journal;
 import io.tidetable.core.port.PieceStore;
+import io.tidetable.core.port.Scrubber;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,17 +28,23 @@ public final class Storage implements Closeable {
     private final Folder folder;
     private final FileJournal journal;
     private final LoggedPieces pieces;
+    private final FileScrubber scrubber;
     private final List<ExecutorService> ownThreads;
 
-    private Storage(Disk disk, Sizes sizes, Threads threads, long seed, List<ExecutorService> ownThreads)
+    private Storage(
+            Disk disk, Sizes sizes, Threads threads, DamageLog damage, long seed, List<ExecutorService> ownThreads)
             throws IOException {
         this.ownThreads = ownThreads;
         var tasks = new Tasks(threads);
         try {
             disk.syncFolder();
-            folder = new Folder(disk, sizes, threads, tasks, new Buffers(disk, sizes), new Mark(disk, tasks, seed));
+            var aside = new SetAside(disk);
+            var mark = new Mark(disk, tasks, aside, damage, seed);
+            folder = new Folder(disk, sizes, threads, tasks, new Buffers(disk, sizes), mark, aside, damage);
+            aside.takeBack(mark, folder.buffers());
             journal = new FileJournal(folder, seed);
             pieces = new LoggedPieces(folder, journal);
+            scrubber = new FileScrubber(folder, journal, pieces);
         } catch (IOException | RuntimeException e) {
             close(tasks, ownThreads, disk);
             throw e;
@@ -49,7 +57,12 @@ public final class Storage implements Closeable {
      * @param readerStarts is run first on each thread that reads pieces
      */
     public static Storage open(
-            Path folder, DiskIo io, Executor protocol, Consumer<Throwable> failed, Runnable readerStarts)
+            Path folder,
+            DiskIo io,
+            Executor protocol,
+            Consumer<Throwable> failed,
+            DamageLog damage,
+            Runnable readerStarts)
             throws IOException {
         FileDisk disk = FileDisk.lock(folder, io);
         ExecutorService journal = pool("journal", 1, () -> {});
@@ -60,7 +73,7 @@ public final class Storage implements Closeable {
         var threads = new Threads(protocol, journal, lineage, checkpoints, readers, checks, checks, failed);
         long seed = new SecureRandom().nextLong();
         return new Storage(
-                disk, Sizes.DEFAULTS, threads, seed, List.of(journal, lineage, checkpoints, readers, checks));
+                disk, Sizes.DEFAULTS, threads, damage, seed, List.of(journal, lineage, checkpoints, readers, checks));
     }
 
     /**
@@ -68,8 +81,9 @@ public final class Storage implements Closeable {
      *
      * @param seed random bits that tell a new disk's files from any other's
      */
-    public static Storage open(Disk disk, Sizes sizes, Threads threads, long seed) throws IOException {
-        return new Storage(disk, sizes, threads, seed, List.of());
+    public static Storage open(Disk disk, Sizes sizes, Threads threads, DamageLog damage, long seed)
+            throws IOException {
+        return new Storage(disk, sizes, threads, damage, seed, List.of());
     }
 
     private static ExecutorService pool(String name, int threads, Runnable first) {
@@ -95,6 +109,10 @@ public final class Storage implements Closeable {
 
     public PieceStore pieces() {
         return pieces;
+    }
+
+    public Scrubber scrubber() {
+        return scrubber;
     }
 
     public ClusterMark mark() {

@@ -3,6 +3,7 @@ package io.tidetable.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.core.port.DamageLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -34,17 +35,42 @@ class MarkTest {
     }
 
     @Test
-    void aDamagedMarkOpensAsEmptyAndTheNextClaimClearsTheOldFiles() throws IOException {
+    void aDamagedMarkOpensAsEmptyAndTheOldFilesStayUntilTheyAreGivenUp() throws IOException {
         var rig = used(2);
         rig.reopenAfter(files -> {
             files.get(Mark.FILE)[15] ^= 1;
             files.put("notes.txt", new byte[3]);
         });
+        List<byte[]> before = List.copyOf(rig.disk.contents().values());
         assertThat(rig.storage.mark().cluster()).isZero();
+        assertThat(rig.damage.count(DamageLog.Kind.MARK)).isOne();
         assertEmpty(rig);
 
         rig.storage.mark().claim(Rig.CLUSTER);
+        rig.reopenAfter(_ -> {});
+        assertEmpty(rig);
+        assertThat(rig.disk.contents().values()).containsAll(before);
+        assertThat(rig.storage.scrubber().filesSetAside()).isEqualTo(3);
+
+        rig.storage.scrubber().deleteSetAside();
+        rig.settle();
         assertThat(rig.disk.list()).containsExactly(Mark.FILE, "notes.txt");
+    }
+
+    @Test
+    void filesThatWereSetAsideAreTakenBackWithTheirMark() throws IOException {
+        var rig = used(6);
+        byte[] mark = rig.disk.contents().get(Mark.FILE);
+        rig.reopenAfter(files -> files.remove(Mark.FILE));
+        rig.storage.mark().claim(Rig.CLUSTER);
+        rig.storage.journal().append(new byte[] {2}, () -> {});
+        rig.storage.pieces().put(List.of(rig.piece(Rig.lineage(0, 2))), () -> {});
+
+        rig.reopenAfter(files -> files.put(Mark.FILE, mark));
+
+        assertThat(rig.storage.journal().recover()).containsExactly(new byte[] {1});
+        assertThat(rig.held(1)).containsExactly(Rig.lineage(0, 1));
+        assertThat(rig.storage.scrubber().filesSetAside()).isEqualTo(2);
     }
 
     @Test
@@ -53,6 +79,8 @@ class MarkTest {
         foreign.remove(Mark.FILE);
         var rig = new Rig(4);
         rig.reopenAfter(files -> files.putAll(foreign));
+        rig.settle();
+        assertThat(rig.disk.contents().values()).containsAll(foreign.values());
         assertEmpty(rig);
     }
 

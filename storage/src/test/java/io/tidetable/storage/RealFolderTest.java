@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import io.tidetable.core.port.DamageLog;
 import io.tidetable.core.port.Piece;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -34,6 +35,8 @@ class RealFolderTest {
     /** The test's own thread is the protocol thread. */
     private final BlockingQueue<Runnable> protocol = new LinkedBlockingQueue<>();
 
+    private final DamageLog damage = new DamageLog();
+
     private Storage open(DiskIo io) throws IOException {
         return Storage.open(
                 folder.resolve("data/storage"),
@@ -42,6 +45,7 @@ class RealFolderTest {
                 failure -> {
                     throw new AssertionError(failure);
                 },
+                damage,
                 () -> {});
     }
 
@@ -54,7 +58,7 @@ class RealFolderTest {
         var readersMayRun = new CompletableFuture<Void>();
         var worked = new CompletableFuture<Boolean>();
         try (Storage storage = Storage.open(
-                folder, DiskIo.BUFFERED, protocol::add, worked::completeExceptionally, readersMayRun::join)) {
+                folder, DiskIo.BUFFERED, protocol::add, worked::completeExceptionally, damage, readersMayRun::join)) {
             storage.pieces().trySync(worked::complete);
             try {
                 assertThat(worked).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(true);

@@ -1,5 +1,6 @@
 package io.tidetable.storage;
 
+import io.tidetable.core.port.DamageLog;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.PieceId;
 import io.tidetable.core.port.PieceStore;
@@ -21,6 +22,7 @@ final class Rig {
 
     final SplittableRandom random;
     final MemoryDisk disk;
+    final DamageLog damage = new DamageLog();
     final List<Throwable> failures = new ArrayList<>();
     private final Deque<Runnable> protocol = new ArrayDeque<>();
     private final List<Runnable> io = new ArrayList<>();
@@ -52,7 +54,7 @@ final class Rig {
         failures.clear();
         var threads =
                 new Threads(protocol::add, io::add, io::add, io::add, io::add, io::add, Runnable::run, failures::add);
-        storage = Storage.open(disk, sizes, threads, random.nextLong());
+        storage = Storage.open(disk, sizes, threads, damage, random.nextLong());
     }
 
     /** Ends the process at once, and half the time the power with it. Tasks left over from it stay queued. */

@@ -146,6 +146,12 @@ final class AppliedLog extends BaseStateMachine {
         return last.getIndex();
     }
 
+    /** Replaces the stored snapshot with one from memory. Not while a leader's snapshot may be arriving. */
+    synchronized void rewriteSnapshot() throws IOException {
+        if (stopped || paused || !fragments.betweenRecords()) return;
+        snapshots.write(new Snapshots.Snapshot(view(getLastAppliedTermIndex()), configuration, machine.snapshot()));
+    }
+
     @Override
     public void pause() {
         paused = true;

@@ -20,6 +20,8 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The real disk and server under the seat protocol.
@@ -32,9 +34,13 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class RatisHost implements SeatHost {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisHost.class);
     private static final Codec<Ledger> LEDGER = Codec.of(Ledger.class);
     private static final Codec<View> PROMISE = Codec.of(View.class);
     private static final String SEAT = "seat-";
+
+    /** A running seat rolls and purges its files, which can spoil one reading of them. */
+    private static final int SCRUB_READS = 3;
 
     /**
      * What outlives each of a process's seats.
@@ -47,6 +53,7 @@ public final class RatisHost implements SeatHost {
     private final Path folder;
     private final Shared shared;
     private volatile @Nullable Voter voter;
+    private volatile boolean ledgerStored;
 
     public RatisHost(Path folder, Shared shared) throws IOException {
         this.folder = Files.createDirectories(folder).toRealPath();
@@ -66,9 +73,32 @@ public final class RatisHost implements SeatHost {
         running().ifPresent(Voter::nudge);
     }
 
+    /** Whether a ledger that was read or written can no longer be read. Any thread. */
+    public boolean ledgerDamaged() throws IOException {
+        return ledgerStored && CheckedFile.read(ledgerFile(), LEDGER).isEmpty();
+    }
+
+    /** The running seat, if its files would not give back all that it has stored. Any thread. */
+    public Optional<Seat> damagedSeat() throws IOException {
+        Voter running = voter;
+        if (running == null
+                || !running.standing().applied().roster().has(running.self().id())) return Optional.empty();
+        Path seat = seatFolder(running.self().id());
+        for (int reads = 0; reads < SCRUB_READS; reads++) {
+            long stored = running.storedIndex();
+            StoredLog log = new StoredLog(seat);
+            boolean whole = log.intact() && log.end().exists() && log.end().at().index() >= stored;
+            if (whole && CheckedFile.read(seat.resolve("promise"), PROMISE).isPresent()) return Optional.empty();
+        }
+        if (!running.equals(voter)) return Optional.empty();
+        running.rewriteSnapshotIfLeading();
+        return Optional.of(running.self());
+    }
+
     @Override
     public Contents read() throws IOException {
         Optional<Ledger> ledger = CheckedFile.read(ledgerFile(), LEDGER);
+        ledgerStored |= ledger.isPresent();
         List<Holding> holdings = new ArrayList<>();
         for (Path seat : CheckedFile.list(folder)) {
             String name = seat.getFileName().toString();
@@ -84,6 +114,7 @@ public final class RatisHost implements SeatHost {
     public void save(Ledger ledger) throws IOException {
         Files.createDirectories(folder);
         CheckedFile.write(ledgerFile(), LEDGER, ledger);
+        ledgerStored = true;
     }
 
     @Override
@@ -147,6 +178,7 @@ public final class RatisHost implements SeatHost {
     private static Optional<Holding> holding(Path seat, long id) throws IOException {
         Optional<View> promise = CheckedFile.read(seat.resolve("promise"), PROMISE);
         StoredLog log = new StoredLog(seat);
+        log.unreadable().forEach(segment -> LOG.warn("cannot read all of {}", segment));
         if (promise.isPresent() || log.end().exists())
             return Optional.of(new Holding(id, promise.orElse(log.end()), log.end(), log.intact()));
         if (!log.intact() || Files.exists(seat.resolve("promise")))

@@ -14,15 +14,15 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.slf4j.LoggerFactory;
 
 /**
- * What can be read of a seat that no longer runs: its snapshot, and the unbroken entries after it. Nothing is changed.
+ * What can be read of a seat: its snapshot, and the unbroken entries after it. Nothing is changed.
  *
  * <p>An unreadable tail of the last segment is what a power cut leaves, so it counts as never written.
  */
 final class StoredLog {
     private final List<LogEntryProto> tail = new ArrayList<>();
+    private final List<String> unreadable = new ArrayList<>();
     private byte[] state = new byte[0];
     private View end = View.NONE;
     private boolean intact = true;
@@ -49,8 +49,7 @@ final class StoredLog {
                         null,
                         this::add);
             } catch (IOException | RuntimeException e) {
-                LoggerFactory.getLogger(StoredLog.class)
-                        .warn("cannot read all of {}: {}", segment.getPath(), e.toString());
+                unreadable.add(segment.getPath() + " (" + e + ")");
             }
             String name = segment.getPath().getFileName().toString();
             boolean closed = !name.contains("inprogress");
@@ -62,6 +61,11 @@ final class StoredLog {
 
     View end() {
         return end;
+    }
+
+    /** The segments that could not be read to their ends. */
+    List<String> unreadable() {
+        return unreadable;
     }
 
     boolean intact() {

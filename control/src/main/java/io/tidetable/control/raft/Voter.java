@@ -125,6 +125,21 @@ final class Voter {
                 !reconfiguration.isDone());
     }
 
+    Seat self() {
+        return self;
+    }
+
+    /** The log has been synced up to this index, and is never cut below it. */
+    long storedIndex() {
+        return Math.min(
+                division.getInfo().getLastAppliedIndex(), division.getRaftLog().getFlushIndex());
+    }
+
+    /** A leader sends its stored snapshot to every new seat, so a damaged one would keep them all out. */
+    void rewriteSnapshotIfLeading() throws IOException {
+        if (division.getInfo().isLeader()) applied.rewriteSnapshot();
+    }
+
     void reconfigure(List<Seat> seats) {
         LOG.info("{} changes the control seats to {}", self.node(), seats);
         var change = SetConfigurationRequest.Arguments.newBuilder()

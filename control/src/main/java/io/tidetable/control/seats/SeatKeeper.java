@@ -46,6 +46,7 @@ public final class SeatKeeper {
 
     private Round round;
     private @Nullable Founding founding;
+    private @Nullable Seat damagedSeat;
     private @Nullable String leaderAddress;
     private @Nullable Long adriftSinceMillis;
     private long newClusterUntilMillis = Long.MIN_VALUE;
@@ -159,6 +160,20 @@ public final class SeatKeeper {
         return hurried;
     }
 
+    /** Whether something on the disk was found unreadable. A new seat and ledger replace it. */
+    public boolean openedDamaged() {
+        return shelf.damaged();
+    }
+
+    public void ledgerDamaged() {
+        shelf.rewriteLedger();
+    }
+
+    /** It is given up for a new one, which the leader fills, as soon as the others are a quorum without it. */
+    public void seatDamaged(Seat seat) {
+        damagedSeat = seat;
+    }
+
     public void candidates(List<Peer> nodes) {
         reseating.candidates(nodes);
     }
@@ -209,7 +224,10 @@ public final class SeatKeeper {
         List<String> probed;
         if (tenure.phase() == Phase.PROMISED) probed = List.of(tenure.founder().address());
         else if (tenure.phase() == Phase.FREE && leaderAddress != null) probed = List.of(leaderAddress);
-        else if (standing.led()) probed = standing.leading() || !retiring.isEmpty() ? contacts.addresses() : List.of();
+        else if (standing.led())
+            probed = standing.leading() || !retiring.isEmpty() || tenure.self().equals(damagedSeat)
+                    ? contacts.addresses()
+                    : List.of();
         else
             probed = Stream.of(
                             seeds, contacts.addresses(), List.of(tenure.self().address()))
@@ -296,6 +314,11 @@ public final class SeatKeeper {
     private long whileLed(Census census) {
         settle();
         SeatHost.Standing before = round.standing();
+        if (tenure.self().equals(damagedSeat)
+                && before.roster().majority(seat -> !seat.equals(damagedSeat) && census.votes(seat))) {
+            tenure.leave("its files are damaged");
+            return 0;
+        }
         if (!before.leading()) return CALM_MILLIS;
         noteUnfilled(Stream.concat(before.applied().roster().all().stream(), before.roster().all().stream())
                 .filter(seat -> !census.votes(seat))

@@ -85,7 +85,16 @@ final class Shelf {
     }
 
     boolean blank() {
-        return cluster() == 0 && !damaged && holdings.stream().allMatch(Holding::intact);
+        return cluster() == 0 && !damaged();
+    }
+
+    /** Whether something was found unreadable when the disk was read. */
+    boolean damaged() {
+        return damaged || !holdings.stream().allMatch(Holding::intact);
+    }
+
+    void rewriteLedger() {
+        save(ledger);
     }
 
     boolean retired(Seat seat) {

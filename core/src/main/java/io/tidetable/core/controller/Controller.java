@@ -42,6 +42,7 @@ final class Controller {
     private final Balancer balancer;
     private final Standby standby;
     private final Planner planner;
+    private final DamagedCopies damaged;
     private final AdminDesk admin;
     private final Outage outage;
     private final List<Decision> activations = new ArrayList<>();
@@ -75,6 +76,7 @@ final class Controller {
                 office.tuning().heirSpread(),
                 Math.max(Planner.LEAST_NODES, office.config().seeds().size()));
         admin = new AdminDesk(office, barrier::acceptClock, this::step);
+        damaged = new DamagedCopies(state);
         outage = new Outage(office);
     }
 
@@ -189,6 +191,7 @@ final class Controller {
             case ToController.Ran ran -> barrier.ran(from, ran.epoch());
             case ToController.Prepared prepared -> barrier.prepared(from, prepared);
             case ToController.Activated activated -> activations.addAll(activated.segments());
+            case ToController.CopiesDamaged report -> damaged.reported(report);
             case ToController.Checkpointed done -> checkpoints.add(done.checkpoint());
             case ToController.Forward forward
             when forward.request() instanceof Request.GetStatus -> {
@@ -248,6 +251,7 @@ final class Controller {
         decisions.addAll(admissions.changes());
         // After a restart of all, the last node to be found gone would pass for a survivor, and inherit all its trios.
         if (decisions.isEmpty() && detector.allAccountedFor()) decisions.addAll(planner.repairs());
+        if (decisions.isEmpty()) decisions.addAll(damaged.newTerms());
         if (decisions.isEmpty()) decisions.addAll(admin.next());
         return decisions;
     }

@@ -81,10 +81,13 @@ public final class StatusBoard {
                 problems.add(peer.name() + ": its messages do not reach "
                         + heartbeat.stalled().stream().map(Peer::name).toList());
         });
+        boolean healthy = problems.isEmpty();
+        heartbeats.forEach(
+                (peer, heartbeat) -> heartbeat.notices().forEach(notice -> problems.add(peer.name() + ": " + notice)));
         Tally tally = office.tally();
         return new Status(
                 Long.toHexString(state.cluster()),
-                problems.isEmpty(),
+                healthy,
                 partitions.recovering() == 0 && fresh,
                 office.self().name(),
                 state.committed(),

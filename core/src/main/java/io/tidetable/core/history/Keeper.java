@@ -39,7 +39,6 @@ public final class Keeper {
     private final BitSet emptied = new BitSet();
     private Consumer<List<Piece>> lineageArrived = _ -> {};
     private long nextTicket;
-    private int audited;
 
     public Keeper(Context context) {
         this.context = context;
@@ -156,31 +155,10 @@ public final class Keeper {
         return History.copies(store.inventory(partition), context.self());
     }
 
-    /** A copy that has counted all along needs no look, which a recovery has no time for: {@link #audit} watches those. */
-    public boolean countsAsWhole(int partition) {
-        return state.placement(partition).whole().contains(context.self().name()) || holdsWhole(partition);
-    }
-
     /** Whether this disk alone can rebuild the partition. */
-    private boolean holdsWhole(int partition) {
+    boolean holdsWhole(int partition) {
         return History.chain(own(partition), state.checkpoints(partition), 0, state.head(partition), context.self())
                 .isPresent();
-    }
-
-    /**
-     * R13: looks at one more of the partitions that this disk counts as a copy of. The store forgets a piece that it finds
-     * damaged, and nobody else would notice. A restart verifies the whole disk, and has what is missing repaired.
-     */
-    public void audit() {
-        for (int tries = 0; tries < cleanedFor.length; tries++) {
-            audited = (audited + 1) % cleanedFor.length;
-            Placement placement = state.placement(audited);
-            if (!placement.whole().contains(context.self().name())
-                    || !placement.active().peers().contains(context.self())) continue;
-            if (placement.activated() && !holdsWhole(audited))
-                context.host().restart("the history of partition " + audited + " is damaged on this disk");
-            return;
-        }
     }
 
     /** No epoch or update waits for a checkpoint, so those may be slow. */

@@ -183,7 +183,8 @@ public final class LogCopies {
         if (journal.wantsSnapshot() && !state.spares(context.self().name())) snapshot();
     }
 
-    private void snapshot() {
+    /** Replaces the journal with what it should hold. */
+    public void snapshot() {
         List<byte[]> records = new ArrayList<>();
         records.add(JournalRecord.CODEC.encode(new JournalRecord.Segments(segments.entrySet().stream()
                 .map(e -> e.getValue().uncommitted(e.getKey(), state.committed()))

@@ -27,6 +27,7 @@ public sealed interface ToController extends Message {
      * @param stalled members to which its messages do not get through
      * @param diskStalled whether its disk is stuck, or has long been too slow for epochs
      * @param diskLate whether a sync of lineage has lately taken over an interval
+     * @param notices what the status shows without being unhealthy for it
      * @param warm partitions that it is ready to take over
      */
     record Heartbeat(
@@ -38,7 +39,8 @@ public sealed interface ToController extends Message {
             List<Integer> warm,
             List<String> retiring,
             Status.NodeLoad load,
-            List<String> problems)
+            List<String> problems,
+            List<String> notices)
             implements ToController {}
 
     /**
@@ -100,6 +102,11 @@ public sealed interface ToController extends Message {
     record Activated(List<Decision.Activate> segments) implements ToController {}
 
     record Checkpointed(Decision.Checkpoint checkpoint) implements ToController {}
+
+    /** The sender counts as a whole copy of these, and is none. It repeats this until each has a new term. */
+    record CopiesDamaged(List<DamagedCopy> copies) implements ToController {}
+
+    record DamagedCopy(int partition, long term) {}
 
     /** A client's request, passed on. */
     record Forward(long ticket, String account, Request.ForController request) implements ToController {}

@@ -9,5 +9,7 @@ public record Ports(
         Journal journal,
         PieceStore pieces,
         ClusterMark mark,
+        Scrubber scrubber,
+        DamageLog damage,
         Engine engine,
         Sources sources) {}

@@ -1,5 +1,6 @@
 package io.tidetable.simulator.fault;
 
+import io.tidetable.core.port.DamageLog;
 import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.disk.Drive;
 import io.tidetable.simulator.time.Timeline;
@@ -123,7 +124,8 @@ final class DiskFaults {
         Drive foreign = victim.drive().blank();
         Executor now = Runnable::run;
         Threads threads = new Threads(now, now, now, now, now, now, now, _ -> {});
-        try (Storage storage = Storage.open(foreign.mount(), world.setup.sizes(), threads, world.dice.anyLong())) {
+        try (Storage storage =
+                Storage.open(foreign.mount(), world.setup.sizes(), threads, new DamageLog(), world.dice.anyLong())) {
             storage.mark().claim(world.dice.anyLong());
         } catch (IOException e) {
             throw new UncheckedIOException(e);

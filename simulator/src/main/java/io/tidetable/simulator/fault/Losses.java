@@ -42,7 +42,7 @@ final class Losses {
         return true;
     }
 
-    /** Nobody may ever notice damage to a running node's files, so it counts to the end. */
+    /** A scrub takes about as long as a run's faults last, so damage to a running node's files counts until they end. */
     boolean claimForGood(Server victim) {
         return claim(victim) && unnoticed.add(victim);
     }

@@ -125,9 +125,9 @@ public final class Nemesis implements Watcher {
         return losses.gone();
     }
 
-    /** Whether every disk that was harmed has been found out, so that two more may be lost. */
-    public boolean harmNoticed() {
-        return losses.allNoticed();
+    /** Whether a running node's files were harmed, which only its scrub is sure to notice. */
+    public boolean rotted() {
+        return !losses.allNoticed();
     }
 
     /** Several kinds at once, since some may never be sent again. Rare kinds thus get their turn before common ones. */

@@ -35,7 +35,7 @@ public final class Incarnation {
         this.protocol = new ProtocolThread(server);
         this.side = new SideThreads(server, protocol);
         this.mount = server.drive().mount();
-        this.storage = open(world, mount, protocol, side);
+        this.storage = open(server, mount, protocol, side);
         this.engine =
                 new SteadyEngine(world.software.code(), () -> server.handicaps.memoryFull ? MEMORY_LIMIT_BYTES : 0);
         world.trace.note(peer + " starts");
@@ -49,6 +49,8 @@ public final class Incarnation {
                         storage.journal(),
                         storage.pieces(),
                         storage.mark(),
+                        storage.scrubber(),
+                        server.damage,
                         engine,
                         server.sources));
         protocol.execute(node::start);
@@ -104,14 +106,15 @@ public final class Incarnation {
                 setup.tuning());
     }
 
-    private static Storage open(World world, Mount mount, ProtocolThread protocol, SideThreads side) {
+    private static Storage open(Server server, Mount mount, ProtocolThread protocol, SideThreads side) {
+        World world = server.world;
         Executor disk = side::onDisk;
         Threads threads = new Threads(protocol::execute, disk, disk, disk, disk, disk, Runnable::run, failure -> {
             if (!Mount.injected(failure)) throw new IllegalStateException("storage failed by itself", failure);
             protocol.restart("its disk failed");
         });
         try {
-            return Storage.open(mount, world.setup.sizes(), threads, world.dice.anyLong());
+            return Storage.open(mount, world.setup.sizes(), threads, server.damage, world.dice.anyLong());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -2,6 +2,7 @@ package io.tidetable.simulator.world;
 
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
+import io.tidetable.core.port.DamageLog;
 import io.tidetable.core.port.Lane;
 import io.tidetable.core.port.Sources;
 import io.tidetable.simulator.disk.Drive;
@@ -21,6 +22,9 @@ public final class Server {
     public final String name;
 
     public final Handicaps handicaps = new Handicaps();
+
+    /** Of all its processes together. */
+    public final DamageLog damage = new DamageLog();
     /** Counts from its next incarnation. */
     public double weight = 1;
     /** Counts from its next incarnation. */

@@ -1,0 +1,133 @@
+package io.tidetable.core.history;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.port.DamageLog;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Placement;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * R13: checks that this disk can rebuild the partitions of which it counts as a copy. If it cannot, it asks the controller
+ * for a new term. At the start of that term this node says that its copy is not whole, so the owner writes a base from
+ * its memory. A base within the old term could reuse the names of an earlier one's parts, and mix with them.
+ */
+public final class CopyAudit {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyAudit.class);
+
+    /** Each look walks a partition's history, on the protocol thread. */
+    private static final int LOOKS_PER_BEAT = 64;
+
+    private final Context context;
+    private final ClusterState state;
+    private final Keeper keeper;
+    private final BitSet everHarmed = new BitSet();
+    private final BitSet suspects = new BitSet();
+    private final BitSet repairing = new BitSet();
+
+    /** By partition, the term in which its copy was found not to be whole. */
+    private final Map<Integer, Long> lacking = new TreeMap<>();
+
+    /** By partition, the term in which an earlier incarnation on this disk still counted as a copy; 0 if it did not. */
+    private final long[] countedBefore;
+
+    private int lackedAtStart;
+    private int newlyLacking;
+    private int rotation;
+
+    public CopyAudit(Context context, Keeper keeper) {
+        this.context = context;
+        this.keeper = keeper;
+        state = context.state();
+        countedBefore = new long[state.partitions()];
+        if (context.ports().scrubber().openedEmpty()) return;
+        Arrays.setAll(
+                countedBefore,
+                partition -> counted(partition)
+                        ? state.placement(partition).assigned().term()
+                        : 0);
+    }
+
+    /** For the start of a term. A copy that has counted all along needs no look, which a recovery has no time for. */
+    public boolean countsAsWhole(int partition) {
+        if ((counted(partition) && !lacking.containsKey(partition)) || keeper.holdsWhole(partition)) return true;
+        if (countedBefore[partition] > 0
+                && countedBefore[partition]
+                        >= state.placement(partition).active().term()) {
+            countedBefore[partition] = 0;
+            lackedAtStart++;
+            repairing.set(partition);
+        }
+        return false;
+    }
+
+    void suspect(BitSet harmed) {
+        everHarmed.or(harmed);
+        suspects.or(harmed);
+    }
+
+    /** A piece that was lost before its epoch or checkpoint was recorded is missed only afterwards. */
+    void lookAgain() {
+        suspects.or(everHarmed);
+    }
+
+    void beat() {
+        lacking.entrySet().removeIf(found -> {
+            boolean superseded = state.placement(found.getKey()).active().term() > found.getValue();
+            if (superseded) suspects.set(found.getKey());
+            return superseded;
+        });
+        rotation = (rotation + 1) % state.partitions();
+        look(rotation);
+        for (int looks = 0; looks < LOOKS_PER_BEAT && !suspects.isEmpty(); looks++) {
+            int partition = suspects.nextSetBit(0);
+            suspects.clear(partition);
+            look(partition);
+        }
+        // New terms abort an epoch, so they are asked for together.
+        if (suspects.isEmpty()) report();
+    }
+
+    private void look(int partition) {
+        Placement placement = state.placement(partition);
+        if (!counted(partition)
+                || !placement.activated()
+                || !placement.active().peers().contains(context.self())
+                || lacking.containsKey(partition)
+                || keeper.holdsWhole(partition)) return;
+        lacking.put(partition, placement.active().term());
+        repairing.set(partition);
+        newlyLacking++;
+    }
+
+    private void report() {
+        DamageLog damage = context.ports().damage();
+        if (lackedAtStart > 0) damage.foundAtOpening(DamageLog.Kind.COPY, madeAnew(lackedAtStart));
+        if (newlyLacking > 0) damage.found(DamageLog.Kind.COPY, madeAnew(newlyLacking));
+        lackedAtStart = 0;
+        newlyLacking = 0;
+        if (!lacking.isEmpty()) {
+            context.tellController(new ToController.CopiesDamaged(lacking.entrySet().stream()
+                    .map(found -> new ToController.DamagedCopy(found.getKey(), found.getValue()))
+                    .toList()));
+        } else if (!repairing.isEmpty()
+                && repairing.stream()
+                        .allMatch(p -> state.settled(p) && state.placement(p).fullyCopied())) {
+            LOG.info("repaired: {} partitions have three whole copies again", repairing.cardinality());
+            repairing.clear();
+        }
+    }
+
+    private static String madeAnew(int partitions) {
+        return "this disk's copies of " + partitions + " partitions were not whole, and are made anew";
+    }
+
+    private boolean counted(int partition) {
+        return state.placement(partition).whole().contains(context.self().name());
+    }
+}
