@@ -25,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -105,6 +106,7 @@ public final class FakeCluster implements AutoCloseable {
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private final List<Tidetable> clients = new ArrayList<>();
     private final BlockingQueue<Got> inbox = new ArrayBlockingQueue<>(10_000);
+    private final BlockingQueue<Got> watermarks = new LinkedBlockingQueue<>();
     private long generation = 1;
     private List<Integer> owners = List.of(0, 1);
 
@@ -151,6 +153,11 @@ public final class FakeCluster implements AutoCloseable {
     /** The next request that no script has taken. */
     Got next() throws InterruptedException {
         return Objects.requireNonNull(inbox.poll(30, TimeUnit.SECONDS), "no request came");
+    }
+
+    /** The next watermark or leave of a producer. */
+    Got nextWatermark() throws InterruptedException {
+        return Objects.requireNonNull(watermarks.poll(30, TimeUnit.SECONDS), "no watermark came");
     }
 
     synchronized void move(Integer... newOwners) {
@@ -200,6 +207,8 @@ public final class FakeCluster implements AutoCloseable {
                 if (hello.secret().equals(secret)) got.reply(Reply.Done::new);
                 else got.refuse(Refusal.UNAUTHENTICATED);
             } else if (got.request() instanceof Request.GetMap) got.reply(this::map);
+            else if (got.request() instanceof Request.Watermark || got.request() instanceof Request.Leave)
+                watermarks.add(got);
             else script.accept(got);
         }
     }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.*;
 
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -203,6 +205,43 @@ class ProducerTest {
                 got.produce().from(),
                 got.produce().to(),
                 whole));
+    }
+
+    @Test
+    void aWatermarkDatesTheFirstEventAtTheOffsetAskedAboutByTheNodesClock() throws Exception {
+        Producer producer = cluster.connect().producer(options);
+        var question = cluster.nextWatermark();
+        var unused = send(producer);
+        long between = System.nanoTime();
+        unused = send(producer);
+        long after = System.nanoTime();
+        long ahead = Duration.ofDays(1).toNanos();
+        List<Long> marks = new ArrayList<>();
+        for (long offset : List.of(1L, 2L, 4L)) {
+            question.reply(id -> new Reply.WantWatermark(id, System.nanoTime() + ahead, offset));
+            question = cluster.nextWatermark();
+            marks.add(((Request.Watermark) question.request()).nanos() - ahead);
+        }
+        assertThat(marks.get(0)).isLessThanOrEqualTo(between);
+        assertThat(marks.get(1)).isLessThanOrEqualTo(after);
+        assertThat(marks.get(2)).isGreaterThan(marks.get(1)).isLessThan(System.nanoTime());
+    }
+
+    @Test
+    void aProducerLeavesItsOldNodeOnceTheNewOneHasAnswered() throws Exception {
+        Producer producer = cluster.connect().producer(options);
+        cluster.nextWatermark().reply(id -> new Reply.WantWatermark(id, 0, 0));
+        var unused = send(producer);
+        var old = cluster.nextWatermark();
+        old.refuse(Refusal.UNAVAILABLE);
+
+        var next = cluster.nextWatermark();
+        assertThat(next.node()).isNotEqualTo(old.node());
+        next.reply(id -> new Reply.WantWatermark(id, 0, 0));
+        assertThat(List.of(cluster.nextWatermark(), cluster.nextWatermark()))
+                .filteredOn(got -> got.node() == old.node())
+                .singleElement()
+                .matches(got -> got.request() instanceof Request.Leave leave && leave.offset() == 2);
     }
 
     private static CompletableFuture<Long> send(Producer producer) {

@@ -129,6 +129,7 @@ final class Roles {
         followScans();
         updates.reconcile();
         replicas.tend();
+        intake.review();
         checkpointer.startDue();
         scrub.beat();
         prepareOneLink();

@@ -78,12 +78,80 @@ class StaleReadsTest extends Script {
         assertThat(staleShare()).isZero();
     }
 
-    @Test
-    void aStallAgesWhatItsNodeReports() {
+    /** The node reports as it wakes, and only then reads the batch. */
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void afterAStallWhatLayInASocketCountsFromItsStart(boolean anyLay) {
         taker.handicaps.stalledNanos = 725 * MILLI;
-        assertThat(staleShare()).isGreaterThan(0.5).isLessThan(1);
-        taker.handicaps.stalledNanos = 0;
+        untilSent(ToRunner.Tick.class, () -> {});
+        world.timeline.runFor(10 * MILLI);
+        if (anyLay) ask(taker, move(0));
+        world.timeline.runFor(480 * MILLI);
+
+        assertThat(read().found()).isFalse();
+        assertThat(read().stale()).isEqualTo(anyLay);
+    }
+
+    @Test
+    void eventsThatAProducerSaysItHoldsCountUntilTheyAreCommitted() {
+        var producer = new MarkingProducer();
+        assertThat(staleShare(producer::answer)).isZero();
+        producer.give();
+        assertThat(staleShare(producer::answer)).isOne();
+        ask(taker, move(0));
+        assertThat(staleShare(producer::answer)).isZero();
+    }
+
+    @Test
+    void aSilentProducerMakesReadsStaleUntilItIsGivenUp() {
+        var producer = new MarkingProducer();
+        assertThat(staleShare(producer::answer)).isZero();
+        assertThat(staleShare()).isOne();
+        world.timeline.runFor(2 * SECOND);
         assertThat(staleShare()).isZero();
+
+        producer.give();
+        assertThat(staleShare(producer::answer)).as("once it is back").isOne();
+    }
+
+    @Test
+    void aProducerThatHasHungUpDoesNotCount() {
+        ask(taker, new Request.Watermark(0, 0, 1, move(0).source(), "s", 0), true);
+        assertThat(staleShare()).isZero();
+    }
+
+    @Test
+    void aProducerThatLeavesCountsUntilAnotherNodeHasCommittedItsEvents() {
+        var producer = new MarkingProducer();
+        assertThat(staleShare(producer::answer)).isZero();
+        answer(taker, new Request.Leave(0, 1, 1));
+        assertThat(staleShare()).isOne();
+        ask(reader, move(0));
+        assertThat(staleShare()).isZero();
+    }
+
+    /** Answers the taker's questions about stream "s" when it is told to. */
+    private final class MarkingProducer {
+        private List<Reply> questions = send(0);
+        private long givenNanos = Long.MAX_VALUE;
+
+        /** It is given the stream's first event, and does not send it. */
+        void give() {
+            givenNanos = clock();
+        }
+
+        void answer() {
+            if (!questions.isEmpty() && questions.getFirst() instanceof Reply.WantWatermark question)
+                questions = send(question.offset() > 0 ? clock() : Math.min(givenNanos, clock()));
+        }
+
+        private List<Reply> send(long nanos) {
+            return ask(taker, new Request.Watermark(0, 0, 1, move(0).source(), "s", nanos));
+        }
+
+        private long clock() {
+            return world.now() + taker.clockOffsetNanos;
+        }
     }
 
     /** No worker routes the batch in time. The last one of its stream was not held up at the producer. */

@@ -20,5 +20,8 @@ public final class Limits {
     /** For how many epochs after its birth a dated key is remembered. It is fixed, since every node must agree on it. */
     public static final int DATED_KEY_EPOCHS = 1400;
 
+    /** For about how long a node holds a producer's watermark at most, before it asks for the next. */
+    public static final int WATERMARK_HOLD_MILLIS = 1000;
+
     private Limits() {}
 }

@@ -105,6 +105,19 @@ public sealed interface Request {
         }
     }
 
+    /**
+     * A producer's word on how far it has sent. The node holds the request, and its reply is the next question, a
+     * {@link Reply.WantWatermark}. Reads are stale while an answer is overdue.
+     *
+     * @param producer a random number, new for each node that the producer turns to
+     * @param nanos all events that it was given before this moment, by the node's clock, lie below the offset that it was
+     *     last asked about. In the first request it means nothing.
+     */
+    record Watermark(long id, long cluster, long producer, int source, String stream, long nanos) implements Request {}
+
+    /** The producer sends this node no more watermarks, and no other node speaks for its events below that offset. Answered by {@link Reply.Done}. */
+    record Leave(long id, long producer, long offset) implements Request {}
+
     /** Answered by {@link Reply.AtEpoch} with an epoch that holds everything acknowledged before this request was sent. */
     record Sync(long id, int waitMillis) implements Request {}
 

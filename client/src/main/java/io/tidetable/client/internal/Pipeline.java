@@ -12,6 +12,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a stream's uncommitted batches, and sends them in order to one node. When that node is busy it goes back to the
  * refused batch, with a smaller window. When the node fails or is late it sends them all to another. Event loop only.
  */
-final class Pipeline {
+final class Pipeline implements WatermarkSender.Stream {
     private static final long TICK_MILLIS = 50;
     private static final int GAP_RETRIES = 4;
     private static final AtomicInteger NEXT_TURN =
@@ -34,6 +35,7 @@ final class Pipeline {
     private final MarkReporter marks;
     private final Hedge hedge;
     final Replayed replayed = new Replayed();
+    private final WatermarkSender watermarks;
     private final ArrayDeque<Slot> sent = new ArrayDeque<>();
     private final ArrayDeque<Slot> unsent = new ArrayDeque<>();
     private int turn;
@@ -41,6 +43,7 @@ final class Pipeline {
     private long sentBytes;
     private long windowBytes;
     private long sentTo;
+    private long end;
     private long progressNanos;
     private boolean paused;
     private boolean ticking;
@@ -51,11 +54,12 @@ final class Pipeline {
     private final LongAdder resends = new LongAdder();
     private final LongAdder hedges = new LongAdder();
 
-    Pipeline(Dispatcher dispatcher, ProducerOptions options) {
+    Pipeline(Dispatcher dispatcher, ProducerOptions options, int source) {
         this.dispatcher = dispatcher;
         this.options = options;
         marks = new MarkReporter(options.firstOffset(), options.onCommit());
         hedge = new Hedge(dispatcher);
+        watermarks = new WatermarkSender(dispatcher, source, options.stream(), this);
         HomeNode home = dispatcher.options().home();
         turn = home == null
                 ? NEXT_TURN.getAndIncrement()
@@ -70,10 +74,9 @@ final class Pipeline {
             committed.completeExceptionally(failure);
             return;
         }
-        if (!ticking) {
-            progressNanos = System.nanoTime();
-            tickSoon();
-        }
+        if (idle()) progressNanos = System.nanoTime();
+        tickSoon();
+        end = batch.to();
         unsent.add(new Slot(batch, committed, givenNanos));
         pump();
     }
@@ -81,6 +84,7 @@ final class Pipeline {
     /** Fails every batch: as unknown if a try of it may still take effect. */
     void stop(RefusedException cause) {
         goBackTo(sent.peekFirst());
+        watermarks.close();
         var unknown = new OutcomeUnknownException(String.valueOf(cause.getMessage()), null);
         if (failure == null) failure = !unsent.isEmpty() && unsent.getFirst().openTries > 0 ? unknown : cause;
         for (Slot slot; (slot = unsent.poll()) != null; )
@@ -98,10 +102,33 @@ final class Pipeline {
         return new Producer.Counters(committedOffset, pendingBytes, resends.sum(), hedges.sum());
     }
 
-    private void pump() {
+    @Override
+    public long givenNanos(long offset, long now) {
+        // Events behind a gap cannot commit as they stand, so no read lacks them.
+        if (offset < options.firstOffset() && committedOffset == options.firstOffset()) return now;
+        for (ArrayDeque<Slot> queue : List.of(sent, unsent))
+            for (Slot slot : queue) if (slot.batch.to() > offset) return Math.min(slot.givenNanos, now);
+        return now;
+    }
+
+    @Override
+    public long end() {
+        return end;
+    }
+
+    private boolean idle() {
+        return sent.isEmpty() && unsent.isEmpty();
+    }
+
+    /** Finds a node, also while there is nothing to send, and sends what the window allows. */
+    void pump() {
+        if (paused || failure != null) return;
         long now = System.nanoTime();
-        while (!paused && !unsent.isEmpty() && (sent.isEmpty() || sentBytes < windowBytes)) {
-            if (node == null) node = dispatcher.links().choose(dispatcher.view().members(), turn, now);
+        if (node == null) {
+            node = dispatcher.links().choose(dispatcher.view().members(), turn, now);
+            watermarks.turnTo(node);
+        }
+        while (!unsent.isEmpty() && (sent.isEmpty() || sentBytes < windowBytes)) {
             Slot slot = unsent.removeFirst();
             if (slot.batch.to() <= sentTo) resends.increment();
             sentTo = Math.max(sentTo, slot.batch.to());
@@ -115,15 +142,16 @@ final class Pipeline {
     }
 
     private void tickSoon() {
+        if (ticking) return;
         ticking = true;
         var unused = dispatcher.loop().schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void tick() {
         ticking = false;
-        if (sent.isEmpty() && unsent.isEmpty()) return;
+        if (failure != null) return;
         long now = System.nanoTime();
-        if (now - progressNanos > options.timeout().toNanos()) {
+        if (!idle() && now - progressNanos > options.timeout().toNanos()) {
             stop(new RefusedException(
                     Refusal.UNAVAILABLE,
                     "nothing was committed for " + options.timeout().toSeconds() + " s: " + lastTrouble));
@@ -138,16 +166,19 @@ final class Pipeline {
         }
         paused = false;
         pump();
-        tickSoon();
+        if (!idle()) tickSoon();
     }
 
-    private void moveOn(String why) {
+    @Override
+    public void moveOn(String why) {
+        if (node == null) return;
         long now = System.nanoTime();
         lastTrouble = why;
-        if (node != null) dispatcher.links().suspect(node, now);
+        dispatcher.links().suspect(node, now);
         dispatcher.wantMap(now);
         node = null;
         turn++;
+        tickSoon();
         goBackTo(sent.peekFirst());
     }
 

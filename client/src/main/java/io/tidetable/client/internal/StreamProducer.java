@@ -34,7 +34,8 @@ final class StreamProducer implements Producer {
         this.options = options;
         this.onClose = onClose;
         source = dispatcher.view().topology().source(options.source());
-        pipeline = new Pipeline(dispatcher, options);
+        pipeline = new Pipeline(dispatcher, options, source.number());
+        dispatcher.loop().execute(pipeline::pump);
         room = new Semaphore(options.pendingBytes());
         nextOffset = options.firstOffset();
     }

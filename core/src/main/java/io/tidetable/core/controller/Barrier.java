@@ -12,7 +12,6 @@ import io.tidetable.wire.Status;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +107,7 @@ final class Barrier {
                 : now + state.intervalNanos();
         reports.clear();
         stragglers.ticked();
+        freshness.ticked(now);
         var message = new ToRunner.Tick(++tick, state.version());
         state.members().forEach(member -> office.send(member.peer(), message));
         closingNanos = now + 2 * state.intervalNanos();
@@ -117,10 +117,15 @@ final class Barrier {
     void reported(Peer from, ToController.Report report) {
         if (phase != Phase.GATHERING || report.tick() != tick) return;
         reports.put(from, report);
+        if (report.lagNanos() != ToController.Lag.FOLLOWS) freshness.lagged(from, report.lagNanos());
         stragglers.reported(from, report, office.now() - tickNanos);
         if (reports.size() != state.members().size() / 2 + 1) return;
         closingNanos = office.now() + state.intervalNanos() / GRACE_DIVISOR;
         office.after(state.intervalNanos() / GRACE_DIVISOR, wake);
+    }
+
+    void lagged(Peer from, ToController.Lag lag) {
+        if (lag.tick() == tick && freshness.lagged(from, lag.nanos())) leases.renewAll();
     }
 
     private void open(long now) {
@@ -229,13 +234,9 @@ final class Barrier {
         return (int) TimeUnit.NANOSECONDS.toMillis(nanos);
     }
 
-    /** A member reported after the tick, so the tick less an age is never later than that input's arrival. */
     private void finish() {
         phase = Phase.WAITING;
-        Map<Peer, Long> covered = new HashMap<>();
-        manifest.leftBehindNanos().forEach((peer, age) -> covered.put(peer, tickNanos - age));
-        reports.forEach((peer, report) -> freshness.fetched(peer, report, tickNanos));
-        freshness.covered(covered, tickNanos);
+        freshness.ended(reports, manifest);
         leases.renewAll();
     }
 

@@ -188,6 +188,7 @@ final class Controller {
                 return;
             }
             case ToController.Report report -> barrier.reported(from, report);
+            case ToController.Lag lag -> barrier.lagged(from, lag);
             case ToController.Ran ran -> barrier.ran(from, ran.epoch());
             case ToController.Prepared prepared -> barrier.prepared(from, prepared);
             case ToController.Activated activated -> activations.addAll(activated.segments());

@@ -7,6 +7,7 @@ import io.tidetable.core.port.Sources;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.StreamId;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,8 @@ final class Freshness {
         /** All input that reached the member before this is committed. */
         long coveredNanos;
 
-        /** All that its share of the sources held before this is committed. */
-        long fetchedNanos;
+        /** All that its producers were given before this is committed, and all that its share of the sources held. */
+        long sentNanos;
 
         /** The deal that gave it that share. */
         long deal = ToController.Outside.NO_DEAL;
@@ -35,6 +36,12 @@ final class Freshness {
     private final Office office;
     private final ClusterState state;
     private final Map<Peer, Input> inputs = new LinkedHashMap<>();
+
+    /** Of the latest tick: each member's lag, and once the epoch has ended, the reports whose ranges it took. */
+    private final Map<Peer, Long> lagNanos = new HashMap<>();
+
+    private final Map<Peer, ToController.Report> taken = new HashMap<>();
+    private long tickNanos;
     private long horizonEpoch;
     private long horizonNanos;
     private long freshNanos;
@@ -74,38 +81,64 @@ final class Freshness {
     private Input unreported() {
         Input input = new Input();
         input.coveredNanos = first ? horizonNanos : office.now();
-        input.fetchedNanos = input.coveredNanos;
+        input.sentNanos = input.coveredNanos;
         return input;
     }
 
-    /** Call once the epoch of that tick has committed, or was not needed. */
-    void fetched(Peer member, ToController.Report report, long tickNanos) {
+    void ticked(long nanos) {
+        tickNanos = nanos;
+        lagNanos.clear();
+        taken.clear();
+    }
+
+    /** Returns whether this was the last word that an ended epoch waited for, so that the members should be told. */
+    boolean lagged(Peer member, long nanos) {
+        lagNanos.put(member, nanos);
+        if (!taken.containsKey(member)) return false;
+        count(member);
+        advance();
+        return taken.isEmpty();
+    }
+
+    /** Call once the epoch of the latest tick has committed, or was not needed. */
+    void ended(Map<Peer, ToController.Report> reports, Manifest manifest) {
+        long earliest = office.now();
+        for (Map.Entry<Peer, Input> entry : inputs.entrySet()) {
+            Input input = entry.getValue();
+            Long leftBehind = manifest.leftBehindNanos().get(entry.getKey());
+            // A member reported after the tick, so the tick less an age is never later than that input's arrival.
+            if (leftBehind != null) input.coveredNanos = Math.max(input.coveredNanos, tickNanos - leftBehind);
+            earliest = Math.min(earliest, input.coveredNanos);
+        }
+        horizonNanos = Math.max(horizonNanos, earliest);
+        horizonEpoch = state.committed();
+        taken.putAll(reports);
+        // A member's lag counts from the end of its ranges, so it says nothing if some of them were left out.
+        taken.keySet().removeAll(manifest.leftOut());
+        List.copyOf(lagNanos.keySet()).forEach(this::count);
+        advance();
+    }
+
+    private void count(Peer member) {
+        ToController.Report report = taken.remove(member);
         Input input = inputs.get(member);
-        if (input == null) return;
-        Sources.Lag lag = report.outside().lag();
-        long ageNanos = Math.max(report.queuedNanos(), lag.unsentNanos());
-        for (Sources.Sent sent : lag.sent()) {
+        if (report == null || input == null) return;
+        Sources.Lag outside = report.outside().lag();
+        long ageNanos = Math.max(lagNanos.getOrDefault(member, 0L), outside.unsentNanos());
+        for (Sources.Sent sent : outside.sent()) {
             long next = state.stream(new StreamId(sent.source(), sent.stream())).next();
             for (Sources.Step step : sent.steps())
                 if (step.offset() > next) ageNanos = Math.max(ageNanos, step.ageNanos());
         }
-        input.fetchedNanos = tickNanos - ageNanos;
+        input.sentNanos = tickNanos - ageNanos;
         input.deal = report.outside().deal();
     }
 
-    /** The committed epoch holds each of these members' input up to that moment. The horizon is the earliest of all. */
-    void covered(Map<Peer, Long> upToNanos, long tickNanos) {
-        long earliest = office.now();
-        for (Map.Entry<Peer, Input> entry : inputs.entrySet()) {
-            Input input = entry.getValue();
-            input.coveredNanos = Math.max(input.coveredNanos, upToNanos.getOrDefault(entry.getKey(), Long.MIN_VALUE));
-            earliest = Math.min(earliest, input.coveredNanos);
-        }
-        horizonNanos = Math.max(horizonNanos, earliest);
-        long fetched =
-                inputs.values().stream().mapToLong(input -> input.fetchedNanos).reduce(horizonNanos, Math::min);
-        if (sharesAddUp() && tickNanos >= resentNanos) freshNanos = Math.max(freshNanos, fetched);
-        horizonEpoch = state.committed();
+    private void advance() {
+        if (!sharesAddUp() || tickNanos < resentNanos) return;
+        long earliest =
+                inputs.values().stream().mapToLong(input -> input.sentNanos).reduce(tickNanos, Math::min);
+        freshNanos = Math.max(freshNanos, earliest);
     }
 
     /** Shares of different deals, or those that are left when a member has gone, leave some of the input out. */
@@ -127,7 +160,7 @@ final class Freshness {
         return horizonNanos;
     }
 
-    /** The horizon, held back by input that waits outside. */
+    /** All that was sent before this is committed. */
     long freshNanos() {
         return freshNanos;
     }

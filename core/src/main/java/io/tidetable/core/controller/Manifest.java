@@ -10,8 +10,10 @@ import io.tidetable.core.state.StreamId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -19,6 +21,7 @@ import java.util.TreeMap;
  *
  * @param attempts in the order of R4
  * @param leftBehindNanos for each reporting member, the age of its oldest input that is not admitted
+ * @param leftOut the members that offered input which is not admitted
  * @param discarded attempts that lost to another of the same range
  */
 record Manifest(
@@ -26,6 +29,7 @@ record Manifest(
         List<Decision.Consumed> consumed,
         long events,
         Map<Peer, Long> leftBehindNanos,
+        Set<Peer> leftOut,
         int discarded) {
     private record Offer(Peer reader, ToController.Range range) {}
 
@@ -41,6 +45,7 @@ record Manifest(
         });
         List<ToRunner.AttemptId> attempts = new ArrayList<>();
         List<Decision.Consumed> consumed = new ArrayList<>();
+        Set<Peer> leftOut = new HashSet<>();
         long events = 0;
         int discarded = 0;
         for (Map.Entry<StreamId, List<Offer>> stream : offers.entrySet()) {
@@ -64,12 +69,14 @@ record Manifest(
             }
             for (Offer offer : passedOver) {
                 if (offer.range.span().from() < next) discarded++;
-                if (offer.range.span().to() > next) leftBehind.merge(offer.reader, offer.range.ageNanos(), Math::max);
+                if (offer.range.span().to() <= next) continue;
+                leftBehind.merge(offer.reader, offer.range.ageNanos(), Math::max);
+                leftOut.add(offer.reader);
             }
             if (spans.isEmpty()) continue;
             if (whole.checked() && !whole.equals(spans.getLast())) spans.add(whole);
             consumed.add(new Decision.Consumed(stream.getKey(), spans));
         }
-        return new Manifest(attempts, consumed, events, leftBehind, discarded);
+        return new Manifest(attempts, consumed, events, leftBehind, leftOut, discarded);
     }
 }

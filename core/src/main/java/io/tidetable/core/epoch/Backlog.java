@@ -207,15 +207,17 @@ final class Backlog {
         return attempts.isEmpty();
     }
 
-    /** R11: the age of the oldest input from that offset on that could be committed, with its time at the producer. */
-    long ageNanos(long offset, long now) {
-        long age = 0;
+    /** R11: when a producer was given the oldest input from that offset on that could be committed, if there is any. */
+    long givenNanos(long offset) {
+        waiting.sort(Comparator.comparingLong(Submission::from));
+        long oldest = Long.MAX_VALUE;
+        long reached = Math.max(offset, taken);
         for (Submission submission : waiting) {
-            long first = Math.max(submission.from(), Math.max(offset, committed));
-            if (first < submission.to() && submission.from() <= taken)
-                age = Math.max(age, now - submission.arrivalNanos() + submission.queuedNanos());
+            if (submission.from() > reached || submission.to() <= Math.max(offset, submission.from())) continue;
+            oldest = Math.min(oldest, submission.givenNanos());
+            reached = Math.max(reached, submission.to());
         }
-        return age;
+        return oldest;
     }
 
     /** R11: about how old the input is that the producer still holds. A batch that cannot be taken says nothing of it. */

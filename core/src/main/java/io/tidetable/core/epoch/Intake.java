@@ -3,7 +3,6 @@ package io.tidetable.core.epoch;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
-import io.tidetable.core.member.RecentPeak;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.message.ToWitness;
@@ -22,7 +21,6 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,12 +50,7 @@ public final class Intake {
     private final Witness witness;
     private final SlowStart slowStart;
 
-    /**
-     * R11: how far behind the producers were whose batches this node no longer holds. One that is pushed back on sends more
-     * only after an answer, and a tick in between must not take it to have caught up.
-     */
-    private final RecentPeak producersLag = new RecentPeak();
-
+    private final InputLag lag;
     private final Map<StreamId, Backlog> streams = new LinkedHashMap<>();
     private final Set<StreamId> checked = new LinkedHashSet<>();
     private final List<Attempt> sealed = new ArrayList<>();
@@ -69,6 +62,7 @@ public final class Intake {
     private long heldBytes;
     private int heldBatches;
     private ToRunner.@Nullable Tick tick;
+    private long tickNanos;
     private long sealedByTick;
 
     public Intake(Context context, Lease lease, Programs programs, BooleanSupplier hasUpdates) {
@@ -79,6 +73,7 @@ public final class Intake {
         this.hasUpdates = hasUpdates;
         witness = new Witness(context, this::checked);
         slowStart = new SlowStart(context);
+        lag = new InputLag(context, streams);
     }
 
     /** @param restored a backup's checksums of the offsets that an empty batch skips */
@@ -86,17 +81,19 @@ public final class Intake {
         StreamPosition position = state.stream(new StreamId(request.source(), request.stream()));
         Backlog stream = streams.get(position.stream());
         if (stream == null) stream = new Backlog(position, context.tuning().rangeBytes(), slowStart::windowBytes);
-        var submission = new Submission(request, caller, arrivalNanos);
+        var submission =
+                new Submission(request, caller, arrivalNanos, context.host().stalledNanos());
         submission.restored = restored;
         Optional<Reply.Refused> refusal = refusal(request, position, stream);
         if (refusal.isPresent()) {
-            if (refusal.get().reason() != Refusal.INVALID) noteLag(submission.queuedNanos());
+            if (refusal.get().reason() != Refusal.INVALID) lag.answered(position.stream(), submission.queuedNanos());
             caller.reply(refusal.get());
             return;
         }
         stream.compare(submission, position);
         if (request.from() < position.next() && stream.answer(submission, position, state.committed(), false)) {
-            if (request.to() <= position.next() && !submission.differs()) noteLag(submission.queuedNanos());
+            if (request.to() <= position.next() && !submission.differs())
+                lag.answered(position.stream(), submission.queuedNanos());
             return;
         }
         streams.put(position.stream(), stream);
@@ -107,8 +104,27 @@ public final class Intake {
         route(stream, false);
     }
 
-    private void noteLag(long queuedNanos) {
-        producersLag.note(queuedNanos, context.now() + state.intervalNanos() / 2);
+    public void watermark(Request.Watermark mark, Caller caller) {
+        Optional<String> why = unavailable();
+        if (why.isPresent()) caller.reply(new Reply.Refused(mark.id(), Refusal.UNAVAILABLE, why.get()));
+        else lag.heard(mark, caller);
+    }
+
+    public void leave(Request.Leave leave, Caller caller) {
+        lag.left(leave);
+        caller.reply(new Reply.Done(leave.id()));
+    }
+
+    /** Call several times a second. */
+    public void review() {
+        unavailable().ifPresent(lag::turnAway);
+        lag.review();
+    }
+
+    /** Why this node takes no input, if it takes none. */
+    private Optional<String> unavailable() {
+        if (!lease.held()) return Optional.of("this node is cut off from the control majority");
+        return state.spares(context.self().name()) ? Optional.of(SIDELINED) : Optional.empty();
     }
 
     public void receive(Peer from, ToWitness message) {
@@ -131,11 +147,8 @@ public final class Intake {
     }
 
     private Optional<Reply.Refused> refusal(Request.Produce request, StreamPosition position, Backlog stream) {
-        if (!lease.held())
-            return Optional.of(new Reply.Refused(
-                    request.id(), Refusal.UNAVAILABLE, "this node is cut off from the control majority"));
-        if (state.spares(context.self().name()))
-            return Optional.of(new Reply.Refused(request.id(), Refusal.UNAVAILABLE, SIDELINED));
+        Optional<String> why = unavailable();
+        if (why.isPresent()) return Optional.of(new Reply.Refused(request.id(), Refusal.UNAVAILABLE, why.get()));
         if (position.closed() && !request.closes())
             return Optional.of(new Reply.Refused(
                     request.id(),
@@ -171,6 +184,7 @@ public final class Intake {
             sealed.removeIf(attempt -> attempt.over);
             if (rewind) tick = null;
             witness.reconcile();
+            lag.follow();
         }
         if (jobVersion != state.job().number()) {
             jobVersion = state.job().number();
@@ -190,7 +204,7 @@ public final class Intake {
             stream.inquire(witness);
             heldBytes += stream.heldBytes();
             heldBatches += stream.heldBatches();
-            if (stream.heldBatches() == 0) noteLag(stream.queuedNanos());
+            if (stream.heldBatches() == 0) lag.answered(id, stream.queuedNanos());
         });
         streams.values().removeIf(stream -> stream.heldBatches() == 0);
     }
@@ -228,6 +242,7 @@ public final class Intake {
     public void tick(ToRunner.Tick tick) {
         if (tick.version() > state.version()) return;
         this.tick = tick;
+        tickNanos = context.now();
         if (slowStart.tick()) streams.values().forEach(Backlog::takeAll);
         streams.values().forEach(stream -> route(stream, true));
         sealedByTick = nextAttempt;
@@ -278,24 +293,11 @@ public final class Intake {
                 answered.tick(),
                 ranges,
                 now - oldest,
-                lagNanos(ranges, now),
+                lag.report(answered.tick(), tickNanos, ranges),
                 OutsideLag.of(context),
                 hasUpdates.getAsBoolean(),
                 context.memoryFull(),
                 context.host().wallMillis()));
-    }
-
-    /** R11: how long ago producers may have been given input that these ranges lack. Some may have lain unread in a stall. */
-    private long lagNanos(List<ToController.Range> ranges, long now) {
-        Map<StreamId, Long> offered = new HashMap<>();
-        ranges.forEach(range -> offered.merge(range.stream(), range.span().to(), Math::max));
-        long lag = producersLag.greatestNanos(now);
-        for (Map.Entry<StreamId, Backlog> entry : streams.entrySet()) {
-            Backlog stream = entry.getValue();
-            long leftBehind = stream.ageNanos(offered.getOrDefault(entry.getKey(), 0L), now);
-            lag = Math.max(lag, Math.max(leftBehind, stream.queuedNanos()));
-        }
-        return lag + context.host().stalledNanos();
     }
 
     public long backlogBytes() {

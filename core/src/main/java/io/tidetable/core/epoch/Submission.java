@@ -16,6 +16,7 @@ final class Submission {
     private final Request.Produce request;
     private final Caller caller;
     private final long arrivalNanos;
+    private final long unreadNanos;
 
     final Overlap overlap;
 
@@ -25,7 +26,9 @@ final class Submission {
     /** Whether the members are being asked what they remember of its offsets. */
     boolean inquiring;
 
-    Submission(Request.Produce request, Caller caller, long arrivalNanos) {
+    /** @param unreadNanos for how long it may have lain in a socket while this process was stalled */
+    Submission(Request.Produce request, Caller caller, long arrivalNanos, long unreadNanos) {
+        this.unreadNanos = unreadNanos;
         this.request = request;
         this.caller = caller;
         this.arrivalNanos = arrivalNanos;
@@ -43,6 +46,11 @@ final class Submission {
     /** For how long its producer had held it when it was sent. */
     long queuedNanos() {
         return TimeUnit.MILLISECONDS.toNanos(request.queuedMillis());
+    }
+
+    /** R11: when its producer was given it, as far as this node can tell. */
+    long givenNanos() {
+        return arrivalNanos - unreadNanos - queuedNanos();
     }
 
     long from() {

@@ -42,8 +42,17 @@ public final class Lease {
         return horizonNanos;
     }
 
-    /** R11: the horizon, held back by input that waits outside. Only staleness uses it, so that nothing waits for Kafka. */
+    /** R11: the committed epoch holds all that was sent before this. Only staleness uses it, so that nothing waits for a producer. */
     public long freshNanos() {
         return freshNanos;
+    }
+
+    /**
+     * R11: when reads of the committed epoch turn stale. That is a twentieth of an interval early, for input that nobody
+     * could speak for while it was on its way: an update, or the batch of a sender without watermarks.
+     */
+    public long freshUntilNanos() {
+        long interval = context.state().intervalNanos();
+        return freshNanos + 2 * interval - interval / 20;
     }
 }

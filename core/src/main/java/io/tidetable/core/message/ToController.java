@@ -65,7 +65,7 @@ public sealed interface ToController extends Message {
      *
      * @param ranges input whose blocks are on their way to the owners
      * @param backlogNanos the age of the oldest input that is in no range; 0 if there is none
-     * @param queuedNanos the age of the oldest input that a producer has been made to hold back, or that lay unread in a stall
+     * @param lagNanos as in {@link Lag}, or {@link Lag#FOLLOWS} if that is not known yet
      * @param outside what may still wait outside, in Kafka
      * @param hasUpdates whether logged updates wait for an epoch
      * @param full whether its memory is at the limit
@@ -75,12 +75,21 @@ public sealed interface ToController extends Message {
             long tick,
             List<Range> ranges,
             long backlogNanos,
-            long queuedNanos,
+            long lagNanos,
             Outside outside,
             boolean hasUpdates,
             boolean full,
             long wallMillis)
             implements ToController {}
+
+    /**
+     * Follows a {@link Report} that lacks it, once the member's producers have said how far they have sent.
+     *
+     * @param nanos how long before the tick a producer was given the oldest event that the report's ranges lack
+     */
+    record Lag(long tick, long nanos) implements ToController {
+        public static final long FOLLOWS = -1;
+    }
 
     /**
      * One attempt of a read task.

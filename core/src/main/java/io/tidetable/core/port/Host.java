@@ -22,7 +22,7 @@ public interface Host {
 
     void after(long delayNanos, Runnable task);
 
-    /** For how long this process has lately been kept from running at a time. Input may have lain unread for as long. */
+    /** If this process was kept from running until moments ago, how long ago that began; else 0. Input may be unread since. */
     default long stalledNanos() {
         return 0;
     }

@@ -50,6 +50,7 @@ public final class FrontDoor {
             case Request.Update update -> update.cluster();
             case Request.Produce produce -> produce.cluster();
             case Request.RestoreStream restore -> restore.cluster();
+            case Request.Watermark mark -> mark.cluster();
             default -> 0;
         };
         if (cluster != 0 && cluster != view.cluster()) {
@@ -91,6 +92,11 @@ public final class FrontDoor {
                 long arrivalNanos = context.now();
                 yield () -> intake.submit(produce, List.of(), caller, arrivalNanos);
             }
+            case Request.Watermark mark -> {
+                checkStream(mark.source(), mark.stream(), view.catalog());
+                yield () -> intake.watermark(mark, caller);
+            }
+            case Request.Leave leave -> () -> intake.leave(leave, caller);
             case Request.Scan scan -> {
                 require(
                         scan.table() >= 0
@@ -129,13 +135,17 @@ public final class FrontDoor {
                 caller);
     }
 
-    private static void check(Request.Produce batch, Catalog catalog) {
-        require(batch.source() >= 0 && batch.source() < catalog.sources().size(), "unknown source number");
-        require(catalog.sources().get(batch.source()).live(), "the current job does not read this source");
-        int nameBytes = batch.stream().getBytes(StandardCharsets.UTF_8).length;
+    private static void checkStream(int source, String stream, Catalog catalog) {
+        require(source >= 0 && source < catalog.sources().size(), "unknown source number");
+        require(catalog.sources().get(source).live(), "the current job does not read this source");
+        int nameBytes = stream.getBytes(StandardCharsets.UTF_8).length;
         require(
                 nameBytes > 0 && nameBytes <= Limits.STREAM_NAME_BYTES,
                 "a stream's name takes 1 to " + Limits.STREAM_NAME_BYTES + " bytes");
+    }
+
+    private static void check(Request.Produce batch, Catalog catalog) {
+        checkStream(batch.source(), batch.stream(), catalog);
         require(batch.events().length <= Limits.BATCH_BYTES, "a batch takes at most " + Limits.BATCH_BYTES + " bytes");
         require(
                 batch.from() >= 0

@@ -33,7 +33,6 @@ public final class Reads {
     private final ClusterState state;
     private final Lease lease;
     private final Replicas replicas;
-    private final StaleMark staleMark;
     private List<Waiter> waiters = new ArrayList<>();
     private List<Replica> serving = List.of();
     private View.@Nullable Served[] served;
@@ -44,7 +43,6 @@ public final class Reads {
         this.state = context.state();
         this.lease = lease;
         this.replicas = replicas;
-        staleMark = new StaleMark(lease.freshNanos());
         served = new View.Served[state.partitions()];
         view = current();
     }
@@ -84,7 +82,7 @@ public final class Reads {
                 served,
                 layout.routing().nodeOfPartition(),
                 layout.owners().indexOf(context.self()),
-                staleMark.freshUntilNanos(lease.freshNanos(), state.intervalNanos(), context.now()));
+                lease.freshUntilNanos());
     }
 
     public long oldestReadable() {

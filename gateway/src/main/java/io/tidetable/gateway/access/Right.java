@@ -28,6 +28,7 @@ public enum Right {
             case Request.Update _ -> Optional.of(UPDATE);
             case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
             case Request.Admin _, Request.RestoreStream _ -> Optional.of(ADMIN);
+            case Request.Watermark _, Request.Leave _ -> Optional.of(INGEST);
         };
     }
 

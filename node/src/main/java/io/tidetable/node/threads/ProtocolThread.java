@@ -23,13 +23,17 @@ public final class ProtocolThread implements Host, AutoCloseable {
     /** A stall is seen only from when a timer falls due. What this leaves out is within the allowance for the way (P6). */
     private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** For this long after a stall, what the client loops read may have lain in a socket since it began. */
+    private static final long AFTERMATH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final LongConsumer longTasks;
     private final EventLoopGroup group = Transport.loops("protocol", 1);
     private final EventLoop loop = group.next();
     private final CompletableFuture<Ending> ending = new CompletableFuture<>();
     private final SecureRandom random = new SecureRandom();
-    private final Stalls stalls = new Stalls();
-    private long probeDueNanos;
+    private long probeDueNanos = nanos();
+    private long stallBeganNanos;
+    private long stallEndedNanos = nanos() - AFTERMATH_NANOS;
 
     /** @param longTasks told the nanoseconds of each task that kept updates waiting for over a millisecond */
     public ProtocolThread(LongConsumer longTasks) {
@@ -81,19 +85,15 @@ public final class ProtocolThread implements Host, AutoCloseable {
         Executor delayed = due -> {
             var _ = loop.schedule(due, delayNanos, TimeUnit.NANOSECONDS);
         };
-        long dueNanos = nanos() + delayNanos;
-        Transport.submit(delayed, () -> {
-            stalls.timerRan(dueNanos, nanos());
-            run(task);
-        });
+        Transport.submit(delayed, () -> run(task));
     }
 
     @Override
     public long stalledNanos() {
         // After a stall, messages are handled before the timers that would show it.
         long now = nanos();
-        stalls.timerRan(probeDueNanos, now);
-        return stalls.longestNanos(now);
+        noteStall(now);
+        return now - stallEndedNanos < AFTERMATH_NANOS ? now - stallBeganNanos : 0;
     }
 
     @Override
@@ -112,7 +112,14 @@ public final class ProtocolThread implements Host, AutoCloseable {
         Transport.stop(group);
     }
 
+    private void noteStall(long now) {
+        if (now - probeDueNanos < PROBE_NANOS) return;
+        stallBeganNanos = probeDueNanos;
+        stallEndedNanos = now;
+    }
+
     private void probe() {
+        noteStall(nanos());
         probeDueNanos = nanos() + PROBE_NANOS;
         after(PROBE_NANOS, this::probe);
     }

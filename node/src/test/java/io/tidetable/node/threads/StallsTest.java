@@ -8,23 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class StallsTest {
-    private final Stalls stalls = new Stalls();
-
-    @Test
-    void remembersTheLongestStallForUpToASecond() {
-        stalls.timerRan(millis(100), millis(145));
-        stalls.timerRan(millis(200), millis(220));
-        assertThat(stalls.longestNanos(millis(300))).isEqualTo(millis(45));
-        assertThat(stalls.longestNanos(millis(999))).isEqualTo(millis(45));
-        assertThat(stalls.longestNanos(millis(1000))).isZero();
-    }
-
-    @Test
-    void ignoresOrdinaryLateness() {
-        stalls.timerRan(millis(100), millis(109));
-        assertThat(stalls.longestNanos(millis(110))).isZero();
-    }
-
     @Test
     @Timeout(30)
     void theProtocolThreadReportsATimerThatWasHeldUp() {
@@ -32,9 +15,9 @@ class StallsTest {
             CompletableFuture<Long> stalled = new CompletableFuture<>();
             host.execute(() -> {
                 host.after(0, () -> stalled.complete(host.stalledNanos()));
-                holdUp(50);
+                holdUp(100);
             });
-            assertThat(stalled.join()).isGreaterThanOrEqualTo(millis(50));
+            assertThat(stalled.join()).isGreaterThanOrEqualTo(millis(80));
         }
     }
 

@@ -31,7 +31,7 @@ public final class Server {
     public Sources sources = Sources.NONE;
 
     final World world;
-    final long clockOffsetNanos;
+    public final long clockOffsetNanos;
     private final List<Runnable> sleepers = new ArrayList<>();
     private Drive drive;
     private @Nullable ControlMember member;

@@ -1,0 +1,169 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P6: tells a producer's node, whenever it asks, since when the producer has had events that an epoch lacks. That goes
+ * over the point lane, so it gets through while the events themselves are stuck in a socket. Event loop only.
+ */
+final class WatermarkSender {
+    interface Stream {
+        /** When the producer was given its first event at or after that offset; {@code now} if it has none. */
+        long givenNanos(long offset, long now);
+
+        /** The offset after the last event that it was given. */
+        long end();
+
+        /** The node has gone, or takes no input. */
+        void moveOn(String why);
+    }
+
+    private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.WATERMARK_HOLD_MILLIS * 3 / 2);
+
+    /** Two machines' monotonic clocks drift apart by less than one part in this many. */
+    private static final int DRIFT_DIVISOR = 1000;
+
+    private final Dispatcher dispatcher;
+    private final int source;
+    private final String name;
+    private final Stream stream;
+
+    /** Nodes that it has turned from. They keep reads stale until they hear that another node speaks for the producer. */
+    private final List<Contact> former = new ArrayList<>();
+
+    private @Nullable Contact current;
+
+    WatermarkSender(Dispatcher dispatcher, int source, String name, Stream stream) {
+        this.dispatcher = dispatcher;
+        this.source = source;
+        this.name = name;
+        this.stream = stream;
+    }
+
+    void turnTo(String node) {
+        if (current != null && current.mayBeKnown) former.add(current);
+        former.removeIf(contact -> !contact.isMember());
+        current = new Contact(node);
+        current.send(Long.MIN_VALUE);
+    }
+
+    /** What is still uncommitted has failed, so no read lacks it. */
+    void close() {
+        if (current != null) former.add(current);
+        current = null;
+        leaveFormer(0);
+    }
+
+    private void leaveFormer(long offset) {
+        for (Contact contact : former)
+            if (contact.mayBeKnown && contact.isMember() && !dispatcher.closed())
+                contact.send(id -> new Request.Leave(id, contact.producer, offset), false);
+        former.clear();
+    }
+
+    /** The producer as one node knows it. */
+    private final class Contact {
+        final String node;
+        final long producer = ThreadLocalRandom.current().nextLong();
+        boolean mayBeKnown = true;
+        boolean asked;
+
+        /** The node's clock less ours, or a little under. A question's time on the way can only make it smaller. */
+        long clockOffsetNanos;
+
+        long comparedNanos;
+
+        Contact(String node) {
+            this.node = node;
+        }
+
+        boolean isMember() {
+            return dispatcher.view().members().contains(node);
+        }
+
+        void send(long nanos) {
+            long cluster = dispatcher.view().topology().cluster();
+            send(id -> new Request.Watermark(id, cluster, producer, source, name, nanos), true);
+        }
+
+        void send(LongFunction<Request> request, boolean steers) {
+            dispatcher.send(node, Links.Lane.POINT, new Message(this, request, steers), System.nanoTime());
+        }
+
+        void answer(Reply.WantWatermark question) {
+            long now = System.nanoTime();
+            long seen = question.clockNanos() - now;
+            clockOffsetNanos = asked ? Math.max(seen, clockOffsetNanos - (now - comparedNanos) / DRIFT_DIVISOR) : seen;
+            comparedNanos = now;
+            asked = true;
+            // Batches that callers handed over before now are in the loop's queue, ahead of this task.
+            dispatcher.loop().execute(() -> {
+                if (current != this) return;
+                leaveFormer(stream.end());
+                send(stream.givenNanos(question.offset(), now) + clockOffsetNanos);
+            });
+        }
+    }
+
+    private final class Message implements Exchange {
+        private final Contact contact;
+        private final LongFunction<Request> request;
+        private final boolean steers;
+
+        Message(Contact contact, LongFunction<Request> request, boolean steers) {
+            this.contact = contact;
+            this.request = request;
+            this.steers = steers;
+        }
+
+        @Override
+        public Request request(long id) {
+            return request.apply(id);
+        }
+
+        @Override
+        public void onReply(Reply reply) {
+            if (!matters()) return;
+            if (reply instanceof Reply.WantWatermark question) {
+                contact.answer(question);
+                return;
+            }
+            contact.mayBeKnown = contact.asked;
+            // Any other refusal is left to the batches: an older node refuses watermarks, and takes events all the
+            // same.
+            if (reply instanceof Reply.Refused refused && refused.reason() == Refusal.UNAVAILABLE)
+                stream.moveOn(refused.message());
+            else leaveFormer(stream.end());
+        }
+
+        @Override
+        public void onLost(boolean written, String why) {
+            if (!matters()) return;
+            contact.mayBeKnown = contact.asked || written;
+            stream.moveOn(why);
+        }
+
+        @Override
+        public boolean late(long waitedNanos) {
+            return waitedNanos > LATE_NANOS;
+        }
+
+        @Override
+        public boolean abandons(long now, boolean late) {
+            return late && (!matters() || !contact.isMember());
+        }
+
+        private boolean matters() {
+            return steers && current == contact;
+        }
+    }
+}

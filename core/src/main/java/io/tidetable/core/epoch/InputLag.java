@@ -1,0 +1,119 @@
+package io.tidetable.core.epoch;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.member.RecentPeak;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.state.StreamId;
+import io.tidetable.wire.Request;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * R11: works out how old the input is that a report's ranges lack. If that waits for producers' answers, it follows in a
+ * message of its own, because the epoch must not wait.
+ */
+final class InputLag {
+    /** After a stall, the client loops get this part of an interval to read what lay in their sockets. */
+    private static final int CATCH_UP_DIVISOR = 10;
+
+    private final Context context;
+    private final Map<StreamId, Backlog> streams;
+    private final Watermarks watermarks;
+    private final Map<StreamId, Long> offered = new HashMap<>();
+
+    /**
+     * How far behind the producers without watermarks were, whose batches this node no longer holds. One that is pushed
+     * back on sends more only after an answer, and a tick in between must not take it to have caught up.
+     */
+    private final RecentPeak pastLag = new RecentPeak();
+
+    private Set<StreamId> watermarked = Set.of();
+    private long tick;
+    private long tickNanos;
+    private long readByNanos;
+    private boolean owed;
+
+    InputLag(Context context, Map<StreamId, Backlog> streams) {
+        this.context = context;
+        this.streams = streams;
+        watermarks = new Watermarks(context, this::covered);
+    }
+
+    /**
+     * @param tickNanos when this node saw the tick
+     * @return the lag for the report
+     */
+    long report(long tick, long tickNanos, List<ToController.Range> ranges) {
+        this.tick = tick;
+        this.tickNanos = tickNanos;
+        owed = true;
+        offered.clear();
+        ranges.forEach(range -> offered.merge(range.stream(), range.span().to(), Math::max));
+        watermarks.beginRound();
+        watermarked = watermarks.streams();
+        long waitNanos = context.host().stalledNanos() > 0 ? context.state().intervalNanos() / CATCH_UP_DIVISOR : 0;
+        readByNanos = context.now() + waitNanos;
+        if (waitNanos > 0) context.host().after(waitNanos, this::tellIfKnown);
+        return takeIfKnown();
+    }
+
+    void heard(Request.Watermark mark, Caller caller) {
+        watermarks.heard(mark, caller);
+        tellIfKnown();
+    }
+
+    void left(Request.Leave leave) {
+        watermarks.left(leave);
+        tellIfKnown();
+    }
+
+    void review() {
+        watermarks.review();
+        tellIfKnown();
+    }
+
+    /** Call when streams may have advanced. */
+    void follow() {
+        if (!owed) return;
+        watermarks.dropDeparted();
+        tellIfKnown();
+    }
+
+    void turnAway(String why) {
+        watermarks.turnAway(why);
+    }
+
+    /** A batch that had waited this long at its producer has been answered. */
+    void answered(StreamId stream, long queuedNanos) {
+        if (!watermarked.contains(stream))
+            pastLag.note(queuedNanos, context.now() + context.state().intervalNanos() / 2);
+    }
+
+    private long covered(StreamId stream) {
+        return Math.max(context.state().stream(stream).next(), offered.getOrDefault(stream, 0L));
+    }
+
+    private void tellIfKnown() {
+        long nanos = takeIfKnown();
+        if (nanos != ToController.Lag.FOLLOWS) context.tellController(new ToController.Lag(tick, nanos));
+    }
+
+    private long takeIfKnown() {
+        OptionalLong said = watermarks.earliestNanos();
+        if (!owed || said.isEmpty() || context.now() < readByNanos) return ToController.Lag.FOLLOWS;
+        owed = false;
+        long oldest = Math.min(said.getAsLong(), tickNanos - pastLag.greatestNanos(context.now()));
+        for (Map.Entry<StreamId, Backlog> entry : streams.entrySet()) {
+            Backlog stream = entry.getValue();
+            oldest = Math.min(oldest, stream.givenNanos(covered(entry.getKey())));
+            if (!watermarked.contains(entry.getKey())) oldest = Math.min(oldest, tickNanos - stream.queuedNanos());
+        }
+        // A watermark comes from outside, and may be any number.
+        return tickNanos - Math.max(oldest, Lease.never(tickNanos));
+    }
+}

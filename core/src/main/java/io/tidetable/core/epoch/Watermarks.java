@@ -1,0 +1,145 @@
+package io.tidetable.core.epoch;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.state.StreamId;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R11: the producers that send through this node, and what they say of the events that it cannot see yet. After each
+ * report it asks each of them when it was given the first event that the epoch will lack. One that does not answer may
+ * hold any amount, so nothing is known until it answers, hangs up or is given up for dead.
+ */
+final class Watermarks {
+    private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.WATERMARK_HOLD_MILLIS);
+    private static final long DEAD_AFTER_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final int MOST_PRODUCERS = 100_000;
+
+    private static final class Producer {
+        final StreamId stream;
+        Caller caller;
+
+        /** The request whose reply will be the next question. Null while the producer owes an answer. */
+        Request.@Nullable Watermark held;
+
+        long askedNanos;
+        long askedRound;
+
+        /** Set once it sends through another node, which speaks only for the events from this offset on. */
+        OptionalLong leftAt = OptionalLong.empty();
+
+        Producer(StreamId stream, Caller caller) {
+            this.stream = stream;
+            this.caller = caller;
+        }
+    }
+
+    private final Context context;
+    private final ToLongFunction<StreamId> covered;
+    private final Map<Long, Producer> producers = new LinkedHashMap<>();
+
+    /** Those that have yet to answer in this round. */
+    private final Map<Long, Producer> awaited = new LinkedHashMap<>();
+
+    private long round;
+    private long earliestNanos = Long.MAX_VALUE;
+
+    /** @param covered the offset that a stream will have reached when the epoch under way has committed */
+    Watermarks(Context context, ToLongFunction<StreamId> covered) {
+        this.context = context;
+        this.covered = covered;
+    }
+
+    void beginRound() {
+        round++;
+        earliestNanos = Long.MAX_VALUE;
+        dropDeparted();
+        awaited.putAll(producers);
+        producers.values().forEach(this::ask);
+    }
+
+    void heard(Request.Watermark mark, Caller caller) {
+        Producer producer = producers.get(mark.producer());
+        if (producer == null && producers.size() >= MOST_PRODUCERS) {
+            caller.reply(new Reply.Refused(mark.id(), Refusal.BUSY, "this node has " + MOST_PRODUCERS + " producers"));
+            return;
+        }
+        boolean answers = producer != null && producer.askedRound == round;
+        if (producer == null) producer = new Producer(new StreamId(mark.source(), mark.stream()), caller);
+        else ask(producer); // A second request under one id must not leave the first unanswered.
+        producers.put(mark.producer(), producer);
+        producer.held = mark;
+        producer.caller = caller;
+        if (!answers) ask(producer);
+        else if (awaited.remove(mark.producer()) != null) earliestNanos = Math.min(earliestNanos, mark.nanos());
+    }
+
+    void left(Request.Leave leave) {
+        Producer producer = producers.get(leave.producer());
+        if (producer == null) return;
+        ask(producer);
+        producer.leftAt = OptionalLong.of(leave.offset());
+        if (departed(producer)) {
+            producers.remove(leave.producer());
+            awaited.remove(leave.producer());
+        }
+    }
+
+    /** Call often. Questions go out without ticks too, so that a producer can tell a stalled cluster from a dead node. */
+    void review() {
+        dropDeparted();
+        for (Producer producer : producers.values())
+            if (context.now() - producer.askedNanos > HOLD_NANOS) ask(producer);
+    }
+
+    /** Sends every producer to another node. Each counts here until it says that it has found one. */
+    void turnAway(String why) {
+        for (Producer producer : producers.values())
+            if (producer.held != null) reply(producer, new Reply.Refused(producer.held.id(), Refusal.UNAVAILABLE, why));
+    }
+
+    /** The epoch will hold all that the producers were given before this moment. Empty while one has not said. */
+    OptionalLong earliestNanos() {
+        return awaited.isEmpty() ? OptionalLong.of(earliestNanos) : OptionalLong.empty();
+    }
+
+    Set<StreamId> streams() {
+        return producers.values().stream().map(producer -> producer.stream).collect(Collectors.toSet());
+    }
+
+    void dropDeparted() {
+        if (producers.values().removeIf(this::departed)) awaited.keySet().retainAll(producers.keySet());
+    }
+
+    private boolean departed(Producer producer) {
+        if (producer.held == null && context.now() - producer.askedNanos > DEAD_AFTER_NANOS) return true;
+        return producer.leftAt.isPresent()
+                ? producer.leftAt.getAsLong() <= covered.applyAsLong(producer.stream)
+                : producer.caller.gone();
+    }
+
+    private void ask(Producer producer) {
+        if (producer.held == null) return;
+        producer.askedRound = round;
+        reply(
+                producer,
+                new Reply.WantWatermark(producer.held.id(), context.now(), covered.applyAsLong(producer.stream)));
+    }
+
+    private void reply(Producer producer, Reply reply) {
+        producer.held = null;
+        producer.askedNanos = context.now();
+        producer.caller.reply(reply);
+    }
+}
