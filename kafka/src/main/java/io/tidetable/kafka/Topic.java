@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import io.tidetable.wire.Catalog;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -37,7 +38,7 @@ record Topic(String name, String id, int partitions, int attempt) {
 
     /** Of the streams of every topic that has had this name. */
     String namePrefix() {
-        return "kafka:" + name.substring(0, Math.min(name.length(), NAME_CHARS_IN_STREAM)) + ":";
+        return Catalog.KAFKA_STREAM_PREFIX + name.substring(0, Math.min(name.length(), NAME_CHARS_IN_STREAM)) + ":";
     }
 
     /** For a stream under {@link #namePrefix}. */

@@ -45,7 +45,7 @@ final class ResendCommand extends DataCommand {
             names = "--stream",
             paramLabel = "NAME",
             description = "Keep track under this name, for imported letters that are older than an earlier resend.")
-    private String streamName = "dead-letters";
+    private String streamName = Catalog.RESEND_STREAM;
 
     @Override
     void run(Tidetable client) {
