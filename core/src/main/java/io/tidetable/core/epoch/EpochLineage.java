@@ -3,6 +3,7 @@ package io.tidetable.core.epoch;
 import io.tidetable.core.history.Lineage;
 import io.tidetable.core.history.Replica;
 import io.tidetable.core.history.RequestLedger;
+import io.tidetable.core.log.Cut;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Piece;
@@ -10,10 +11,9 @@ import io.tidetable.core.port.PieceId;
 import io.tidetable.core.state.CommittedEpoch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** One node's lineage for one epoch. It is put together on a worker, since updates would wait for the protocol thread. */
-record EpochLineage(CommittedEpoch epoch, int jobVersion, Map<Integer, List<LogEntry>> updates) {
+record EpochLineage(CommittedEpoch epoch, int jobVersion, Cut updates) {
     /** Each piece takes a read of its own, which under light load is most of a replay. */
     private static final long PIECE_NANOS = 30_000;
 
@@ -28,7 +28,7 @@ record EpochLineage(CommittedEpoch epoch, int jobVersion, Map<Integer, List<LogE
         List<Written> written = new ArrayList<>(changes.size());
         for (Change change : changes) {
             EpochRun.Outcome outcome = change.outcome;
-            List<LogEntry> applied = updates.getOrDefault(outcome.partition(), List.of());
+            List<LogEntry> applied = updates.entries(outcome.partition());
             var id = new PieceId(
                     outcome.partition(),
                     change.term,

@@ -3,10 +3,10 @@ package io.tidetable.core.epoch;
 import io.tidetable.core.history.Keeper;
 import io.tidetable.core.history.Replica;
 import io.tidetable.core.history.Replicas;
+import io.tidetable.core.log.Cut;
 import io.tidetable.core.log.Updates;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
-import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.EpochRun;
@@ -18,9 +18,7 @@ import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Layout;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -42,7 +40,7 @@ public final class Runner {
         final int rounds;
         final List<Peer> owners;
         final List<Replica> replicas;
-        final Map<Integer, List<LogEntry>> updates;
+        final Cut updates;
         final EpochRun work;
         final EarlyLineage early;
         final List<Runnable> onCommit = new ArrayList<>();
@@ -55,7 +53,7 @@ public final class Runner {
                 ToRunner.Open open,
                 int rounds,
                 List<Replica> replicas,
-                Map<Integer, List<LogEntry>> updates,
+                Cut updates,
                 EpochRun work,
                 EarlyLineage early) {
             generation = state.generation();
@@ -165,7 +163,7 @@ public final class Runner {
 
     private Run begin(ToRunner.Open open) {
         long epoch = open.epoch().epoch();
-        updates.cut(epoch);
+        Cut cut = updates.cut(epoch);
         List<Replica> owned = replicas.serving();
         Layout layout = state.layout();
         int self = layout.owners().indexOf(context.self());
@@ -175,16 +173,9 @@ public final class Runner {
                 != owned.size()) {
             throw new IllegalStateException("epoch " + epoch + " opened before this node had all its partitions");
         }
-        Map<Integer, List<LogEntry>> cut = new HashMap<>();
         List<Program.Task> tasks = new ArrayList<>(owned.size());
         for (Replica replica : owned) {
-            List<LogEntry> entries = updates.upTo(replica.partition(), epoch);
-            if (!entries.isEmpty()) cut.put(replica.partition(), entries);
-            tasks.add(new Program.Task(
-                    replica.rows(),
-                    entries.isEmpty()
-                            ? List.of()
-                            : entries.stream().map(LogEntry::body).toList()));
+            tasks.add(new Program.Task(replica.rows(), cut.bodies(replica.partition())));
             replica.inEpoch(true);
         }
         Program program = programs.current();
@@ -230,10 +221,8 @@ public final class Runner {
                     outcome));
             touched.add(new ToController.Touched(partition, outcome.records()));
         }
-        long updateCount =
-                current.updates.values().stream().mapToLong(List::size).sum();
         var prepared = new ToController.Prepared(
-                current.epoch(), touched, updateCount, result.deadLetters(), result.hotKeys());
+                current.epoch(), touched, current.updates.size(), result.deadLetters(), result.hotKeys());
         var lineage = new EpochLineage(current.open.epoch(), current.jobVersion, current.updates);
         context.workers().run(Workers.Urgency.BARRIER, () -> lineage.write(changes), written -> {
             if (!current.aborting) save(current, written, prepared);

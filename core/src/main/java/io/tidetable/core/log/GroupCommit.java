@@ -4,73 +4,89 @@ import io.tidetable.core.member.Context;
 import io.tidetable.core.message.ToLog;
 import io.tidetable.core.port.Lane;
 import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.Trio;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Sends new log entries to their trios, one message a peer for all partitions, and counts the syncs. */
+/** Sends new log entries to their trios, and counts the syncs. All partitions with the same trio share one journal record. */
 public final class GroupCommit {
-    /** What goes to one member of trios. */
+    /** Where the entries for one set of three nodes gather. */
     static final class Outlet {
-        private final Peer peer;
-        private final List<ToLog.Appended> entries = new ArrayList<>();
-        private final Deque<List<PendingUpdate>> unsynced = new ArrayDeque<>();
-        private List<PendingUpdate> updates = new ArrayList<>();
-        private long newestStamp;
+        private final List<Peer> peers;
+        private Round gathering = new Round(0);
 
-        private Outlet(Peer peer) {
-            this.peer = peer;
+        private Outlet(List<Peer> peers) {
+            this.peers = peers;
+        }
+    }
+
+    /** The entries of one record. */
+    private static final class Round {
+        final List<ToLog.Appended> entries;
+        final List<PendingUpdate> updates;
+        /** Partitions whose entries a member has refused. */
+        final BitSet fenced = new BitSet(0);
+
+        long newestStamp;
+        int copies;
+
+        Round(int likelySize) {
+            entries = new ArrayList<>(likelySize);
+            updates = new ArrayList<>(likelySize);
         }
     }
 
     private final Context context;
-    private final Map<Peer, Outlet> outlets = new HashMap<>();
+    private final Map<Set<Peer>, Outlet> outlets = new HashMap<>();
     private final List<Outlet> gathering = new ArrayList<>();
+    /** A member answers its appends in order. */
+    private final Map<Peer, Deque<Round>> unsynced = new HashMap<>();
 
     public GroupCommit(Context context) {
         this.context = context;
     }
 
     void add(OwnedLog log, PendingUpdate update) {
-        if (log.outlets.length == 0)
-            log.outlets = log.trio.peers().stream()
-                    .map(peer -> outlets.computeIfAbsent(peer, Outlet::new))
-                    .toArray(Outlet[]::new);
-        var appended = new ToLog.Appended(log.trio.term(), update.entry);
-        for (Outlet outlet : log.outlets) {
-            if (outlet.entries.isEmpty()) gathering.add(outlet);
-            outlet.entries.add(appended);
-            outlet.updates.add(update);
-            outlet.newestStamp = Math.max(outlet.newestStamp, update.stamp);
-        }
+        if (log.outlet == null)
+            log.outlet = outlets.computeIfAbsent(Set.copyOf(log.trio.peers()), _ -> new Outlet(log.trio.peers()));
+        Round round = log.outlet.gathering;
+        if (round.entries.isEmpty()) gathering.add(log.outlet);
+        round.entries.add(new ToLog.Appended(log.term, update.entry));
+        round.updates.add(update);
+        round.newestStamp = Math.max(round.newestStamp, update.entry.stamp());
     }
 
     void flush() {
         for (Outlet outlet : gathering) {
-            byte[] record = JournalRecord.CODEC.encode(new JournalRecord.Entries(outlet.entries));
-            outlet.unsynced.add(outlet.updates);
-            outlet.updates = new ArrayList<>(outlet.entries.size());
-            outlet.entries.clear();
-            context.send(outlet.peer, Lane.PROMPT, new ToLog.Append(outlet.newestStamp, record));
+            Round round = outlet.gathering;
+            outlet.gathering = new Round(2 * round.entries.size());
+            var append = new ToLog.Append(
+                    round.newestStamp, JournalRecord.CODEC.encode(new JournalRecord.Entries(round.entries)));
+            for (Peer peer : outlet.peers) {
+                unsynced.computeIfAbsent(peer, _ -> new ArrayDeque<>()).add(round);
+                context.send(peer, Lane.PROMPT, append);
+            }
         }
         gathering.clear();
     }
 
     public void synced(Peer from, ToLog.Synced answer) {
-        Outlet outlet = outlets.get(from);
-        if (outlet == null || !context.state().isMember(from)) return;
-        Set<Integer> fenced = new HashSet<>(answer.fenced());
-        for (PendingUpdate update : outlet.unsynced.removeFirst()) {
-            if (fenced.isEmpty() || !fenced.contains(update.entry.partition())) update.synced();
-        }
+        Deque<Round> rounds = unsynced.get(from);
+        if (rounds == null || !context.state().isMember(from)) return;
+        Round round = rounds.removeFirst();
+        answer.fenced().forEach(round.fenced::set);
+        if (++round.copies < Trio.SIZE) return;
+        for (PendingUpdate update : round.updates) if (!round.fenced.get(update.partition)) update.save();
     }
 
     public void reconcile() {
-        outlets.keySet().removeIf(peer -> !context.state().isMember(peer));
+        unsynced.keySet().removeIf(peer -> !context.state().isMember(peer));
+        outlets.keySet().removeIf(peers -> !peers.stream().allMatch(context.state()::isMember));
     }
 }

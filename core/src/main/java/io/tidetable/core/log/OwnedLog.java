@@ -1,14 +1,13 @@
 package io.tidetable.core.log;
 
+import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.message.Tail;
 import io.tidetable.core.message.ToLog;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Placement;
 import io.tidetable.core.state.Trio;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +38,6 @@ final class OwnedLog {
     private static final int POSITION_BITS = 36;
 
     final int partition;
-    final Deque<PendingUpdate> pending = new ArrayDeque<>();
     final Set<Peer> asked = new HashSet<>();
     private final Set<String> answered = new HashSet<>();
     private final List<String> whole = new ArrayList<>();
@@ -47,11 +45,13 @@ final class OwnedLog {
     private int started;
     Trio trio;
     /** The trio's, once an update has been sent to it. */
-    GroupCommit.Outlet[] outlets = {};
+    GroupCommit.@Nullable Outlet outlet;
+    /** The trio's, which spares each update a cache miss. */
+    long term;
 
     Phase phase;
 
-    /** The segment whose tail {@link #pending} is, or is to be. */
+    /** The segment whose tail the pending updates are, or are to be. */
     Trio source;
 
     long nextPosition;
@@ -59,6 +59,7 @@ final class OwnedLog {
     OwnedLog(int partition, Placement placement) {
         this.partition = partition;
         trio = placement.assigned();
+        term = trio.term();
         source = placement.active();
         phase = source.term() == 0 ? Phase.LOADING : Phase.FENCING;
     }
@@ -66,7 +67,8 @@ final class OwnedLog {
     /** Goes on under a new term of the same owner. Its own entries hold all that any member has. */
     void renew(Trio next) {
         trio = next;
-        outlets = new GroupCommit.Outlet[0];
+        term = next.term();
+        outlet = null;
         phase = Phase.LOADING;
         started = 0;
         whole.clear();
@@ -96,14 +98,10 @@ final class OwnedLog {
         return awaited(retired).isEmpty() ? Optional.ofNullable(longest) : Optional.empty();
     }
 
-    Tail start() {
+    Tail start(List<LogEntry> pending) {
         phase = Phase.STARTING;
         nextPosition = Math.max(nextPosition, (trio.term() - 1) << POSITION_BITS);
-        return new Tail(
-                partition,
-                trio.term(),
-                nextPosition,
-                pending.stream().map(update -> update.entry).toList());
+        return new Tail(partition, trio.term(), nextPosition, List.copyOf(pending));
     }
 
     /** Returns whether that was the last of the three. */

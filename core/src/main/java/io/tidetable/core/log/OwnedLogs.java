@@ -14,11 +14,11 @@ import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Placement;
 import io.tidetable.wire.RowUpdate;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,18 +29,17 @@ public final class OwnedLogs {
     private final Replicas replicas;
     private final @Nullable OwnedLog[] logs;
     private final Set<OwnedLog> inactive = new LinkedHashSet<>();
-    private final Set<OwnedLog> nonEmpty = new LinkedHashSet<>();
-    private final PendingIds ids = new PendingIds();
+    private final PendingUpdates pending;
     private final PendingRows rows;
     private @Nullable Layout seen;
     private long toldTakeover;
-    private long pendingBytes;
 
     public OwnedLogs(Context context, Replicas replicas) {
         this.context = context;
         this.state = context.state();
         this.replicas = replicas;
         logs = new OwnedLog[state.partitions()];
+        pending = new PendingUpdates(state.partitions());
         rows = new PendingRows(state.partitions());
         toldTakeover = state.takeovers();
     }
@@ -49,10 +48,17 @@ public final class OwnedLogs {
     public void reconcile() {
         if (seen != state.layout()) {
             seen = state.layout();
-            for (int partition = 0; partition < logs.length; partition++) follow(partition, state.placement(partition));
+            BitSet activated = new BitSet();
+            BitSet lost = new BitSet();
+            for (int partition = 0; partition < logs.length; partition++) {
+                Placement placement = state.placement(partition);
+                if (activates(logs[partition], placement)) activated.set(partition);
+                if (loses(partition, placement)) lost.set(partition);
+            }
+            pending.save(activated);
+            pending.abandon(lost);
         }
-        nonEmpty.removeIf(this::dropCommitted);
-        ids.forgetUpTo(state.committed());
+        pending.commit(state.committed());
         advance();
         if (toldTakeover != state.takeovers()) {
             toldTakeover = state.takeovers();
@@ -62,55 +68,42 @@ public final class OwnedLogs {
         }
     }
 
-    private void follow(int partition, Placement placement) {
+    /** Makes the log active if the control log has switched to its segment. */
+    private boolean activates(@Nullable OwnedLog log, Placement placement) {
+        if (log == null
+                || log.phase != OwnedLog.Phase.ACTIVATING
+                || placement.active().term() != log.term) return false;
+        log.phase = OwnedLog.Phase.ACTIVE;
+        log.source = log.trio;
+        inactive.remove(log);
+        return true;
+    }
+
+    /** Follows a new term, and says whether the updates that this node holds for the partition are void in it. */
+    private boolean loses(int partition, Placement placement) {
         OwnedLog log = logs[partition];
+        if (log != null && log.term == placement.assigned().term()) return false;
         boolean owned = placement.assigned().ownedBy(context.self());
-        if (log != null
-                && log.phase == OwnedLog.Phase.ACTIVATING
-                && placement.active().term() == log.trio.term()) {
-            log.phase = OwnedLog.Phase.ACTIVE;
-            log.source = log.trio;
-            log.pending.forEach(PendingUpdate::save);
-            inactive.remove(log);
-        }
-        if (log != null && log.trio.term() == placement.assigned().term()) return;
         if (log != null
                 && owned
                 && log.phase != OwnedLog.Phase.FENCING
                 && log.source.term() == placement.active().term()) {
             log.renew(placement.assigned());
-        } else {
-            if (log != null) abandon(log);
-            log = owned ? new OwnedLog(partition, placement) : null;
-            logs[partition] = log;
-            rows.setComplete(partition, log != null && log.phase != OwnedLog.Phase.FENCING);
-        }
-        if (log != null) inactive.add(log);
-    }
-
-    private void abandon(OwnedLog log) {
-        for (PendingUpdate update : log.pending) {
-            update.abandon();
-            ids.remove(update);
-            pendingBytes -= update.weight;
+            inactive.add(log);
+            return false;
         }
         inactive.remove(log);
-        nonEmpty.remove(log);
-    }
-
-    /** An update that its epoch's lineage holds is on three disks, whatever became of its append. */
-    private boolean dropCommitted(OwnedLog log) {
-        while (!log.pending.isEmpty() && log.pending.getFirst().stamp <= state.committed()) {
-            PendingUpdate update = log.pending.removeFirst();
-            update.save();
-            pendingBytes -= update.weight;
-        }
-        return log.pending.isEmpty();
+        OwnedLog next = owned ? new OwnedLog(partition, placement) : null;
+        logs[partition] = next;
+        rows.setComplete(partition, next != null && next.phase != OwnedLog.Phase.FENCING);
+        if (next != null) inactive.add(next);
+        return log != null;
     }
 
     private void advance() {
         Map<Peer, List<ToLog.Takeover>> fences = new LinkedHashMap<>();
         Map<Peer, List<Tail>> starts = new LinkedHashMap<>();
+        List<OwnedLog> loaded = new ArrayList<>();
         for (OwnedLog log : inactive) {
             if (log.phase == OwnedLog.Phase.FENCING)
                 log.longestOfAll(state.retired()).ifPresent(tail -> adopt(log, tail));
@@ -122,11 +115,15 @@ public final class OwnedLogs {
                                 .add(log.takeover());
                 }
             } else if (log.phase == OwnedLog.Phase.LOADING && replicas.serving(log.partition) != null) {
-                Tail tail = log.start();
-                log.trio
-                        .peers()
-                        .forEach(peer -> starts.computeIfAbsent(peer, _ -> new ArrayList<>())
-                                .add(tail));
+                loaded.add(log);
+            }
+        }
+        if (!loaded.isEmpty()) {
+            Cut all = pending.upTo(Long.MAX_VALUE);
+            for (OwnedLog log : loaded) {
+                Tail tail = log.start(all.entries(log.partition));
+                for (Peer peer : log.trio.peers())
+                    starts.computeIfAbsent(peer, _ -> new ArrayList<>()).add(tail);
             }
         }
         fences.forEach((peer, takeovers) -> context.send(peer, Lane.PROMPT, new ToLog.Fence(takeovers)));
@@ -137,7 +134,8 @@ public final class OwnedLogs {
         log.phase = OwnedLog.Phase.LOADING;
         log.nextPosition = tail.end();
         for (LogEntry entry : tail.entries()) {
-            if (entry.stamp() > state.committed()) add(log, new PendingUpdate(entry));
+            if (entry.stamp() > state.committed())
+                add(new PendingUpdate(entry), PendingRows.key(entry.account(), RowUpdate.rowHash(entry.body())));
         }
         rows.setComplete(log.partition, true);
     }
@@ -174,22 +172,19 @@ public final class OwnedLogs {
         return logs[partition];
     }
 
-    void add(OwnedLog log, PendingUpdate update) {
-        if (log.pending.isEmpty()) nonEmpty.add(log);
-        log.pending.add(update);
-        ids.add(update);
-        rows.add(update.entry.account(), RowUpdate.rowHash(update.entry.body()), update.stamp);
-        pendingBytes += update.weight;
+    /** @param rowKey its {@link PendingRows#key} */
+    void add(PendingUpdate update, long rowKey) {
+        pending.add(update, rowKey);
+        rows.add(rowKey, update.entry.stamp());
     }
 
-    @Nullable
-    PendingUpdate pending(int partition, RequestId id) {
-        return ids.find(partition, id.high(), id.low());
+    PendingUpdates pending() {
+        return pending;
     }
 
     /** True only if that epoch holds all the account's updates of the row. It is seldom false otherwise. Any thread. */
     public boolean surelyHolds(long epoch, int partition, String account, long rowHash) {
-        return rows.noneAfter(epoch, partition, account, rowHash);
+        return rows.noneAfter(epoch, partition, PendingRows.key(account, rowHash));
     }
 
     /** Whether this node owns the partition, and has yet to learn which updates the owner before it acknowledged. */
@@ -199,29 +194,8 @@ public final class OwnedLogs {
     }
 
     /** The stamp of the account's last uncommitted update of the row, or 0. */
-    public long lastStamp(int partition, String account, long rowHash) {
-        OwnedLog log = logs[partition];
-        if (log == null) return 0;
-        for (PendingUpdate update : log.pending.reversed()) {
-            if (update.entry.account().equals(account) && RowUpdate.rowHash(update.entry.body()) == rowHash)
-                return update.stamp;
-        }
-        return 0;
-    }
-
-    public long pendingBytes() {
-        return pendingBytes;
-    }
-
-    /** R6: a partition's uncommitted updates with a stamp up to that epoch, in order. */
-    public List<LogEntry> upTo(int partition, long epoch) {
-        OwnedLog log = Objects.requireNonNull(logs[partition]);
-        if (log.pending.isEmpty()) return List.of();
-        List<LogEntry> entries = new ArrayList<>(log.pending.size());
-        for (PendingUpdate update : log.pending) {
-            if (update.stamp <= epoch) entries.add(update.entry);
-        }
-        return entries;
+    public long lastStamp(String account, long rowHash) {
+        return pending.lastStamp(PendingRows.key(account, rowHash));
     }
 
     public List<String> problems() {

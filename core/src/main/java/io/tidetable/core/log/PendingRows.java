@@ -24,8 +24,7 @@ final class PendingRows {
         complete = new AtomicIntegerArray(partitions);
     }
 
-    void add(String account, long rowHash, long stamp) {
-        long hash = mix(account, rowHash);
+    void add(long hash, long stamp) {
         raise(first(hash), (int) stamp);
         raise(second(hash), (int) stamp);
     }
@@ -35,8 +34,7 @@ final class PendingRows {
     }
 
     /** True only if no such update has a stamp above that epoch. Any thread. */
-    boolean noneAfter(long epoch, int partition, String account, long rowHash) {
-        long hash = mix(account, rowHash);
+    boolean noneAfter(long epoch, int partition, long hash) {
         return complete.get(partition) == 1
                 && (stamps.get(first(hash)) - (int) epoch <= 0 || stamps.get(second(hash)) - (int) epoch <= 0);
     }
@@ -45,7 +43,8 @@ final class PendingRows {
         if (stamp - stamps.getPlain(slot) > 0) stamps.setRelease(slot, stamp);
     }
 
-    private static long mix(String account, long rowHash) {
+    /** Stands for one account's updates of one row. */
+    static long key(String account, long rowHash) {
         return (rowHash + account.hashCode()) * 0x9e3779b97f4a7c15L;
     }
 

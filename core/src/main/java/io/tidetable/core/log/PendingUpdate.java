@@ -2,53 +2,40 @@ package io.tidetable.core.log;
 
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.port.Caller;
-import io.tidetable.core.state.Trio;
 import io.tidetable.wire.Reply;
-import java.util.ArrayList;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A logged update whose epoch has not committed. */
+/** A logged update whose epoch has not committed, and the callers that wait for it to be saved. */
 final class PendingUpdate {
-    private record Waiter(Caller caller, long id) {}
+    private record Waiter(Caller caller, long id, @Nullable Waiter next) {}
 
     final LogEntry entry;
+    /** Copied from the entry, so that a pass over all updates touches one object for each. */
+    final int partition;
 
-    // Copied from the entry, so that a commit's pass over all updates touches one object for each.
-    final long stamp;
-    final int weight;
-
-    private List<Waiter> waiters = List.of();
+    private @Nullable Waiter waiters;
     private boolean saved;
-    private int copies;
 
     PendingUpdate(LogEntry entry) {
         this.entry = entry;
-        stamp = entry.stamp();
-        weight = entry.weight();
+        partition = entry.partition();
     }
 
     /** Answers once the update is on three disks. */
     void await(Caller caller, long id) {
-        if (waiters.isEmpty()) waiters = new ArrayList<>(1);
-        waiters.add(new Waiter(caller, id));
+        waiters = new Waiter(caller, id, waiters);
         if (saved) save();
-    }
-
-    /** One more member of the trio that it was first logged for has synced it. */
-    void synced() {
-        if (++copies == Trio.SIZE) save();
     }
 
     void save() {
         saved = true;
-        for (Waiter waiter : waiters) waiter.caller.saved(waiter.id, stamp, entry.position(), entry.expires() - stamp);
-        waiters = List.of();
+        for (; waiters != null; waiters = waiters.next)
+            waiters.caller.saved(waiters.id, entry.stamp(), entry.position(), entry.expires() - entry.stamp());
     }
 
     /** R7: once logged, it is never refused. */
     void abandon() {
-        for (Waiter waiter : waiters)
-            waiter.caller.reply(new Reply.Unknown(waiter.id, "the partition moved before the update was saved"));
-        waiters = List.of();
+        for (; waiters != null; waiters = waiters.next)
+            waiters.caller.reply(new Reply.Unknown(waiters.id, "the partition moved before the update was saved"));
     }
 }

@@ -12,6 +12,7 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +26,18 @@ public final class Updates {
     private static final int MOST_PARKED = 20_000;
 
     /** An update that has been checked against the schema. */
-    public record Checked(Request.Update request, RequestId id, int partition, boolean deletes, Caller caller) {}
+    public record Checked(
+            Request.Update request, RequestId id, int partition, boolean deletes, Caller caller, long rowKey) {
+        public Checked(Request.Update request, int partition, boolean deletes, Caller caller) {
+            this(
+                    request,
+                    RequestId.of(request, caller.account()),
+                    partition,
+                    deletes,
+                    caller,
+                    PendingRows.key(caller.account(), RowUpdate.rowHash(request.body())));
+        }
+    }
 
     private record Parked(Checked update, long deadlineNanos) {}
 
@@ -67,10 +79,11 @@ public final class Updates {
     /** An update follows a dozen references that miss the cache. In short loops, those of different updates overlap. */
     private void prefetch(List<Checked> round) {
         long sum = 0;
-        for (Checked update : round) sum += update.request.body().length;
+        for (Checked update : round)
+            sum += update.request.body().length + logs.pending().load(update.id);
         for (Checked update : round) {
             OwnedLog log = logs.log(update.partition);
-            if (log != null) sum += log.outlets.length + log.trio.term() + (log.pending.isEmpty() ? 0 : 1);
+            if (log != null) sum += log.term;
         }
         for (Checked update : round) {
             Replica replica = replicas.serving(update.partition);
@@ -141,7 +154,7 @@ public final class Updates {
 
     private boolean answerAsBefore(Checked update, RequestId id, long leastExpiry, RequestLedger ledger) {
         Request.Update request = update.request;
-        PendingUpdate pending = logs.pending(update.partition, id);
+        PendingUpdate pending = logs.pending().find(update.partition, id);
         if (pending != null) {
             if (Arrays.equals(pending.entry.body(), request.body())) pending.await(update.caller, request.id());
             else refuseReuse(update);
@@ -170,7 +183,7 @@ public final class Updates {
                     update,
                     Refusal.UNAVAILABLE,
                     "the request id names epoch " + request.birth() + ", which this node has not reached");
-        } else if (logs.pendingBytes() >= context.tuning().pendingUpdateBytes()) {
+        } else if (logs.pending().weight() >= context.tuning().pendingUpdateBytes()) {
             refuse(update, Refusal.BUSY, "too many updates are waiting for an epoch");
         } else if (!update.deletes && context.memoryFull()) {
             refuse(update, Refusal.BUSY, "memory is at its limit, so only deletes are taken");
@@ -186,23 +199,20 @@ public final class Updates {
                     update.caller.account(),
                     request.body()));
             pending.await(update.caller, request.id());
-            logs.add(log, pending);
+            logs.add(pending, update.rowKey);
             groupCommit.add(log, pending);
         }
     }
 
     /** Whether any update that has reached this node waits for an epoch. */
     public boolean anyPending() {
-        return inbox.takeNow() || logs.pendingBytes() > 0;
+        return inbox.takeNow() || logs.pending().weight() > 0;
     }
 
-    /** From now on updates are stamped above that epoch. */
-    public void cut(long epoch) {
+    /** R6: the uncommitted updates that the epoch applies. From now on updates are stamped above it. */
+    public Cut cut(long epoch) {
         lastCut = epoch;
-    }
-
-    public List<LogEntry> upTo(int partition, long epoch) {
-        return logs.upTo(partition, epoch);
+        return logs.pending().upTo(epoch);
     }
 
     private static void refuseReuse(Checked update) {

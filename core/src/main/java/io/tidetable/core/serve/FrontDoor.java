@@ -1,7 +1,6 @@
 package io.tidetable.core.serve;
 
 import io.tidetable.core.epoch.Intake;
-import io.tidetable.core.log.RequestId;
 import io.tidetable.core.log.Updates;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Caller;
@@ -128,11 +127,7 @@ public final class FrontDoor {
         RowUpdate change = RowUpdate.CODEC.decode(update.body());
         change.check(view.catalog());
         return new Updates.Checked(
-                update,
-                RequestId.of(update, caller.account()),
-                Partitioning.of(change.table(), change.key(), view.served().length),
-                change.delete(),
-                caller);
+                update, Partitioning.of(change.table(), change.key(), view.served().length), change.delete(), caller);
     }
 
     private static void checkStream(int source, String stream, Catalog catalog) {

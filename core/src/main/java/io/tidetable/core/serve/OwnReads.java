@@ -31,7 +31,7 @@ public final class OwnReads {
             reads.read(read, caller);
             return;
         }
-        Runnable afterUpdates = () -> reads.read(atLeast(logs.lastStamp(partition, account, row), read), caller);
+        Runnable afterUpdates = () -> reads.read(atLeast(logs.lastStamp(account, row), read), caller);
         context.host()
                 .execute(() ->
                         reads.await(read, caller, read.waitMillis(), () -> !logs.lacksTail(partition), afterUpdates));
