@@ -51,6 +51,22 @@ groups:
           summary: "{{ $labels.instance }} does not serve."
           description: Restart the node, or retire its machine if that is gone for good.
 
+      - alert: TidetableMemoryNearlyFull
+        expr: tidetable_node_memory_pressure_ratio > 0.9
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is at {{ $value | humanizePercentage }} of the memory at which input stops."
+          description: Add nodes, delete rows, or raise `memory-limit`.
+
+      - alert: TidetableMemoryFull
+        expr: tidetable_node_memory_pressure_ratio >= 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is at its memory limit, so {{ $labels.job }} takes no events."
+          description: Updates go on until their own room is used up. Add nodes, delete rows, or raise `memory-limit`.
+
       - alert: TidetableLittleSlack
         expr: >-
           max by (job) (sum without (phase) (tidetable_batch_phase_seconds) / tidetable_epoch_interval_seconds) > 0.7

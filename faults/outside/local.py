@@ -10,7 +10,7 @@ from . import disks
 
 PORTS_PER_NODE = 10
 # Short enough that checkpoints and clean-up are under way when faults strike.
-SETTINGS = ("--partitions=64", "--param=N=4", "--checkpoint-age=5s", "--memory-limit=48MiB")
+SETTINGS = ("--partitions=64", "--param=N=4", "--checkpoint-age=5s", "--row-memory-limit=48MiB")
 
 
 def free_base_port(node_count):

@@ -15,7 +15,6 @@ public record NodeConfig(
         List<String> seeds,
         double weight,
         String domain,
-        long memoryLimitBytes,
         Founding founding,
         Tuning tuning) {
     public record Founding(int partitions, int intervalMillis, JobSpec job) {}

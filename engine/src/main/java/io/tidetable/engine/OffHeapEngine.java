@@ -69,6 +69,11 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
         return store.memoryBytes();
     }
 
+    /** Off-heap bytes that rows have freed and the process still holds. Any thread. */
+    public long spareBytes() {
+        return store.spareBytes();
+    }
+
     @Override
     public List<String> problems() {
         return watchdog.problems();

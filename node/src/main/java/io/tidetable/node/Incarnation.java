@@ -14,6 +14,7 @@ import io.tidetable.node.client.ClientPolicy;
 import io.tidetable.node.client.ClientPort;
 import io.tidetable.node.link.PeerTrust;
 import io.tidetable.node.link.TcpLinks;
+import io.tidetable.node.memory.MemoryAccount;
 import io.tidetable.node.threads.ProtocolThread;
 import io.tidetable.node.threads.WorkerPool;
 import io.tidetable.node.usage.ProcessUsage;
@@ -40,7 +41,7 @@ final class Incarnation implements AutoCloseable {
             ClientPolicy policy,
             ControlLog controlLog,
             Sources sources,
-            DamageLog damage) {}
+            DamageLog damage, MemoryAccount memory) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
     private static final long WORKERS_END_MILLIS = 1_000;
@@ -77,6 +78,7 @@ final class Incarnation implements AutoCloseable {
         ServerConfig.Threads threads = config.threads();
         this.host = host;
         this.storage = storage;
+        around.memory.follow(engine);
         self = new Peer(config.id(), host.randomLong() | 1, config.advertised().toString());
         workers = new WorkerPool(host, threads.workers(), threads.steadyWorkers(), threads.workerPriority());
         links = new TcpLinks(
@@ -105,7 +107,7 @@ final class Incarnation implements AutoCloseable {
 
     /** Returns once it has started, or has ended in trying to. */
     static Incarnation start(Surroundings around, Timer longTasks) throws IOException {
-        ProtocolThread host = new ProtocolThread(nanos -> longTasks.record(nanos, TimeUnit.NANOSECONDS));
+        ProtocolThread host = new ProtocolThread(nanos -> longTasks.record(nanos, TimeUnit.NANOSECONDS), around.memory::pressure);
         Storage storage;
         try {
             storage = Storage.open(

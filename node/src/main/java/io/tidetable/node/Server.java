@@ -15,6 +15,7 @@ import io.tidetable.kafka.KafkaSources;
 import io.tidetable.node.client.ClientPolicy;
 import io.tidetable.node.client.RequestMeters;
 import io.tidetable.node.link.PeerTrust;
+import io.tidetable.node.memory.MemoryAccount;
 import io.tidetable.node.net.Address;
 import io.tidetable.node.net.Transport;
 import io.tidetable.node.security.AccountsWatcher;
@@ -62,6 +63,7 @@ public final class Server {
         Accounts accounts = own.addTo(Accounts.load(secrets.accounts(), tls.isEmpty()));
         ClientPolicy policy = new ClientPolicy(accounts, tls, config.clients(), new RequestMeters(registry));
         try (FileChannel lock = config.folder().lock();
+                MemoryAccount memory = new MemoryAccount(config.protocol().memory(), registry);
                 AccountsWatcher watcher = new AccountsWatcher(accounts, secrets.accounts());
                 Doorway doorway = Doorway.open(
                         config.bound(config.advertised()),
@@ -73,7 +75,7 @@ public final class Server {
                         config.id(), own.clientOptions(config.advertised(), tls).withHome(home()), registry)) {
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
             var sources = new NodeSources(kafka, gateway.posted());
-            var around = new Incarnation.Surroundings(config, trust, policy, controlLog, sources, damage);
+            var around = new Incarnation.Surroundings(config, trust, policy, controlLog, sources, damage, memory);
             supervisor = Optional.of(new Supervisor(around, doorway, stopped, registry));
             supervisor.get().run();
         }

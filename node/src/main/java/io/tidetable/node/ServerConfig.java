@@ -4,6 +4,7 @@ import io.tidetable.core.NodeConfig;
 import io.tidetable.core.Tuning;
 import io.tidetable.core.port.Peer;
 import io.tidetable.node.client.ClientLimits;
+import io.tidetable.node.memory.MemoryLimits;
 import io.tidetable.node.net.Address;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.threads.WorkerPriority;
@@ -44,16 +45,16 @@ public record ServerConfig(
         }
     }
 
-    /** What {@link NodeConfig} needs, apart from the incarnation. */
+    /** What the protocol runs under, apart from the incarnation. */
     public record Protocol(
             List<String> seeds,
             double weight,
             String domain,
-            long memoryLimitBytes,
+            MemoryLimits memory,
             NodeConfig.Founding founding,
             Tuning tuning) {
         NodeConfig forIncarnation(Peer self) {
-            return new NodeConfig(self, seeds, weight, domain, memoryLimitBytes, founding, tuning);
+            return new NodeConfig(self, seeds, weight, domain, founding, tuning);
         }
     }
 

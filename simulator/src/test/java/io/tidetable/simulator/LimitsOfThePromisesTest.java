@@ -85,21 +85,27 @@ class LimitsOfThePromisesTest {
         }
 
         @Test
-        void atTheMemoryLimitInputWaitsWhileReadsAndDeletesGoOn() {
+        void atTheMemoryLimitInputWaitsAndUpdatesGoOnUntilTheirOwnRoomIsUsed() {
             commitMove(0);
             Server owner = owner(partition(ACCOUNT));
-            owner.handicaps.memoryFull = true;
+            owner.handicaps.memoryPressure = 1.5;
             List<Reply> held = ask(leader(), move(1));
             awaitProblem(".*memory is at its limit on \\[" + owner.name + "]");
 
             assertThat(((Reply.Row) read(ACCOUNT, state.committed())).found()).isTrue();
             var add = new RowUpdate.Edit(Ledger.CHAIN, true, Ledger.varint(2));
+            for (int id = 3; id < 7; id++) {
+                var saved = (Reply.Saved) answer(owner, update(id, false, List.of(add)));
+                within(2, () -> state.committed() >= saved.stamp());
+            }
+            owner.handicaps.memoryPressure = 1.65;
+            world.timeline.runFor(SECOND);
             assertRefused(answer(owner, update(1, false, List.of(add))), Refusal.BUSY);
             var deleted = (Reply.Saved) answer(owner, update(2, true, List.of()));
             assertThat(((Reply.Row) read(ACCOUNT, deleted.stamp())).found()).isFalse();
             assertThat(held).isEmpty();
 
-            owner.handicaps.memoryFull = false;
+            owner.handicaps.memoryPressure = 0;
             within(2, () -> !held.isEmpty());
             assertThat(held.getFirst()).isInstanceOf(Reply.Committed.class);
         }

@@ -96,7 +96,7 @@ final class NodeSettings {
                         seedList(),
                         weight,
                         name("domain", domain.orElse(name)),
-                        shared.memoryLimitBytes(),
+                        shared.memoryLimits(),
                         shared.founding.founding(),
                         shared.tuning.tuning()));
     }

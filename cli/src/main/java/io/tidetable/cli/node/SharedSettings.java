@@ -3,6 +3,7 @@ package io.tidetable.cli.node;
 import com.sun.management.OperatingSystemMXBean;
 import io.tidetable.node.ServerConfig;
 import io.tidetable.node.client.ClientLimits;
+import io.tidetable.node.memory.MemoryLimits;
 import io.tidetable.node.threads.WorkerPriority;
 import io.tidetable.storage.DiskIo;
 import java.io.IOException;
@@ -24,8 +25,15 @@ public final class SharedSettings {
             paramLabel = "SIZE",
             converter = Units.Size.class,
             description =
-                    "Memory for a node's rows, past which input is pushed back on. Default: 80%% of the machine's, less the heap.")
+                    "Memory for a node's whole process. Input is pushed back on at 85%% of it. Default: 95%% of the machine's.")
     Optional<Long> memoryLimitBytes = Optional.empty();
+
+    @Option(
+            names = "--row-memory-limit",
+            paramLabel = "SIZE",
+            converter = Units.Size.class,
+            description = "Push back on input already when a node's rows take this much.")
+    Optional<Long> rowMemoryLimitBytes = Optional.empty();
 
     @Option(
             names = "--disk-io",
@@ -123,11 +131,12 @@ public final class SharedSettings {
         return new ClientLimits(connections, inFlight, clientBufferBytes);
     }
 
-    /** However many nodes and heaps there are, rows get a quarter of a node's share at least. */
-    long memoryLimitBytes() {
+    /** However many nodes share a machine, each gets enough to hold some rows. */
+    MemoryLimits memoryLimits() {
         long share =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / sharing;
-        return memoryLimitBytes.orElse(
-                Math.max(share / 4, share / 5 * 4 - Runtime.getRuntime().maxMemory()));
+        return new MemoryLimits(
+                memoryLimitBytes.orElse(Math.max(2 * MemoryLimits.LEAST_PROCESS_BYTES, share / 20 * 19)),
+                rowMemoryLimitBytes.orElse(Long.MAX_VALUE));
     }
 }

@@ -53,7 +53,7 @@ class SettingsTest {
         assertThat(config.tls()).isTrue();
         assertThat(config.diskIo()).isEqualTo(DiskIo.BUFFERED);
         assertThat(config.protocol().weight()).isEqualTo(4);
-        assertThat(config.protocol().memoryLimitBytes()).isEqualTo(2L << 30);
+        assertThat(config.protocol().memory().processBytes()).isEqualTo(2L << 30);
         assertThat(config.protocol().founding().job().parameters()).containsExactly(new JobSpec.Parameter("N", "8"));
         Tuning tuning = config.protocol().tuning();
         assertThat(tuning.suspectAfter()).isEqualTo(Duration.ofSeconds(90));

@@ -7,7 +7,7 @@ import java.util.List;
 /** Decides whether this node can afford standbys. They go well before its memory is full, when it would refuse input. */
 record StandbyRoom(Context context, Lease lease) {
 
-    /** Shares of the memory limit. They lie apart, or each standby that is built would have another dropped. */
+    /** Levels of the memory pressure. They lie apart, or each standby that is built would have another dropped. */
     private static final double BUILD_BELOW = 0.8;
 
     private static final double KEEP_BELOW = 0.9;
@@ -28,7 +28,6 @@ record StandbyRoom(Context context, Lease lease) {
     }
 
     private double used() {
-        return (double) context.ports().engine().memoryBytes()
-                / context.config().memoryLimitBytes();
+        return context.host().memoryPressure();
     }
 }

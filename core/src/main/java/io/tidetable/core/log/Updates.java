@@ -41,6 +41,9 @@ public final class Updates {
 
     private record Parked(Checked update, long deadlineNanos) {}
 
+    private static final Duration MEMORY_PERIOD = Duration.ofMillis(100);
+
+    private final UpdateRoom room = new UpdateRoom();
     private final Context context;
     private final ClusterState state;
     private final Lease lease;
@@ -62,6 +65,7 @@ public final class Updates {
         this.replicas = replicas;
         this.logs = logs;
         this.groupCommit = groupCommit;
+        context.every(MEMORY_PERIOD, this::followMemory);
         inbox = new UpdateInbox(context, this::takeRound);
     }
 
@@ -175,6 +179,11 @@ public final class Updates {
         return Math.ceilDiv(context.tuning().keyLifetime().toNanos(), state.intervalNanos());
     }
 
+    private void followMemory() {
+        double pressure = context.host().memoryPressure();
+        room.follow(pressure, state.committed(), pressure >= 1 && !state.layout().settled());
+    }
+
     private void append(Checked update, OwnedLog log) {
         Request.Update request = update.request;
         long stamp = Math.max(lastCut + 1, state.nextEpoch());
@@ -185,8 +194,8 @@ public final class Updates {
                     "the request id names epoch " + request.birth() + ", which this node has not reached");
         } else if (logs.pending().weight() >= context.tuning().pendingUpdateBytes()) {
             refuse(update, Refusal.BUSY, "too many updates are waiting for an epoch");
-        } else if (!update.deletes && context.memoryFull()) {
-            refuse(update, Refusal.BUSY, "memory is at its limit, so only deletes are taken");
+        } else if (!update.deletes && room.exhausted()) {
+            refuse(update, Refusal.BUSY, "memory is at its limit, and the room for updates is used up, so only deletes are taken");
         } else {
             long expires = Math.max(stamp, request.birth()) + lifetime(request);
             var pending = new PendingUpdate(new LogEntry(

@@ -47,8 +47,9 @@ public record Context(NodeConfig config, Ports ports, ClusterState state) {
         ports.links().hail(address, new Envelope(0, message));
     }
 
+    /** Whether input is pushed back on. Updates have room beyond that. */
     public boolean memoryFull() {
-        return ports.engine().memoryBytes() >= config.memoryLimitBytes();
+        return ports.host().memoryPressure() >= 1;
     }
 
     /** Runs a task now and then for the rest of the incarnation. */

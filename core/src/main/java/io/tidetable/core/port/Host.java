@@ -27,6 +27,9 @@ public interface Host {
         return 0;
     }
 
+    /** How full this process's memory is, as a share of the level at which input is pushed back on. Any thread. */
+    double memoryPressure();
+
     /**
      * Ends this incarnation: no later task or callback of it runs, and its client connections close. A new one starts on
      * the same disk and control log. An exception on the protocol thread, a worker or the disk has the same effect.

@@ -40,6 +40,13 @@ public final class BlockPool {
         return usedBytes.get();
     }
 
+    /** Free blocks that are too small to give back to the system. The process still holds them, but rows can use them. */
+    public synchronized long spareBytes() {
+        long spare = 0;
+        for (int size = LEAST_BYTES; size < HUGE_PAGE_BYTES; size *= 2) spare += (long) size * freeOf(size).size();
+        return spare;
+    }
+
     /** A block of any content, aligned to {@link #LEAST_BYTES}. */
     public long allocate(int bytes) {
         long block = take(bytes);

@@ -32,6 +32,10 @@ public final class Store {
         return pool.usedBytes();
     }
 
+    public long spareBytes() {
+        return pool.spareBytes();
+    }
+
     public void close() {
         List<Partition> partitions;
         synchronized (this) {

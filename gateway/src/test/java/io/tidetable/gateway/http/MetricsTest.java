@@ -47,7 +47,8 @@ class MetricsTest {
         String metrics = gateway.get("/metrics").body();
         String rules = Files.readString(Path.of("../deploy/alerts.yml"));
 
-        assertThat(Pattern.compile("tidetable_\\w+").matcher(rules).results())
+        // The node adds the memory metrics, and its MemoryAccountTest looks for those.
+        assertThat(Pattern.compile("tidetable_(?!node_memory_)\\w+").matcher(rules).results())
                 .isNotEmpty()
                 .allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name.group() + "[ {]"));
     }

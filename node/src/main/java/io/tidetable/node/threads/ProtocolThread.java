@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 
 /** An incarnation's protocol thread. It is an event loop, so the prompt lane's messages need no hand-over. */
@@ -27,6 +28,7 @@ public final class ProtocolThread implements Host, AutoCloseable {
     private static final long AFTERMATH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final LongConsumer longTasks;
+    private final DoubleSupplier memoryPressure;
     private final EventLoopGroup group = Transport.loops("protocol", 1);
     private final EventLoop loop = group.next();
     private final CompletableFuture<Ending> ending = new CompletableFuture<>();
@@ -36,7 +38,8 @@ public final class ProtocolThread implements Host, AutoCloseable {
     private long stallEndedNanos = nanos() - AFTERMATH_NANOS;
 
     /** @param longTasks told the nanoseconds of each task that kept updates waiting for over a millisecond */
-    public ProtocolThread(LongConsumer longTasks) {
+    public ProtocolThread(LongConsumer longTasks, DoubleSupplier memoryPressure) {
+        this.memoryPressure = memoryPressure;
         this.longTasks = longTasks;
         execute(this::probe);
     }
@@ -94,6 +97,11 @@ public final class ProtocolThread implements Host, AutoCloseable {
         long now = nanos();
         noteStall(now);
         return now - stallEndedNanos < AFTERMATH_NANOS ? now - stallBeganNanos : 0;
+    }
+
+    @Override
+    public double memoryPressure() {
+        return memoryPressure.getAsDouble();
     }
 
     @Override

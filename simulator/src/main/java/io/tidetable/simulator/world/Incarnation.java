@@ -17,7 +17,6 @@ import java.util.concurrent.Executor;
 
 /** The real {@link Node}, engine and storage, on the simulator's ports. Their exceptions end the run. */
 public final class Incarnation {
-    private static final long MEMORY_LIMIT_BYTES = 1L << 32;
 
     final Server server;
     final Peer peer;
@@ -37,7 +36,7 @@ public final class Incarnation {
         this.mount = server.drive().mount();
         this.storage = open(server, mount, protocol, side);
         this.engine =
-                new SteadyEngine(world.software.code(), () -> server.handicaps.memoryFull ? MEMORY_LIMIT_BYTES : 0);
+                new SteadyEngine(world.software.code());
         world.trace.note(peer + " starts");
         this.node = new Node(
                 config(world, peer, server.index),
@@ -101,7 +100,6 @@ public final class Incarnation {
                         .toList(),
                 world.servers.get(index).weight,
                 "rack" + index % Math.max(3, setup.nodes() - setup.partitions() % 4),
-                MEMORY_LIMIT_BYTES,
                 new NodeConfig.Founding(setup.partitions(), setup.intervalMillis(), world.software.founding()),
                 setup.tuning());
     }

@@ -61,6 +61,11 @@ final class ProtocolThread implements Host {
     }
 
     @Override
+    public double memoryPressure() {
+        return server.handicaps.memoryPressure;
+    }
+
+    @Override
     public void restart(String reason) {
         stopThen(() -> server.restart(reason));
     }

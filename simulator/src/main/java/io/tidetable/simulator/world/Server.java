@@ -49,7 +49,7 @@ public final class Server {
 
         public int workSlowdown = 1;
         public long wallStepMillis;
-        public boolean memoryFull;
+        public double memoryPressure;
         /** What its host reports as its longest recent stall. */
         public long stalledNanos;
         /** Added to all that it sends in one lane, so that the other lanes overtake it. */

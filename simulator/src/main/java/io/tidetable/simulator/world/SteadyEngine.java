@@ -14,7 +14,6 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +23,9 @@ final class SteadyEngine implements Engine {
     private static final int FOLD_TWICE_EVERY = 7;
 
     private final OffHeapEngine real;
-    private final LongSupplier otherMemoryBytes;
 
-    SteadyEngine(Job job, LongSupplier otherMemoryBytes) {
+    SteadyEngine(Job job) {
         this.real = new OffHeapEngine(_ -> job, FOLD_TWICE_EVERY);
-        this.otherMemoryBytes = otherMemoryBytes;
     }
 
     @Override
@@ -53,7 +50,7 @@ final class SteadyEngine implements Engine {
 
     @Override
     public long memoryBytes() {
-        return real.memoryBytes() + otherMemoryBytes.getAsLong();
+        return real.memoryBytes();
     }
 
     @Override

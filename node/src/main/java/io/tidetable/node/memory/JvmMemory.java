@@ -1,0 +1,55 @@
+package io.tidetable.node.memory;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** What the JVM and the system say of this process's memory. */
+final class JvmMemory {
+    private static final Path STATUS = Path.of("/proc/self/status");
+    private static final String ANONYMOUS = "RssAnon:";
+
+    private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    private final Runtime runtime = Runtime.getRuntime();
+
+    /** ZGC maps its heap as shared memory, which the system counts apart. Another collector's free heap counts twice. */
+    private final boolean heapIsApart =
+            Boolean.parseBoolean(options.getVMOption("UseZGC").getValue());
+
+    private final List<MemoryPoolMXBean> heapPools = ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP)
+            .toList();
+
+    /** Has the collector keep the heap below that size whenever it can. */
+    void aimHeapAt(long bytes) {
+        if (bytes < Long.parseLong(options.getVMOption("SoftMaxHeapSize").getValue()))
+            options.setVMOption("SoftMaxHeapSize", Long.toString(bytes));
+    }
+
+    MemoryLimits.Use use(long rowBytes, long spareRowBytes) {
+        long live = 0;
+        for (MemoryPoolMXBean pool : heapPools)
+            live += Math.min(pool.getUsage().getUsed(), pool.getCollectionUsage().getUsed());
+        long heap = runtime.totalMemory() - runtime.freeMemory();
+        long offHeap = anonymousBytes() - (heapIsApart ? 0 : heap) - spareRowBytes;
+        return new MemoryLimits.Use(
+                rowBytes, Math.max(0, offHeap), heap, live, runtime.maxMemory());
+    }
+
+    /** Measured and not added up, so that it misses no buffer, stack or library. 0 on a system that does not tell. */
+    private static long anonymousBytes() {
+        try {
+            return Files.readAllLines(STATUS).stream()
+                    .filter(line -> line.startsWith(ANONYMOUS))
+                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+                    .sum();
+        } catch (IOException _) {
+            return 0;
+        }
+    }
+}

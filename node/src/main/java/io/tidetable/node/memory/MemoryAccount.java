@@ -1,0 +1,78 @@
+package io.tidetable.node.memory;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tidetable.engine.OffHeapEngine;
+import io.tidetable.node.net.SparseLog;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Holds this process's memory against its limits, several times an epoch, and exports the result. */
+public final class MemoryAccount implements AutoCloseable {
+    private static final SparseLog LOG = new SparseLog(MemoryAccount.class);
+    private static final Duration PERIOD = Duration.ofMillis(100);
+    private static final Duration RECOUNT_PERIOD = Duration.ofSeconds(5);
+
+    private final MemoryLimits limits;
+    private final JvmMemory jvm = new JvmMemory();
+    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
+            2, Thread.ofPlatform().name("memory-", 1).daemon().factory());
+    private volatile Optional<OffHeapEngine> engine = Optional.empty();
+    private volatile MemoryLimits.Use use = jvm.use(0, 0);
+
+    public MemoryAccount(MemoryLimits limits, MeterRegistry meters) {
+        this.limits = limits;
+        jvm.aimHeapAt(limits.heapBytes(use.mostHeap()));
+        every(PERIOD, this::measure);
+        every(RECOUNT_PERIOD, this::recountHeap);
+        gauge(meters, "pressure.ratio", "How full memory is; input is pushed back on at 1", this::pressure);
+        gauge(meters, "limit.bytes", "The limit for the whole process", limits::processBytes);
+        gauge(meters, "counted.bytes", "What counts against that limit", () -> limits.countedBytes(use));
+        gauge(meters, "live.heap.bytes", "The heap that outlasts collections", () -> use.liveHeap());
+    }
+
+    /** The rows of earlier incarnations count as any other memory does, until they are freed. */
+    public void follow(OffHeapEngine current) {
+        engine = Optional.of(current);
+    }
+
+    /** Any thread. */
+    public double pressure() {
+        return limits.pressure(use);
+    }
+
+    private void measure() {
+        use = engine.map(rows -> jvm.use(rows.memoryBytes(), rows.spareBytes())).orElseGet(() -> jvm.use(0, 0));
+    }
+
+    /** Only a collection shows that the heap has emptied, and a node that takes no input might not have one for minutes. */
+    private void recountHeap() {
+        if (MemoryLimits.heapPressure(use) >= 1 || (pressure() >= 1 && use.heap() > limits.heapBytes(use.mostHeap())))
+            System.gc();
+    }
+
+    private void every(Duration period, Runnable task) {
+        // An exception would end the schedule, and leave the pressure where it was for good.
+        Runnable guarded = () -> {
+            try {
+                task.run();
+            } catch (RuntimeException e) {
+                LOG.warn("cannot measure memory: {}", e.toString());
+            }
+        };
+        var _ = timer.scheduleWithFixedDelay(guarded, 0, period.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private static void gauge(MeterRegistry meters, String name, String help, Supplier<Number> value) {
+        Gauge.builder("tidetable.node.memory." + name, value).description(help).register(meters);
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+}

@@ -1,0 +1,53 @@
+package io.tidetable.node.memory;
+
+/**
+ * How much memory a node may use.
+ *
+ * @param processBytes for all of the process: rows, heap, buffers and the JVM itself
+ * @param rowBytes for rows alone, which matters only if it is reached first
+ */
+public record MemoryLimits(long processBytes, long rowBytes) {
+    public static final long LEAST_PROCESS_BYTES = 1L << 30;
+
+    /** The rest is left to the input that is under way, and to updates. */
+    private static final double SHARE_FOR_INPUT = 0.85;
+
+    /** A collector that is left less than the rest stalls the threads that allocate. */
+    private static final double LIVE_SHARE_OF_HEAP = 0.7;
+
+    /**
+     * What a process uses at one moment, in bytes.
+     *
+     * @param liveHeap what outlasts collections: request ids, streams, and input and pieces that wait
+     * @param offHeap all that is resident outside the heap and not free for rows. It includes the rows.
+     */
+    public record Use(long rows, long offHeap, long heap, long liveHeap, long mostHeap) {}
+
+    public MemoryLimits {
+        if (processBytes < LEAST_PROCESS_BYTES)
+            throw new IllegalArgumentException("memory-limit covers the whole process, so it must be "
+                    + (LEAST_PROCESS_BYTES >> 30) + "GiB at least; row-memory-limit is for the rows alone");
+        if (rowBytes <= 0) throw new IllegalArgumentException("row-memory-limit must be above 0");
+    }
+
+    /** The heap's part of the limit. It counts as taken, since the collector fills it whenever that suits it. */
+    long heapBytes(long mostHeap) {
+        return Math.min(mostHeap, processBytes / 2);
+    }
+
+    long countedBytes(Use use) {
+        return Math.max(use.rows, use.offHeap) + Math.max(use.heap, heapBytes(use.mostHeap));
+    }
+
+    /** 1 where input is pushed back on, by whichever of the process, its rows and its heap is fullest. */
+    double pressure(Use use) {
+        // The heap's part is left out of both sides, or a small node would look nearly full while it is empty.
+        long heap = heapBytes(use.mostHeap);
+        double process = (countedBytes(use) - heap) / (SHARE_FOR_INPUT * processBytes - heap);
+        return Math.max(process, Math.max((double) use.rows / rowBytes, heapPressure(use)));
+    }
+
+    static double heapPressure(Use use) {
+        return use.liveHeap / (LIVE_SHARE_OF_HEAP * use.mostHeap);
+    }
+}

@@ -1,0 +1,53 @@
+package io.tidetable.node.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+class MemoryAccountTest {
+    private static final long GIB = 1L << 30;
+
+    @Test
+    void buffersAndTheHeapCountAsRowsDo() {
+        var limits = new MemoryLimits(10 * GIB, Long.MAX_VALUE);
+        assertThat(limits.pressure(new MemoryLimits.Use(5 * GIB, 5 * GIB, 0, 0, 3 * GIB))).isLessThan(1);
+        assertThat(limits.pressure(new MemoryLimits.Use(5 * GIB, 6 * GIB, 0, 0, 3 * GIB))).isGreaterThan(1);
+        assertThat(limits.pressure(new MemoryLimits.Use(0, 0, 3 * GIB, 5 * GIB / 2, 3 * GIB))).isGreaterThan(1);
+        assertThat(new MemoryLimits(10 * GIB, GIB).pressure(new MemoryLimits.Use(GIB, GIB, 0, 0, GIB))).isEqualTo(1);
+    }
+
+    @Test
+    void aLimitThatWasMeantForRowsIsRefusedWithTheSettingToUse() {
+        assertThatThrownBy(() -> new MemoryLimits(48 << 20, Long.MAX_VALUE)).hasMessageContaining("row-memory-limit");
+    }
+
+    @Test
+    void memoryThatNoCodeOfTheNodeReportsIsSeen() {
+        var jvm = new JvmMemory();
+        long before = jvm.use(0, 0).offHeap();
+        try (Arena arena = Arena.ofConfined()) {
+            arena.allocate(256 << 20).fill((byte) 1);
+            assertThat(jvm.use(0, 0).offHeap() - before).isGreaterThan(200 << 20);
+        }
+    }
+
+    @Test
+    @SuppressWarnings("try") // the account only needs to be open
+    void alertRulesUseOnlyMemoryMetricsThatExist() throws IOException {
+        var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        try (var account = new MemoryAccount(new MemoryLimits(Long.MAX_VALUE, Long.MAX_VALUE), meters)) {
+            String rules = Files.readString(Path.of("../deploy/alerts.yml"));
+            assertThat(Pattern.compile("tidetable_node_memory_\\w+").matcher(rules).results())
+                    .isNotEmpty()
+                    .allSatisfy(name -> assertThat(meters.scrape()).containsPattern("(?m)^" + name.group() + " "));
+        }
+    }
+}
