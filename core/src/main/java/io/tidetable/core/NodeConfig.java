@@ -11,11 +11,6 @@ import java.util.List;
  * @param founding used only if this node is the first controller of a new cluster
  */
 public record NodeConfig(
-        Peer self,
-        List<String> seeds,
-        double weight,
-        String domain,
-        Founding founding,
-        Tuning tuning) {
+        Peer self, List<String> seeds, double weight, String domain, Founding founding, Tuning tuning) {
     public record Founding(int partitions, int intervalMillis, JobSpec job) {}
 }

@@ -41,7 +41,8 @@ final class Incarnation implements AutoCloseable {
             ClientPolicy policy,
             ControlLog controlLog,
             Sources sources,
-            DamageLog damage, MemoryAccount memory) {}
+            DamageLog damage,
+            MemoryAccount memory) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
     private static final long WORKERS_END_MILLIS = 1_000;
@@ -107,7 +108,8 @@ final class Incarnation implements AutoCloseable {
 
     /** Returns once it has started, or has ended in trying to. */
     static Incarnation start(Surroundings around, Timer longTasks) throws IOException {
-        ProtocolThread host = new ProtocolThread(nanos -> longTasks.record(nanos, TimeUnit.NANOSECONDS), around.memory::pressure);
+        ProtocolThread host =
+                new ProtocolThread(nanos -> longTasks.record(nanos, TimeUnit.NANOSECONDS), around.memory::pressure);
         Storage storage;
         try {
             storage = Storage.open(

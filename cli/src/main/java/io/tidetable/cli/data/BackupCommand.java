@@ -38,7 +38,7 @@ public final class BackupCommand extends DataCommand {
         Reply.CurrentJob current = client.admin().job();
         if (current.version() != versionBefore) throw new IOException("a job was being deployed; run this again");
         Files.setPosixFilePermissions(Durably.createFolder(folder), PosixFilePermissions.fromString("rwx------"));
-        List<BackupManifest.Offset> streams = offsets(snapshot);
+        List<BackupManifest.Offset> streams = BackupStreams.write(snapshot, folder);
         List<BackupManifest.Table> tables = new ArrayList<>();
         Catalog catalog = BackupCatalog.of(snapshot.catalog());
         BackupCatalog.write(catalog, folder);
@@ -57,17 +57,5 @@ public final class BackupCommand extends DataCommand {
                 tables,
                 catalog.sources().stream().filter(Catalog.Source::live).toList(),
                 streams);
-    }
-
-    /** Imports' streams are never sent again, and those of sources that the job has dropped cannot be. */
-    private static List<BackupManifest.Offset> offsets(Snapshot snapshot) {
-        List<BackupManifest.Offset> offsets = new ArrayList<>();
-        for (Reply.StreamOffset stream : snapshot.streams()) {
-            Catalog.Source source = snapshot.catalog().sources().get(stream.source());
-            if (source.live() && !source.name().startsWith(Catalog.IMPORT_PREFIX))
-                offsets.add(new BackupManifest.Offset(
-                        RestoredSources.role(source.name()), stream.stream(), stream.nextOffset()));
-        }
-        return offsets;
     }
 }

@@ -2,6 +2,7 @@ package io.tidetable.cli.data;
 
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.Futures;
+import io.tidetable.client.OverlapException;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
@@ -50,15 +51,13 @@ public final class IngestCommand extends DataCommand {
                     ? streamName
                     : file.equals(Input.STANDARD) ? ProducerOptions.newStreamName("stdin") : "file-" + hash;
             long before = Futures.await(client.position(source.name(), stream));
-            send(client, spool, stream, before, remarks.skips());
-            if (streamName != null && before > 0)
-                remark("stream '" + stream + "' had " + before
-                        + " events already; the input's first ones were taken to be those");
-            summarize(stream, spool.records(), Math.min(before, spool.records()), remarks);
+            long uncompared = send(client, spool, stream, before, remarks.skips());
+            summarize(stream, spool.records(), Math.min(before, spool.records()), uncompared, remarks);
         }
     }
 
-    private void send(Tidetable client, Spool spool, String stream, long committed, long[] skips) throws IOException {
+    /** Returns how many events were passed over without proof that they are the committed ones. */
+    private long send(Tidetable client, Spool spool, String stream, long committed, long[] skips) throws IOException {
         SkipRecord record = new SkipRecord(client, spool.source(), stream);
         boolean vouched = record.vouchesFor(skips, committed);
         try {
@@ -66,6 +65,12 @@ public final class IngestCommand extends DataCommand {
             // Unless the name and the record prove which events are committed, all is sent for the cluster to compare.
             spool.sendEvents(client, stream, vouched && streamName == null ? committed : 0, committed);
             if (!vouched) record.add(skips, spool.records());
+            return 0;
+        } catch (OverlapException e) {
+            // An input that covers its stream is compared whole, unless an earlier release began the stream and kept no
+            // checksum of it. Such a file must still be able to grow.
+            if (vouched && !e.differs() && spool.records() >= e.nextOffset()) return e.to() - e.from();
+            throw new IOException(e.getMessage() + "; the stream's next offset is " + e.nextOffset(), e);
         } catch (ConflictException e) {
             throw new IOException(
                     "stream '" + stream + "' holds other events (its next offset is " + e.nextOffset() + "): "
@@ -82,7 +87,7 @@ public final class IngestCommand extends DataCommand {
         }
     }
 
-    private void summarize(String stream, long events, long already, Remarks remarks) {
+    private void summarize(String stream, long events, long already, long uncompared, Remarks remarks) {
         long skipped = remarks.skipped();
         String text = already == 0
                 ? "committed " + events + " events"
@@ -91,7 +96,11 @@ public final class IngestCommand extends DataCommand {
                         : "committed " + (events - already) + " events; the first " + already
                                 + " were already committed";
         report(
-                text + (skipped == 0 ? "" : "; skipped " + skipped + " bad lines")
+                text
+                        + (uncompared == 0
+                                ? ""
+                                : ", though " + uncompared + " of those could not be compared with this input")
+                        + (skipped == 0 ? "" : "; skipped " + skipped + " bad lines")
                         + (remarks.heldBackFrom() == 0
                                 ? ""
                                 : "; held back the unfinished line " + remarks.heldBackFrom())
@@ -100,6 +109,7 @@ public final class IngestCommand extends DataCommand {
                         .put("events", events)
                         .put("applied", events - already)
                         .put("already_committed", already)
+                        .put("uncompared", uncompared)
                         .put("skipped_lines", skipped)
                         .put("held_back_from_line", remarks.heldBackFrom()));
     }

@@ -1,6 +1,5 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
@@ -27,7 +26,6 @@ import picocli.CommandLine.Parameters;
             "Start producers and services only afterwards. If it is interrupted, run it again."
         })
 public final class RestoreCommand extends DataCommand {
-    private static final int OFFSETS_AT_ONCE = 1000;
     private static final String KAFKA_PARAMETERS = "kafka.";
 
     @Parameters(paramLabel = "FOLDER")
@@ -43,6 +41,7 @@ public final class RestoreCommand extends DataCommand {
         JobSpec job = manifest.job(folder);
         String stream = "restore-" + manifest.id();
         Catalog catalog = BackupCatalog.read(folder, manifest);
+        var checksums = BackupStreams.readChecksums(folder);
         boolean begun = client.withSnapshot(snapshot -> requireEmpty(snapshot, manifest, stream));
         // Kafka must not be read before the rows and offsets are back.
         if (!begun) {
@@ -58,7 +57,7 @@ public final class RestoreCommand extends DataCommand {
         } finally {
             for (Spool spool : spools) spool.close();
         }
-        restoreOffsets(client, manifest.streams(), sources);
+        BackupStreams.restore(client, manifest.streams(), checksums, sources);
         deploy(client, job);
         report("restored " + manifest.summary(), manifest.summaryJson());
     }
@@ -119,18 +118,6 @@ public final class RestoreCommand extends DataCommand {
         if (spool.records() != table.rows())
             throw new IOException(file + " is damaged: it has " + spool.records() + " rows, not " + table.rows()
                     + ". Nothing was sent.");
-    }
-
-    /** A batch that covers offsets but holds no events moves its stream on. */
-    private static void restoreOffsets(Tidetable client, List<BackupManifest.Offset> streams, RestoredSources sources) {
-        inGroups(
-                streams,
-                OFFSETS_AT_ONCE,
-                offset -> client.send(
-                        offset.stream(),
-                        0,
-                        offset.nextOffset(),
-                        new EventBatch(client.source(sources.name(offset.source())))));
     }
 
     private static IllegalStateException notEmpty(String why) {

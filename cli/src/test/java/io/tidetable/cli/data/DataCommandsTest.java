@@ -278,6 +278,7 @@ class DataCommandsTest {
         Path events = file(
                 IntStream.range(0, 500).mapToObj(i -> payment("kept-" + i, i)).collect(Collectors.joining()));
         run("ingest", events).json();
+        run("ingest", events, "--stream", "backed-up").json();
         run("import", "totals", file("{\"key_base64\": \"/wA=\", \"row\": {\"sum\": 1}}"))
                 .json();
         Path backup = folder.resolve("backup");
@@ -291,6 +292,17 @@ class DataCommandsTest {
             Run.on(second, "restore", backup).json();
             assertThat(Run.on(second, "ingest", events).json().get("applied").asInt())
                     .isZero();
+            assertThat(Run.on(second, "ingest", events, "--stream", "backed-up")
+                            .json()
+                            .get("uncompared")
+                            .asInt())
+                    .isZero();
+            Path other = file(Files.readString(events).replace("kept-250", "other"));
+            assertThat(Run.on(second, "ingest", other, "--stream", "backed-up").error())
+                    .contains("differ");
+            Path part = file(payment("kept-0", 0) + payment("other", 1));
+            assertThat(Run.on(second, "ingest", part, "--stream", "backed-up").error())
+                    .contains("offsets 1 to 2", "can no longer be compared");
             assertThat(rows(second)).hasSizeGreaterThan(500).isEqualTo(rows(cluster));
         }
     }

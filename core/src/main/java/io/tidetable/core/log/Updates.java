@@ -181,7 +181,8 @@ public final class Updates {
 
     private void followMemory() {
         double pressure = context.host().memoryPressure();
-        room.follow(pressure, state.committed(), pressure >= 1 && !state.layout().settled());
+        room.follow(
+                pressure, state.committed(), pressure >= 1 && !state.layout().settled());
     }
 
     private void append(Checked update, OwnedLog log) {
@@ -195,7 +196,10 @@ public final class Updates {
         } else if (logs.pending().weight() >= context.tuning().pendingUpdateBytes()) {
             refuse(update, Refusal.BUSY, "too many updates are waiting for an epoch");
         } else if (!update.deletes && room.exhausted()) {
-            refuse(update, Refusal.BUSY, "memory is at its limit, and the room for updates is used up, so only deletes are taken");
+            refuse(
+                    update,
+                    Refusal.BUSY,
+                    "memory is at its limit, and the room for updates is used up, so only deletes are taken");
         } else {
             long expires = Math.max(stamp, request.birth()) + lifetime(request);
             var pending = new PendingUpdate(new LogEntry(

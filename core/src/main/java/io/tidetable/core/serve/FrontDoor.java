@@ -83,6 +83,9 @@ public final class FrontDoor {
         return switch (request) {
             case Request.Produce produce -> {
                 check(produce, view.catalog());
+                require(
+                        view.catalog().sources().get(produce.source()).live(),
+                        "the current job does not read this source");
                 Optional<String> forbidden = caller.forbids(
                         produce, view.catalog().sources().get(produce.source()).name());
                 if (forbidden.isPresent())
@@ -132,7 +135,6 @@ public final class FrontDoor {
 
     private static void checkStream(int source, String stream, Catalog catalog) {
         require(source >= 0 && source < catalog.sources().size(), "unknown source number");
-        require(catalog.sources().get(source).live(), "the current job does not read this source");
         int nameBytes = stream.getBytes(StandardCharsets.UTF_8).length;
         require(
                 nameBytes > 0 && nameBytes <= Limits.STREAM_NAME_BYTES,

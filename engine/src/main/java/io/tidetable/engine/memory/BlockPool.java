@@ -43,7 +43,8 @@ public final class BlockPool {
     /** Free blocks that are too small to give back to the system. The process still holds them, but rows can use them. */
     public synchronized long spareBytes() {
         long spare = 0;
-        for (int size = LEAST_BYTES; size < HUGE_PAGE_BYTES; size *= 2) spare += (long) size * freeOf(size).size();
+        for (int size = LEAST_BYTES; size < HUGE_PAGE_BYTES; size *= 2)
+            spare += (long) size * freeOf(size).size();
         return spare;
     }
 

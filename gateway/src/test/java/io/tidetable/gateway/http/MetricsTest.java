@@ -48,7 +48,9 @@ class MetricsTest {
         String rules = Files.readString(Path.of("../deploy/alerts.yml"));
 
         // The node adds the memory metrics, and its MemoryAccountTest looks for those.
-        assertThat(Pattern.compile("tidetable_(?!node_memory_)\\w+").matcher(rules).results())
+        assertThat(Pattern.compile("tidetable_(?!node_memory_)\\w+")
+                        .matcher(rules)
+                        .results())
                 .isNotEmpty()
                 .allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name.group() + "[ {]"));
     }

@@ -34,11 +34,11 @@ final class JvmMemory {
     MemoryLimits.Use use(long rowBytes, long spareRowBytes) {
         long live = 0;
         for (MemoryPoolMXBean pool : heapPools)
-            live += Math.min(pool.getUsage().getUsed(), pool.getCollectionUsage().getUsed());
+            live += Math.min(
+                    pool.getUsage().getUsed(), pool.getCollectionUsage().getUsed());
         long heap = runtime.totalMemory() - runtime.freeMemory();
         long offHeap = anonymousBytes() - (heapIsApart ? 0 : heap) - spareRowBytes;
-        return new MemoryLimits.Use(
-                rowBytes, Math.max(0, offHeap), heap, live, runtime.maxMemory());
+        return new MemoryLimits.Use(rowBytes, Math.max(0, offHeap), heap, live, runtime.maxMemory());
     }
 
     /** Measured and not added up, so that it misses no buffer, stack or library. 0 on a system that does not tell. */

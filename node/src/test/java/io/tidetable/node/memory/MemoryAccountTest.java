@@ -18,10 +18,14 @@ class MemoryAccountTest {
     @Test
     void buffersAndTheHeapCountAsRowsDo() {
         var limits = new MemoryLimits(10 * GIB, Long.MAX_VALUE);
-        assertThat(limits.pressure(new MemoryLimits.Use(5 * GIB, 5 * GIB, 0, 0, 3 * GIB))).isLessThan(1);
-        assertThat(limits.pressure(new MemoryLimits.Use(5 * GIB, 6 * GIB, 0, 0, 3 * GIB))).isGreaterThan(1);
-        assertThat(limits.pressure(new MemoryLimits.Use(0, 0, 3 * GIB, 5 * GIB / 2, 3 * GIB))).isGreaterThan(1);
-        assertThat(new MemoryLimits(10 * GIB, GIB).pressure(new MemoryLimits.Use(GIB, GIB, 0, 0, GIB))).isEqualTo(1);
+        assertThat(limits.pressure(new MemoryLimits.Use(5 * GIB, 5 * GIB, 0, 0, 3 * GIB)))
+                .isLessThan(1);
+        assertThat(limits.pressure(new MemoryLimits.Use(5 * GIB, 6 * GIB, 0, 0, 3 * GIB)))
+                .isGreaterThan(1);
+        assertThat(limits.pressure(new MemoryLimits.Use(0, 0, 3 * GIB, 5 * GIB / 2, 3 * GIB)))
+                .isGreaterThan(1);
+        assertThat(new MemoryLimits(10 * GIB, GIB).pressure(new MemoryLimits.Use(GIB, GIB, 0, 0, GIB)))
+                .isEqualTo(1);
     }
 
     @Test
@@ -45,7 +49,9 @@ class MemoryAccountTest {
         var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         try (var account = new MemoryAccount(new MemoryLimits(Long.MAX_VALUE, Long.MAX_VALUE), meters)) {
             String rules = Files.readString(Path.of("../deploy/alerts.yml"));
-            assertThat(Pattern.compile("tidetable_node_memory_\\w+").matcher(rules).results())
+            assertThat(Pattern.compile("tidetable_node_memory_\\w+")
+                            .matcher(rules)
+                            .results())
                     .isNotEmpty()
                     .allSatisfy(name -> assertThat(meters.scrape()).containsPattern("(?m)^" + name.group() + " "));
         }

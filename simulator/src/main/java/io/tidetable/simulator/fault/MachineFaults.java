@@ -45,7 +45,8 @@ final class MachineFaults {
                         "all disks full",
                         (_, _) -> each(
                                 world.servers, (server, on) -> server.drive().setFull(on))),
-                new Fault("full memory", (victim, _) -> Fault.toggle(on -> victim.handicaps.memoryPressure = on ? 1 : 0)),
+                new Fault(
+                        "full memory", (victim, _) -> Fault.toggle(on -> victim.handicaps.memoryPressure = on ? 1 : 0)),
                 new Fault("clock step", (victim, _) -> stepClocks(List.of(victim))),
                 new Fault("clock step of all", (_, _) -> stepClocks(world.servers)),
                 new Fault("new leader", (_, _) -> once(world.control::depose)),
