@@ -51,13 +51,12 @@ final class CsvEvents {
 
     private void read(Input input) throws IOException {
         remarkOnColumns();
-        remarks.splitBy(options.quotes());
         var decoder = StandardCharsets.UTF_8
                 .newDecoder()
                 .onMalformedInput(CodingErrorAction.REPLACE)
                 .replaceWith(UNDECODABLE);
         new CsvRows(new InputStreamReader(input.text(), decoder), input.growing(), header, options, remarks)
-                .forEach(this::take, this::badLine);
+                .forEach(this::take);
         spool.add(batch);
     }
 
@@ -89,15 +88,11 @@ final class CsvEvents {
             remarkOnTotal(line, cells);
         } catch (RefusedException e) {
             batch.discardEvent();
-            badLine(Lines.atLine(line, e));
+            remarks.badLine(Lines.atLine(line, e));
         }
         if (batch.sizeBytes() < Spool.BATCH_BYTES) return;
         spool.add(batch);
         batch.clear();
-    }
-
-    private void badLine(RefusedException refusal) {
-        remarks.badLine(refusal, spool.records() + batch.count());
     }
 
     /** A spreadsheet labels such a row in its first column or its key's. That may also be a real key, so the row is kept. */

@@ -9,7 +9,6 @@ import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Cuts a CSV file into rows. A row whose quotes are wrong costs its first line only: reading goes on from the next. */
 final class CsvRows {
@@ -34,14 +33,14 @@ final class CsvRows {
         lines = new CsvLines(text, growing, options.quotes());
     }
 
-    void forEach(Visitor visitor, Consumer<RefusedException> badLine) throws IOException {
+    void forEach(Visitor visitor) throws IOException {
         while (true) {
             try {
                 visitRest(visitor);
                 return;
             } catch (Malformed e) {
                 lines.rewind(e.lines);
-                badLine.accept(Lines.atLine(nextLine++, RefusedException.invalid(e.problem)));
+                remarks.badLine(Lines.atLine(nextLine++, RefusedException.invalid(e.problem)));
             } catch (UncheckedIOException e) {
                 throw e.getCause();
             }

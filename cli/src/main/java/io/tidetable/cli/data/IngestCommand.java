@@ -1,8 +1,6 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.client.ConflictException;
 import io.tidetable.client.Futures;
-import io.tidetable.client.OverlapException;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
@@ -37,6 +35,11 @@ public final class IngestCommand extends DataCommand {
             description = "With --stream: the input is complete, so its last line is sent even without a line end.")
     private boolean finished;
 
+    @Option(
+            names = "--assume-same",
+            description = "Go on after the events that the stream has, without comparing them with the input's first.")
+    private boolean assumeSame;
+
     @Mixin
     private EventFile events = new EventFile();
 
@@ -51,31 +54,16 @@ public final class IngestCommand extends DataCommand {
                     ? streamName
                     : file.equals(Input.STANDARD) ? ProducerOptions.newStreamName("stdin") : "file-" + hash;
             long before = Futures.await(client.position(source.name(), stream));
-            long uncompared = send(client, spool, stream, before, remarks.skips());
+            var resumption = new Resumption(stream, before, streamName != null, remarks.skipsBadLines());
+            long uncompared = assumeSame ? Math.min(before, spool.records()) : resumption.check(client, spool);
+            send(client, spool, stream, before);
             summarize(stream, spool.records(), Math.min(before, spool.records()), uncompared, remarks);
         }
     }
 
-    /** Returns how many events were passed over without proof that they are the committed ones. */
-    private long send(Tidetable client, Spool spool, String stream, long committed, long[] skips) throws IOException {
-        SkipRecord record = new SkipRecord(client, spool.source(), stream);
-        boolean vouched = record.vouchesFor(skips, committed);
+    private void send(Tidetable client, Spool spool, String stream, long committed) throws IOException {
         try {
-            if (vouched) record.add(skips, spool.records());
-            // Unless the name and the record prove which events are committed, all is sent for the cluster to compare.
-            spool.sendEvents(client, stream, vouched && streamName == null ? committed : 0, committed);
-            if (!vouched) record.add(skips, spool.records());
-            return 0;
-        } catch (OverlapException e) {
-            // An input that covers its stream is compared whole, unless an earlier release began the stream and kept no
-            // checksum of it. Such a file must still be able to grow.
-            if (vouched && !e.differs() && spool.records() >= e.nextOffset()) return e.to() - e.from();
-            throw new IOException(e.getMessage() + "; the stream's next offset is " + e.nextOffset(), e);
-        } catch (ConflictException e) {
-            throw new IOException(
-                    "stream '" + stream + "' holds other events (its next offset is " + e.nextOffset() + "): "
-                            + e.getMessage(),
-                    e);
+            spool.sendEvents(client, stream, committed);
         } catch (TidetableException e) {
             String how = streamName == null && file.equals(Input.STANDARD)
                     ? " with the same input and --finished --stream " + stream
@@ -99,7 +87,7 @@ public final class IngestCommand extends DataCommand {
                 text
                         + (uncompared == 0
                                 ? ""
-                                : ", though " + uncompared + " of those could not be compared with this input")
+                                : ", though " + uncompared + " of those were not compared with this input")
                         + (skipped == 0 ? "" : "; skipped " + skipped + " bad lines")
                         + (remarks.heldBackFrom() == 0
                                 ? ""

@@ -21,7 +21,7 @@ final class JsonLinesReader {
         void add(byte[] text, int from, int to, EventBatch batch);
     }
 
-    private record BadLine(int line, int eventsBefore, RefusedException cause) {}
+    private record BadLine(int line, RefusedException cause) {}
 
     /** @param unended whether its last line may still be being written */
     private record Packed(int lines, List<EventBatch> batches, List<BadLine> badLines, boolean unended) {}
@@ -67,7 +67,7 @@ final class JsonLinesReader {
     }
 
     private void skipLongLine(InputStream in) throws IOException {
-        remarks.badLine(Lines.atLine(nextLine++, RefusedException.invalid(Input.TOO_LONG)), spool.records());
+        remarks.badLine(Lines.atLine(nextLine++, RefusedException.invalid(Input.TOO_LONG)));
         int next = in.read();
         while (next >= 0 && next != '\n') next = in.read();
     }
@@ -79,8 +79,7 @@ final class JsonLinesReader {
             if (batches.getLast().sizeBytes() >= Spool.BATCH_BYTES) batches.add(new EventBatch(spool.source()));
             format.add(chunk, from, to, batches.getLast());
         };
-        Lines.Refusals refuse = (line, cause) -> badLines.add(
-                new BadLine(line, batches.stream().mapToInt(EventBatch::count).sum(), cause));
+        Lines.Refusals refuse = (line, cause) -> badLines.add(new BadLine(line, cause));
         return new Packed(Lines.forEach(chunk, 0, end, add, refuse), batches, badLines, unended);
     }
 
@@ -89,7 +88,7 @@ final class JsonLinesReader {
         for (BadLine bad : packed.badLines) {
             long line = nextLine + bad.line;
             if (packed.unended && bad.line == packed.lines - 1) remarks.heldBack(line);
-            else remarks.badLine(Lines.atLine(line, bad.cause), spool.records() + bad.eventsBefore);
+            else remarks.badLine(Lines.atLine(line, bad.cause));
         }
         nextLine += packed.lines;
         for (EventBatch batch : packed.batches) spool.add(batch);

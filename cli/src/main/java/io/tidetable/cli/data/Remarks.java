@@ -4,7 +4,6 @@ import io.tidetable.client.RefusedException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 
 /**
  * What reading an input leaves out. Everything is said, once, on standard error. Any thread may say something, but
@@ -17,7 +16,6 @@ final class Remarks {
     private final boolean skipBadLines;
     private final Set<String> unknownNames = ConcurrentHashMap.newKeySet();
     private final Set<String> topics = ConcurrentHashMap.newKeySet();
-    private final LongStream.Builder skips = LongStream.builder();
     private long skipped;
     private long heldBackFrom;
 
@@ -41,16 +39,10 @@ final class Remarks {
     }
 
     /** Throws it, unless bad lines are to be skipped. */
-    void badLine(RefusedException refusal, long eventsBefore) {
+    void badLine(RefusedException refusal) {
         if (!skipBadLines) throw refusal;
         skipped++;
-        skips.add(eventsBefore);
         say("skipping " + refusal.getMessage());
-    }
-
-    /** Other quotes may cut a file into other rows, which shifts offsets as a skip before the first event would. */
-    void splitBy(Quotes quotes) {
-        if (quotes != Quotes.DOUBLE) skips.add(quotes == Quotes.NONE ? -1 : -2);
     }
 
     void heldBack(long line) {
@@ -63,9 +55,8 @@ final class Remarks {
         return skipped;
     }
 
-    /** For each skip, the number of events before it. Ask once, when all has been read. */
-    long[] skips() {
-        return skips.build().toArray();
+    boolean skipsBadLines() {
+        return skipBadLines;
     }
 
     /** The first line that was held back, or 0. */

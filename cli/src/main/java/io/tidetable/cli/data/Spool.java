@@ -5,6 +5,7 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Limits;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;
 import java.io.DataInputStream;
@@ -26,6 +27,9 @@ import java.util.stream.IntStream;
 final class Spool implements AutoCloseable {
     /** The size at which a batch is full. */
     static final int BATCH_BYTES = 256 << 10;
+
+    /** Of a stream from an earlier release, the cluster can compare only ranges that lie wholly inside one batch. */
+    private static final int COMPARED_BATCH_BYTES = Limits.BATCH_BYTES - 2 * Limits.EVENT_BYTES;
 
     /** Two of a node's shares of an epoch, so that the next is there while one runs. */
     private static final int EVENT_STREAM_BYTES = 100 << 20;
@@ -73,12 +77,13 @@ final class Spool implements AutoCloseable {
         records += batch.count();
     }
 
-    void forEach(Visitor visitor) throws IOException {
+    /** Visits the first records. */
+    void forEach(long count, Visitor visitor) throws IOException {
         DataInputStream in = new DataInputStream(Channels.newInputStream(file.position(0)));
-        for (long read = 0; read < records; ) {
+        for (long read = 0; read < count; ) {
             byte[] bytes = new byte[in.readInt()];
             in.readFully(bytes);
-            for (PackedReader batch = new PackedReader(bytes, 0, bytes.length); batch.hasMore(); read++) {
+            for (PackedReader batch = new PackedReader(bytes, 0, bytes.length); batch.hasMore() && read < count; read++) {
                 int length = batch.length();
                 visitor.record(bytes, batch.skip(length), length);
             }
@@ -86,13 +91,17 @@ final class Spool implements AutoCloseable {
     }
 
     /** Sends the records from that one on, as one stream with the same offsets, and returns once all are committed. */
-    void sendEvents(Tidetable client, String stream, long from, long committed) throws IOException {
-        send(
-                client,
-                List.of(ProducerOptions.of(source.name())
-                        .withStream(stream, from)
-                        .withPendingBytes(EVENT_STREAM_BYTES)),
-                committed);
+    void sendEvents(Tidetable client, String stream, long from) throws IOException {
+        if (from < records) send(client, List.of(eventStream(stream, from)), "Sending", records, BATCH_BYTES);
+    }
+
+    /** Sends the records at offsets that are taken, so that the cluster compares them and applies none. */
+    void compareEvents(Tidetable client, String stream, long committed) throws IOException {
+        send(client, List.of(eventStream(stream, 0)), "Comparing", Math.min(committed, records), COMPARED_BATCH_BYTES);
+    }
+
+    private ProducerOptions eventStream(String stream, long from) {
+        return ProducerOptions.of(source.name()).withStream(stream, from).withPendingBytes(EVENT_STREAM_BYTES);
     }
 
     /**
@@ -113,21 +122,21 @@ final class Spool implements AutoCloseable {
                                 .withStream(streams.get(i), Futures.await(positions.get(i)))
                                 .withPendingBytes(ROW_STREAM_BYTES))
                         .toList(),
-                0);
+ "Sending", records, BATCH_BYTES);
     }
 
-    private void send(Tidetable client, List<ProducerOptions> streams, long committed) throws IOException {
+    private void send(Tidetable client, List<ProducerOptions> streams, String task, long count, int batchBytes) throws IOException {
         List<Lane> lanes = new ArrayList<>();
         try (Progress progress = Progress.ofRecords(
-                "Sending",
-                records
+                task,
+ count
                         - streams.stream()
                                 .mapToLong(ProducerOptions::firstOffset)
                                 .sum())) {
             for (ProducerOptions stream : streams)
                 lanes.add(new Lane(
-                        client, stream.withOnCommit(mark -> progress.add(mark.to() - mark.from())), committed));
-            forEach((bytes, from, length) -> lanes.get(lanes.size() == 1 ? 0 : laneOfKey(bytes, from, lanes.size()))
+                        client, stream.withOnCommit(mark -> progress.add(mark.to() - mark.from())), batchBytes));
+            forEach(count, (bytes, from, length) -> lanes.get(lanes.size() == 1 ? 0 : laneOfKey(bytes, from, lanes.size()))
                     .add(bytes, from, length));
             lanes.forEach(Lane::send);
             lanes.forEach(Lane::awaitCommitted);

@@ -112,14 +112,23 @@ class DataCommandsTest {
 
     @Test
     void aSecondRunThatSkipsOtherLinesIsRefused() throws IOException {
-        // Lines that are all alike show no shift to a comparison.
-        String same = payment("shifted", 1).repeat(3);
+        // Among lines that are all alike, only a comparison of the whole stream shows a shift.
+        String same = payment("shifted", 1).repeat(300_000);
         Path file = file(same + "{\"user\": \"shifted\", \"amount_cents\": 100, \"x\": 1}\n" + same);
         run("ingest", file, "--skip-bad-lines").json();
-        assertThat(run("ingest", file, "--ignore-unknown").error()).contains("skipped other lines", "Nothing was sent");
+        assertThat(run("ingest", file, "--ignore-unknown").error()).contains("holds other events", "Nothing was applied");
         assertThat(run("ingest", file, "--skip-bad-lines").json().get("applied").asInt())
                 .isZero();
-        assertThat(row("shifted").get("sum").asInt()).isEqualTo(6);
+        assertThat(row("shifted").get("sum").asInt()).isEqualTo(600_000);
+    }
+
+    @Test
+    void aUserMayVouchForTheStartOfAStream() throws IOException {
+        run("ingest", file(payment("vouched", 1)), "--stream", "vouched").json();
+        Path other = file(payment("vouched", 2) + payment("vouched", 10));
+        assertThat(run("ingest", other, "--stream", "vouched").error()).contains("--assume-same");
+        assertThat(run("ingest", other, "--stream", "vouched", "--assume-same").json().get("uncompared").asInt()).isOne();
+        assertThat(row("vouched").get("sum").asInt()).isEqualTo(11);
     }
 
     @Test

@@ -146,7 +146,7 @@ class EventFileTest {
         try (Spool spool = new Spool(ORDERS)) {
             file.read(
                     Files.write(folder.resolve("input"), content).toString(), growing, spool, file.remarks(said::add));
-            spool.forEach((bytes, from, length) ->
+            spool.forEach(spool.records(), (bytes, from, length) ->
                     events.add(new Row(ORDERS, Arrays.copyOfRange(bytes, from, from + length))
                             .values()
                             .toString()));
