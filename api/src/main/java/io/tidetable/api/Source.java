@@ -1,6 +1,6 @@
 package io.tidetable.api;
 
-/** Events from outside: their fields, and the flow that they start. */
+/** Events from outside: their fields, and the flow that they start. A field named {@code a.b} reads nested JSON. */
 public interface Source extends Schema, Flow {
     /** A string that every event must give, of 1 to 1,024 bytes. */
     StringField key(String name);

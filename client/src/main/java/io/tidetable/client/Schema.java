@@ -1,6 +1,8 @@
 package io.tidetable.client;
 
 import io.tidetable.wire.Catalog;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,12 +13,20 @@ public final class Schema {
     private final int number;
     private final List<Catalog.Field> fields;
     private final Map<String, Integer> byName = new LinkedHashMap<>();
+    private final Map<String, List<Integer>> byParent = new HashMap<>();
 
     public Schema(String name, int number, List<Catalog.Field> fields) {
         this.name = name;
         this.number = number;
         this.fields = List.copyOf(fields);
-        for (int i = 0; i < fields.size(); i++) byName.put(fields.get(i).name(), i);
+        for (int i = 0; i < fields.size(); i++) {
+            String path = fields.get(i).name();
+            byName.put(path, i);
+            for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1))
+                byParent.computeIfAbsent(path.substring(0, dot), parent -> new ArrayList<>())
+                        .add(i);
+        }
+        byParent.replaceAll((parent, numbers) -> List.copyOf(numbers));
     }
 
     public String name() {
@@ -35,6 +45,11 @@ public final class Schema {
     /** The field's number, or -1. */
     public int find(String field) {
         return byName.getOrDefault(field, -1);
+    }
+
+    /** The numbers of the fields whose names start with this path and a dot. */
+    public List<Integer> fieldsUnder(String path) {
+        return byParent.getOrDefault(path, List.of());
     }
 
     /** @throws UnknownNameException if there is no such field */

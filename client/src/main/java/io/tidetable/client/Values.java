@@ -40,18 +40,28 @@ public final class Values {
         };
     }
 
-    /** Reads a value from text: bytes are Base64, and floats are separated by commas, with or without brackets. */
+    /**
+     * Reads a value from text, for every file format and port. Bytes are Base64, and floats are separated by commas, with
+     * or without brackets.
+     */
     public static Object parse(Catalog.Field field, String text) {
         try {
             return switch (field.type()) {
-                case STRING, CHOICE -> text;
-                case INTEGER -> Long.parseLong(text.strip());
+                case STRING -> text;
+                case CHOICE ->
+                    field.choices().contains(text)
+                            ? text
+                            : field.choices().stream()
+                                    .filter(text::equalsIgnoreCase)
+                                    .findFirst()
+                                    .orElse(text);
+                case INTEGER -> parseLong(field, text.strip());
                 case DOUBLE -> parseDouble(text.strip());
                 case BYTES -> Base64.getDecoder().decode(text);
                 case BOOLEAN ->
                     switch (text.strip().toLowerCase(Locale.ROOT)) {
-                        case "true", "1" -> true;
-                        case "false", "0" -> false;
+                        case "true", "t", "yes", "1" -> true;
+                        case "false", "f", "no", "0" -> false;
                         default -> throw new IllegalArgumentException();
                     };
                 case FLOATS ->
@@ -78,14 +88,26 @@ public final class Values {
         return RefusedException.invalid("field '" + field.name() + "' takes " + wanted + ", not " + given);
     }
 
+    /** Data frames write 1500.0 once a column has a gap. 1.000 and 1.79E+12 stay errors: they may be a thousand, or rounded. */
+    private static long parseLong(Catalog.Field field, String text) {
+        if (text.length() > 4 && text.charAt(4) == '-' && Times.startsWithDate(text)) return Times.parse(field, text);
+        int zeros = text.endsWith(".0") ? ".0".length() : text.endsWith(".00") ? ".00".length() : 0;
+        return Long.parseLong(text, 0, text.length() - zeros, 10);
+    }
+
     /** Stricter than Java's own parser, which takes "1d" and turns 1e999 into infinity. */
     private static double parseDouble(String text) {
-        double value = Double.parseDouble(text);
-        boolean plain = Double.isFinite(value)
-                ? !Character.isLetter(text.charAt(text.length() - 1))
-                : text.equals(Double.toString(value));
-        if (!plain) throw new NumberFormatException();
-        return value;
+        if (text.isEmpty() || !Character.isLetter(text.charAt(text.length() - 1))) {
+            double value = Double.parseDouble(text);
+            if (Double.isInfinite(value)) throw new NumberFormatException();
+            return value;
+        }
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+            case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+            case "nan" -> Double.NaN;
+            default -> throw new NumberFormatException();
+        };
     }
 
     private static String choice(Catalog.Field field, long index) {

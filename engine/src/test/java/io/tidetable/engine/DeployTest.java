@@ -114,6 +114,9 @@ class DeployTest {
         assertRefused(FIRST, _ -> {}, "declares no table");
         assertRefused(FIRST, job -> job.table("dead_letters"), "built in");
         assertRefused(FIRST, job -> job.table("a b"), "table 'a b' needs a name");
+        assertRefused(FIRST, job -> job.table("t").string("a.b"), "field 'a.b' needs a name");
+        assertRefused(FIRST, job -> job.source("s").string("a..b"), "field 'a..b' needs a name");
+        assertRefused(FIRST, job -> Stream.of("a.b", "a_b").forEach(job.source("s")::string), "declared twice");
         assertRefused(FIRST, job -> job.table("t").string("key"), "kept for the row's key");
         assertRefused(FIRST, job -> job.table("t").floats("v", 0), "size above 0");
         assertRefused(FIRST, job -> job.table("t").bytes("b", 2_000_000), "the limit is 1000000");

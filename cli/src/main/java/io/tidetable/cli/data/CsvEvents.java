@@ -125,7 +125,7 @@ final class CsvEvents {
             throw RefusedException.invalid(
                     "field '" + field.name() + "' is \\N" + nullAdvice(text) + ", and if it is text, any other --null");
         try {
-            batch.set(number, Values.parse(field, plain(field, text)));
+            batch.set(number, Values.parse(field, text));
         } catch (RefusedException e) {
             throw unstated && NULL_MARKERS.contains(text)
                     ? RefusedException.invalid(e.getMessage() + nullAdvice(text))
@@ -135,16 +135,6 @@ final class CsvEvents {
 
     private static String nullAdvice(String text) {
         return "; if that means no value, use --null '" + text + "'";
-    }
-
-    /** Undoes what data frames and spreadsheets do to values. 1.500 and 1.79E+12 stay errors: digits may have been lost. */
-    private static String plain(Catalog.Field field, String text) {
-        if (field.type() == FieldType.INTEGER && text.endsWith(".0")) return text.substring(0, text.length() - 2);
-        if (field.type() != FieldType.CHOICE || field.choices().contains(text)) return text;
-        return field.choices().stream()
-                .filter(text::equalsIgnoreCase)
-                .findFirst()
-                .orElse(text);
     }
 
     private static boolean isBlank(List<String> cells, int fromColumn) {

@@ -46,6 +46,7 @@ final class EventFile {
             if (start.isEmpty() || start.startsWith("{") || start.startsWith("["))
                 new JsonLinesReader(events, spool, remarks).read(input);
             else CsvEvents.read(input, names, csv, spool, remarks);
+            remarks.absentFields(spool.absentFields());
         });
     }
 

@@ -28,6 +28,7 @@ public final class ImportCommand extends DataCommand {
         ExportJson lines = new ExportJson(client.table(table), options.json(remarks));
         try (Spool spool = new Spool(client.source(Catalog.IMPORT_PREFIX + table))) {
             options.read(file, input -> new JsonLinesReader(lines::add, spool, remarks).read(input));
+            remarks.absentFields(spool.absentFields());
             // Fresh streams, since importing a file again must put its rows back.
             spool.sendRows(client, ProducerOptions.newStreamName("import"), true);
             report(

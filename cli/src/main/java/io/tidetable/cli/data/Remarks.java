@@ -1,6 +1,7 @@
 package io.tidetable.cli.data;
 
 import io.tidetable.client.RefusedException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -36,6 +37,12 @@ final class Remarks {
         if (unknownNames.size() >= MOST_NAMES || !unknownNames.add(name)) return;
         say("ignoring the unknown field '" + name + "'");
         if (unknownNames.size() == MOST_NAMES) say("further unknown fields are ignored without being named");
+    }
+
+    /** Beside an unknown field, one that never came is how a misnamed field looks. */
+    void absentFields(List<String> names) {
+        if (!unknownNames.isEmpty())
+            for (String name : names) say("no line has the field '" + name + "', so it has its default");
     }
 
     /** Throws it, unless bad lines are to be skipped. */

@@ -35,6 +35,10 @@ record Resumption(String stream, long committed, boolean named, boolean skipping
     }
 
     private IOException refusal(String problem, Exception cause) {
-        return new IOException(DataCommand.printable("stream '" + stream + "' " + problem + " (its next offset is " + committed + "): " + cause.getMessage()) + ADVICE, cause);
+        return new IOException(
+                DataCommand.printable("stream '" + stream + "' " + problem + " (its next offset is " + committed + "): "
+                                + cause.getMessage())
+                        + ADVICE,
+                cause);
     }
 }

@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -44,6 +45,7 @@ final class Spool implements AutoCloseable {
     private final Schema source;
     private final FileChannel file;
     private final DataOutputStream out;
+    private final BitSet given = new BitSet();
     private long records;
 
     Spool(Schema source) throws IOException {
@@ -75,6 +77,15 @@ final class Spool implements AutoCloseable {
                     e);
         }
         records += batch.count();
+        batch.moveGivenTo(given);
+    }
+
+    /** The fields to which no record gives a value. */
+    List<String> absentFields() {
+        return IntStream.range(0, source.fields().size())
+                .filter(field -> records > 0 && !given.get(field))
+                .mapToObj(field -> source.fields().get(field).name())
+                .toList();
     }
 
     /** Visits the first records. */
@@ -83,7 +94,9 @@ final class Spool implements AutoCloseable {
         for (long read = 0; read < count; ) {
             byte[] bytes = new byte[in.readInt()];
             in.readFully(bytes);
-            for (PackedReader batch = new PackedReader(bytes, 0, bytes.length); batch.hasMore() && read < count; read++) {
+            for (PackedReader batch = new PackedReader(bytes, 0, bytes.length);
+                    batch.hasMore() && read < count;
+                    read++) {
                 int length = batch.length();
                 visitor.record(bytes, batch.skip(length), length);
             }
@@ -122,22 +135,24 @@ final class Spool implements AutoCloseable {
                                 .withStream(streams.get(i), Futures.await(positions.get(i)))
                                 .withPendingBytes(ROW_STREAM_BYTES))
                         .toList(),
- "Sending", records, BATCH_BYTES);
+                "Sending",
+                records,
+                BATCH_BYTES);
     }
 
-    private void send(Tidetable client, List<ProducerOptions> streams, String task, long count, int batchBytes) throws IOException {
+    private void send(Tidetable client, List<ProducerOptions> streams, String task, long count, int batchBytes)
+            throws IOException {
         List<Lane> lanes = new ArrayList<>();
         try (Progress progress = Progress.ofRecords(
                 task,
- count
-                        - streams.stream()
-                                .mapToLong(ProducerOptions::firstOffset)
-                                .sum())) {
+                count - streams.stream().mapToLong(ProducerOptions::firstOffset).sum())) {
             for (ProducerOptions stream : streams)
                 lanes.add(new Lane(
                         client, stream.withOnCommit(mark -> progress.add(mark.to() - mark.from())), batchBytes));
-            forEach(count, (bytes, from, length) -> lanes.get(lanes.size() == 1 ? 0 : laneOfKey(bytes, from, lanes.size()))
-                    .add(bytes, from, length));
+            forEach(
+                    count,
+                    (bytes, from, length) -> lanes.get(lanes.size() == 1 ? 0 : laneOfKey(bytes, from, lanes.size()))
+                            .add(bytes, from, length));
             lanes.forEach(Lane::send);
             lanes.forEach(Lane::awaitCommitted);
         } finally {

@@ -103,7 +103,7 @@ class DataCommandsTest {
 
     @Test
     void aBadLineFarIntoAFileChangesNothingUnlessItIsToBeSkipped() throws IOException {
-        Path file = file(payment("bad", 1).repeat(70_000) + "{\"user\": 3}\n" + payment("bad", 1));
+        Path file = file(payment("bad", 1).repeat(70_000) + "{\"user\": [3]}\n" + payment("bad", 1));
         assertThat(run("ingest", file).error()).contains("line 70001: field 'user' takes a string");
         assertThat(row("bad").isNull()).isTrue();
         assertThat(run("ingest", file, "--skip-bad-lines").err()).contains("skipping line 70001");
@@ -116,7 +116,8 @@ class DataCommandsTest {
         String same = payment("shifted", 1).repeat(300_000);
         Path file = file(same + "{\"user\": \"shifted\", \"amount_cents\": 100, \"x\": 1}\n" + same);
         run("ingest", file, "--skip-bad-lines").json();
-        assertThat(run("ingest", file, "--ignore-unknown").error()).contains("holds other events", "Nothing was applied");
+        assertThat(run("ingest", file, "--ignore-unknown").error())
+                .contains("holds other events", "Nothing was applied");
         assertThat(run("ingest", file, "--skip-bad-lines").json().get("applied").asInt())
                 .isZero();
         assertThat(row("shifted").get("sum").asInt()).isEqualTo(600_000);
@@ -127,7 +128,11 @@ class DataCommandsTest {
         run("ingest", file(payment("vouched", 1)), "--stream", "vouched").json();
         Path other = file(payment("vouched", 2) + payment("vouched", 10));
         assertThat(run("ingest", other, "--stream", "vouched").error()).contains("--assume-same");
-        assertThat(run("ingest", other, "--stream", "vouched", "--assume-same").json().get("uncompared").asInt()).isOne();
+        assertThat(run("ingest", other, "--stream", "vouched", "--assume-same")
+                        .json()
+                        .get("uncompared")
+                        .asInt())
+                .isOne();
         assertThat(row("vouched").get("sum").asInt()).isEqualTo(11);
     }
 

@@ -128,10 +128,19 @@ class EventFileTest {
     }
 
     @Test
+    void aMisnamedFieldIsNamedBesideTheOneThatNeverCame() throws IOException {
+        read("{\"user\":\"a\",\"Cents\":1,\"note\":\"\"}", "--ignore-unknown");
+        assertThat(said)
+                .containsExactly(
+                        "ignoring the unknown field 'Cents'", "no line has the field 'cents', so it has its default");
+    }
+
+    @Test
     void aFieldIsReadFromAColumnOfAnotherName() throws IOException {
         String[] mapping = {"--column", "user=Buyer ID", "--column", "note=user"};
         assertThat(read("user,Buyer ID\nx,a\n", mapping)).containsExactly("[a, 0, x]");
         assertThat(read("{\"user\":\"x\",\"Buyer ID\":\"a\"}", mapping)).containsExactly("[a, 0, x]");
+        assertThat(read("{\"by\":{\"id\":7}}", "--column", "user=by.id")).containsExactly("[7, 0, ]");
         assertThatThrownBy(() -> read("user\na\n", "--column", "note=user")).hasMessageContaining("two fields");
     }
 
@@ -146,8 +155,9 @@ class EventFileTest {
         try (Spool spool = new Spool(ORDERS)) {
             file.read(
                     Files.write(folder.resolve("input"), content).toString(), growing, spool, file.remarks(said::add));
-            spool.forEach(spool.records(), (bytes, from, length) ->
-                    events.add(new Row(ORDERS, Arrays.copyOfRange(bytes, from, from + length))
+            spool.forEach(
+                    spool.records(),
+                    (bytes, from, length) -> events.add(new Row(ORDERS, Arrays.copyOfRange(bytes, from, from + length))
                             .values()
                             .toString()));
         }

@@ -28,8 +28,10 @@ final class PlainJson {
     /** Of a name or a number. Jackson's own limits are higher. */
     private static final int LONGEST_TOKEN = 512;
 
-    /** A value may already stand two objects deep. */
-    private static final JsonFactory VALUES = Json.factory(Json.NESTING - 2);
+    /** The limit on nesting is shared between the objects that the cursor enters and a value inside them. */
+    private static final int MOST_OBJECTS = Json.NESTING / 2;
+
+    private static final JsonFactory VALUES = Json.factory(Json.NESTING - MOST_OBJECTS);
 
     private static final class NotPlain extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -43,6 +45,7 @@ final class PlainJson {
     private final int end;
     private final EventBatch batch;
     private int at;
+    private int objects;
     private int nameFrom;
     private int nameTo;
 
@@ -78,7 +81,7 @@ final class PlainJson {
 
     /** Enters an object. Unless that is empty, the cursor is then at the value of its first member. */
     boolean firstMember() {
-        require(take('{'));
+        require(take('{') && ++objects <= MOST_OBJECTS);
         return !take('}') && readName();
     }
 
@@ -115,7 +118,7 @@ final class PlainJson {
         if (read) return;
         at = from;
         if (takeWord("null")) batch.setNull(number);
-        else delegate(in -> EventJson.readValue(in, number, batch));
+        else delegate(in -> JsonValues.read(in, number, batch));
     }
 
     String readString() {

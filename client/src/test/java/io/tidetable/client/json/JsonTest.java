@@ -46,11 +46,11 @@ class JsonTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {"viewer":"a","colour":1}               | unknown field 'colour'
-            {"viewer":1}                            | 'viewer' takes a string
+            {"viewer":1.0}                          | 'viewer' takes a string
             {"viewer":"a","ms":1.5}                 | 'ms' takes a 64-bit integer
-            {"viewer":"a","ms":1.5E3}               | integer, not 1.5E3
+            {"viewer":"a","ms":1.5E18}              | integer, not 1.5E18
             {"viewer":"a","ms":9007199254740993.0}  | 'ms' takes a 64-bit integer
-            {"viewer":"a","ms":"1"}                 | 'ms' takes a 64-bit integer
+            {"viewer":"a","ms":"1.000"}             | 'ms' takes a 64-bit integer
             {"viewer":"a","ms":9223372036854775808} | 'ms' takes a 64-bit integer
             {"viewer":"a","ms":-1}                  | 'ms' is 0 or more
             {"viewer":"a","type":"poke"}            | one of [view, like]

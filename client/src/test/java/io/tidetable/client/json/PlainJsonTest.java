@@ -26,7 +26,12 @@ class PlainJsonTest {
     private static final Schema TABLE = new Schema(
             "t",
             1,
-            Stream.concat(FakeCluster.ROW_FIELDS.stream(), Stream.of(FakeCluster.EVENT_FIELDS.get(1)))
+            Stream.concat(
+                            FakeCluster.ROW_FIELDS.stream(),
+                            Stream.of(
+                                    FakeCluster.EVENT_FIELDS.get(1),
+                                    new Catalog.Field(
+                                            "in.count", FieldType.INTEGER, 0, List.of(), Long.MIN_VALUE, false)))
                     .toList());
     private static final Schema IMPORT = new Schema(
             "import:t",
@@ -48,7 +53,8 @@ class PlainJsonTest {
             nested(Json.NESTING - 1),
             nested(Json.NESTING),
             "9".repeat(1001));
-    private static final List<String> NAMES = words("count score banned name sketch model type extra é co\\u0075nt");
+    private static final List<String> NAMES =
+            words("count score banned name sketch model type extra in in.count é co\\u0075nt");
     private static final byte[] NOISE = "{}[]\",:\\ \t\n\0-.e0é\uFEFF".getBytes(UTF_8);
 
     private final Random random = new Random(Long.getLong("seed", 1));
@@ -96,12 +102,20 @@ class PlainJsonTest {
     }
 
     private String value(String name) {
+        if (name.equals("in") && random.nextInt(4) > 0) return object();
         String fitting = Map.of(
-                        "count", pick(NUMBERS),
-                        "score", pick(NUMBERS),
-                        "banned", Boolean.toString(random.nextBoolean()),
-                        "type", "\"like\"",
-                        "model", "[" + pick(NUMBERS) + space() + "," + space() + pick(NUMBERS) + "]")
+                        "count",
+                        pick(NUMBERS),
+                        "in.count",
+                        pick(NUMBERS),
+                        "score",
+                        pick(NUMBERS),
+                        "banned",
+                        Boolean.toString(random.nextBoolean()),
+                        "type",
+                        "\"like\"",
+                        "model",
+                        "[" + pick(NUMBERS) + space() + "," + space() + pick(NUMBERS) + "]")
                 .getOrDefault(name, pick(STRINGS));
         return random.nextInt(4) > 0 ? fitting : pick(pick(List.of(NUMBERS, STRINGS, OTHERS)));
     }

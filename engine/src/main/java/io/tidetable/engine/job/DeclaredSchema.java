@@ -102,7 +102,7 @@ class DeclaredSchema implements Schema {
 
     <F extends Field> F add(Catalog.Field field, F handle) {
         Definition.checkName(
-                "in " + this + ", field", field.name(), fields.stream().map(Catalog.Field::name));
+                "in " + this + ", field", flat(field.name()), fields.stream().map(other -> flat(other.name())));
         require(
                 !(this instanceof Table && field.name().equals(Catalogs.KEY.name())),
                 "in " + this + ", the name 'key' is kept for the row's key");
@@ -116,6 +116,11 @@ class DeclaredSchema implements Schema {
     @Override
     public String toString() {
         return kind + " '" + name + "'";
+    }
+
+    /** A source's field may be a path into nested JSON, such as user.id. */
+    private String flat(String field) {
+        return this instanceof Source ? field.replaceAll("(?<=\\w)\\.(?=\\w)", "_") : field;
     }
 
     private Catalog.Field sized(String name, FieldType type, int size) {
