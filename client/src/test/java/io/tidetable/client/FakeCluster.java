@@ -109,6 +109,7 @@ public final class FakeCluster implements AutoCloseable {
     private final BlockingQueue<Got> watermarks = new LinkedBlockingQueue<>();
     private long generation = 1;
     private List<Integer> owners = List.of(0, 1);
+    private List<Integer> standbys = List.of();
 
     FakeCluster() {
         script = inbox::add;
@@ -160,6 +161,10 @@ public final class FakeCluster implements AutoCloseable {
         return Objects.requireNonNull(watermarks.poll(30, TimeUnit.SECONDS), "no watermark came");
     }
 
+    synchronized void keepStandbys(Integer... nodes) {
+        standbys = List.of(nodes);
+    }
+
     synchronized void move(Integer... newOwners) {
         generation++;
         owners = List.of(newOwners);
@@ -188,6 +193,10 @@ public final class FakeCluster implements AutoCloseable {
                 id, ID, generation, epoch.addAndGet(epochsPerMap), intervalMillis, nodes, owners, catalog);
     }
 
+    private synchronized Reply standbys(long id) {
+        return new Reply.Standbys(id, generation, List.of(address(0), address(1), address(2)), standbys);
+    }
+
     private Void accept(int node) throws IOException {
         while (true) {
             Socket socket = servers.get(node).accept();
@@ -209,6 +218,7 @@ public final class FakeCluster implements AutoCloseable {
             } else if (got.request() instanceof Request.GetMap) got.reply(this::map);
             else if (got.request() instanceof Request.Watermark || got.request() instanceof Request.Leave)
                 watermarks.add(got);
+            else if (got.request() instanceof Request.GetStandbys) got.reply(this::standbys);
             else script.accept(got);
         }
     }

@@ -87,7 +87,8 @@ final class Roles {
         reads = new Reads(context, lease, replicas);
         scans = new Scans(context, reads);
         loans = new Loans(context, reads);
-        frontDoor = new FrontDoor(context, reads, new OwnReads(context, reads, logs), loans, scans, updates, intake);
+        frontDoor = new FrontDoor(
+                context, reads, new OwnReads(context, lease, reads, logs, copies), loans, scans, updates, intake);
 
         context.every(HEARTBEAT, this::beat);
     }

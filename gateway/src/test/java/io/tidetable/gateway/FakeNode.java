@@ -138,6 +138,7 @@ public final class FakeNode implements AutoCloseable {
             case Request.GetMap _ ->
                 new Reply.ClusterMap(
                         id, CLUSTER, 1, epoch, 500, List.of(new Reply.Endpoint("n0", address())), List.of(0), CATALOG);
+            case Request.GetStandbys _ -> new Reply.Standbys(id, 1, List.of(), List.of());
             case Request.ReadCopy copy -> answer(copy.read());
 
             case Request.Read read -> {

@@ -69,6 +69,10 @@ public final class Run {
     private void playFaults() {
         Nemesis nemesis = new Nemesis(world, trial.clients, trial.operator, mode == Mode.BEYOND_PROMISE);
         long nanos = dice.between(5, 14) * SECOND;
+        if (dice.chance(0.4)) {
+            for (Server server : world.servers)
+                server.handicaps.standbyDelayNanos = dice.spread(20 * MILLI, 2 * world.setup.intervalNanos());
+        }
         trial.clients.start(true);
         if (dice.chance(0.9)) world.timeline.runFor(1500 * MILLI);
         nemesis.plan(nanos);

@@ -26,6 +26,9 @@ public sealed interface Reply {
 
     record Endpoint(String node, String address) {}
 
+    /** @param standbys for each partition an index into {@code addresses}, or -1; empty if the cluster keeps none */
+    record Standbys(long id, long generation, List<String> addresses, List<Integer> standbys) implements Reply {}
+
     /** @param row the {@link Packed} fields, if {@code found} */
     record Row(long id, long epoch, boolean stale, int catalogVersion, boolean found, byte[] row) implements Reply {}
 

@@ -19,6 +19,9 @@ public sealed interface Request {
     /** Answered by {@link Reply.ClusterMap}. */
     record GetMap(long id) implements Request {}
 
+    /** Answered by {@link Reply.Standbys}. */
+    record GetStandbys(long id) implements Request {}
+
     /** The kinds of read of one row. */
     sealed interface RowRead extends Request {
         Read read();
@@ -46,6 +49,13 @@ public sealed interface Request {
 
     /** A read at an epoch that holds every update of the row that the account has had acknowledged, through any node. */
     record ReadOwn(Read read, String account) implements RowRead {}
+
+    /**
+     * A read that the partition's standby answers, as its owner does too.
+     *
+     * @param own whether it is a {@link ReadOwn} for that account
+     */
+    record ReadStandby(Read read, boolean own, String account) implements RowRead {}
 
     /**
      * Answered by {@link Reply.Saved}.

@@ -34,6 +34,7 @@ abstract class Call<T> implements Exchange {
     private @Nullable RefusedException lastFailure;
     private boolean doubtful;
     private boolean awaitsMap;
+    private boolean ended;
     private long mapsSeenAtUnknownName = -1;
 
     Call(Dispatcher dispatcher) {
@@ -74,6 +75,14 @@ abstract class Call<T> implements Exchange {
         return null;
     }
 
+    /** For how long to hold back a try that is about to be sent, since another way has been taken. */
+    long holdBackNanos(long now) {
+        return 0;
+    }
+
+    /** Runs when a try has failed in a way that puts its node in doubt. */
+    void onNodeFailed(long now) {}
+
     /** Runs before the result is published. */
     void onEnd() {}
 
@@ -96,6 +105,7 @@ abstract class Call<T> implements Exchange {
 
     final void attempt(long now) {
         awaitsMap = false;
+        if (ended) return;
         if (dispatcher.closed()) fail(Dispatcher.closedRefusal());
         else if (deadlineNanos - now <= (lastFailure == null ? 0 : LEAST_RETRY_NANOS)) fail(timedOut());
         else {
@@ -113,6 +123,7 @@ abstract class Call<T> implements Exchange {
 
     @Override
     public final void onReply(Reply reply) {
+        if (ended) return;
         if (reply instanceof Reply.Refused refused)
             onRefusal(new RefusedException(refused.reason(), refused.message()));
         else if (reply instanceof Reply.Unknown unknown) onDoubt(true, unknown.message());
@@ -129,7 +140,7 @@ abstract class Call<T> implements Exchange {
     @Override
     public final void onLost(boolean written, String why) {
         dispatcher.links().suspect(address, System.nanoTime());
-        onDoubt(written, why);
+        if (!ended) onDoubt(written, why);
     }
 
     @Override
@@ -148,6 +159,11 @@ abstract class Call<T> implements Exchange {
 
     final boolean awaitsMap() {
         return awaitsMap;
+    }
+
+    /** A read's standby can end it while its owner's try is still under way. */
+    final boolean ended() {
+        return ended;
     }
 
     final int failures() {
@@ -193,8 +209,15 @@ abstract class Call<T> implements Exchange {
             address = node;
             Reply atHome = askHome(node);
             if (atHome != null) onReply(atHome);
-            else dispatcher.send(node, lane(), this, now);
+            else send(node, now);
         }
+    }
+
+    private void send(String node, long now) {
+        long held = holdBackNanos(now);
+        dueNanos = now + held;
+        if (held > 0) dispatcher.park(this);
+        else dispatcher.send(node, lane(), this, now);
     }
 
     /** The name may have been deployed since the map was fetched, so the refusal stands only after a newer one. */
@@ -228,6 +251,7 @@ abstract class Call<T> implements Exchange {
             dispatcher.park(this);
         }
         if (fetchMap) dispatcher.wantMap(now);
+        if (fetchMap && !ended) onNodeFailed(now);
     }
 
     private RefusedException timedOut() {
@@ -237,6 +261,7 @@ abstract class Call<T> implements Exchange {
     }
 
     private void end() {
+        ended = true;
         dispatcher.onCallEnded();
         onEnd();
     }

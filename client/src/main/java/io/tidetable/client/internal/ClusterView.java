@@ -42,6 +42,12 @@ final class ClusterView {
         return contacts;
     }
 
+    /** How many members it knows of. */
+    int size() {
+        Topology known = topology;
+        return known == null ? 0 : known.addresses().size();
+    }
+
     /** The members, or the seeds while none are known. */
     List<String> members() {
         return topology().addresses().isEmpty() ? seeds : topology().addresses();

@@ -29,6 +29,8 @@ final class Dispatcher {
     private final ClusterView view;
     private final Outbox outbox;
     private final HotRows hotRows = new HotRows();
+    private final ReadHedges readHedges = new ReadHedges();
+    private final Standbys standbys = new Standbys(this);
     private final MapFetcher maps = new MapFetcher(this);
     private final AtomicInteger callsUnderWay = new AtomicInteger();
     private List<Call<?>> parked = new ArrayList<>();
@@ -127,6 +129,14 @@ final class Dispatcher {
         return links;
     }
 
+    ReadHedges readHedges() {
+        return readHedges;
+    }
+
+    Standbys standbys() {
+        return standbys;
+    }
+
     HotRows hotRows() {
         return hotRows;
     }
@@ -145,6 +155,7 @@ final class Dispatcher {
         sweepSet = false;
         long now = System.nanoTime();
         if (links.sweep(now)) wantMap(now);
+        readHedges.decide(view.size(), now);
         wake(call -> call.due(now), now);
         if (!parked.isEmpty() || !links.idle()) sweepSoon();
     }

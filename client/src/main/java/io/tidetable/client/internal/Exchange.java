@@ -15,6 +15,13 @@ interface Exchange {
     /** Whether the reply is overdue, given how long it has been awaited. */
     boolean late(long waitedNanos);
 
+    /**
+     * Told now and then, while it waits.
+     *
+     * @param overtaken whether its node has answered a request that was sent after it
+     */
+    default void waits(long waitedNanos, boolean overtaken) {}
+
     /** Asked now and then. If so, the link withdraws the request and reports it lost. */
     boolean abandons(long now, boolean late);
 }

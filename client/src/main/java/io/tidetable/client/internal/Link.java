@@ -58,6 +58,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean answered = true;
     private long unansweredSince;
     private long lastId = HELLO_ID;
+    private long highestAnswered = HELLO_ID;
 
     Link(String address, ClientOptions options, EventLoop loop, Packets packets) {
         this.packets = packets;
@@ -132,6 +133,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         for (Pending entry : pending.values()) {
             boolean late = entry.exchange.late(now - entry.sentNanos);
             anyLate |= late;
+            entry.exchange.waits(now - entry.sentNanos, entry.id < highestAnswered);
             if (entry.exchange.abandons(now, late)) abandoned.add(entry);
         }
         abandoned.forEach(entry -> pending.remove(entry.id));
@@ -184,6 +186,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
             onHello(reply);
             return;
         }
+        highestAnswered = Math.max(highestAnswered, reply.id());
         Pending entry = pending.remove(reply.id());
         if (entry != null) entry.exchange.onReply(reply);
     }

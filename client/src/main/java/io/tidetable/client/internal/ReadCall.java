@@ -8,11 +8,12 @@ import io.tidetable.client.Schema;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one row at an epoch or later, or at exactly that epoch. */
-class ReadCall extends RowCall<ReadResult> {
+/** Reads one row at an epoch or later, or at exactly that epoch. If the owner is late or gone, the standby is asked too. */
+class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
     /** A node that is behind for longer may be cut off, and is better left for a look at the map. */
     private static final int WAIT_INTERVALS = 3;
 
@@ -23,6 +24,14 @@ class ReadCall extends RowCall<ReadResult> {
     private long waitNanos;
     private boolean expectsWait;
     private boolean ofCopy;
+    private String owner = "";
+    private long routedNanos;
+    private boolean routed;
+
+    /** Whether the standby has been asked since the owner last failed, and whether its answer is still to come. */
+    private boolean hedged;
+
+    private boolean awaitsStandby;
 
     /** @param writer an account whose acknowledged updates of the row the read must show, or null */
     ReadCall(Dispatcher dispatcher, RowKey row, long epoch, boolean exact, @Nullable String writer) {
@@ -44,7 +53,11 @@ class ReadCall extends RowCall<ReadResult> {
         table = schema.number();
         waitNanos = Math.min(remainingNanos(now), WAIT_INTERVALS * topology.intervalNanos());
         expectsWait = epoch > dispatcher.view().epoch();
-        String owner = owner(topology, schema);
+        dispatcher.standbys().keepUpWith(topology, now);
+        routedNanos = now;
+        routed = true;
+        owner = "";
+        owner = owner(topology, schema);
         // A retry goes to the owner, so hot rows depend on no more nodes than others.
         // Only the owner knows of updates that have not committed.
         ofCopy = !exact
@@ -84,14 +97,66 @@ class ReadCall extends RowCall<ReadResult> {
     final void onAnswer(Reply reply) {
         Reply.Row answer = (Reply.Row) reply;
         Topology topology = dispatcher.view().topology();
+        long now = System.nanoTime();
+        if (!expectsWait) dispatcher.readHedges().answered(now - routedNanos);
         // An owner that is cut off goes on giving stale answers after its partitions have moved.
-        if (answer.stale()) dispatcher.doubtMap(System.nanoTime());
-        else dispatcher.view().sawEpoch(answer.epoch(), System.nanoTime());
+        if (answer.stale()) dispatcher.doubtMap(now);
+        else dispatcher.view().sawEpoch(answer.epoch(), now);
         if (answer.catalogVersion() > topology.map().catalog().version()) retryWithFreshMap();
         else {
             Row found = answer.found() ? new Row(topology.table(row.table()), answer.row()) : null;
             succeed(present(new ReadResult(answer.epoch(), answer.stale(), false, found)));
         }
+    }
+
+    @Override
+    public final void waits(long waitedNanos, boolean overtaken) {
+        // A node that answers later requests is not late: it holds this one for an epoch. A borrower holds it for the
+        // owner.
+        if (waitedNanos > dispatcher.readHedges().patienceNanos())
+            dispatcher.readHedges().note(this, !expectsWait && (ofCopy || !overtaken));
+    }
+
+    @Override
+    final long holdBackNanos(long now) {
+        if (!dispatcher.readHedges().suspects(owner) || !canHedge()) return 0;
+        hedge(now);
+        return dispatcher.readHedges().patienceNanos();
+    }
+
+    @Override
+    final void onNodeFailed(long now) {
+        hedged = awaitsStandby;
+        if (canHedge()) hedge(now);
+    }
+
+    @Override
+    public final String owner() {
+        return owner;
+    }
+
+    @Override
+    public final boolean canHedge() {
+        String standby = routed && !hedged && !ended() ? dispatcher.standbys().of(partition()) : null;
+        return standby != null && !standby.equals(owner);
+    }
+
+    @Override
+    public final void hedge(long now) {
+        hedged = awaitsStandby = true;
+        var ask = new SideRequest(
+                id -> new Request.ReadStandby(read(id), writer != null, Objects.requireNonNullElse(writer, "")),
+                this::onStandby,
+                now + waitNanos);
+        dispatcher.send(Objects.requireNonNull(dispatcher.standbys().of(partition())), Links.Lane.POINT, ask, now);
+    }
+
+    /** A standby is a cache, so whatever it lacks is left to the owner. */
+    private void onStandby(@Nullable Reply reply) {
+        awaitsStandby = false;
+        if (reply instanceof Reply.Row answer
+                && answer.catalogVersion()
+                        <= dispatcher.view().topology().map().catalog().version()) onReply(answer);
     }
 
     @Override

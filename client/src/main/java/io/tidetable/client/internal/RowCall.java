@@ -22,6 +22,10 @@ abstract class RowCall<T> extends Call<T> {
         return topology.owner(asked);
     }
 
+    final int partition() {
+        return partition;
+    }
+
     @Override
     final boolean leaves(String node) {
         return !dispatcher.view().topology().owns(node, partition);

@@ -112,6 +112,7 @@ final class Folds {
             return;
         }
         replica.head = folded.epoch();
+        replica.unsettledEpoch = Replica.NO_EPOCH;
         replica.unfiled = folded.requestIds();
         replica.debt.follow(state.checkpoints(replica.partition()).newest());
         replica.debt.add(folded.nanos(), folded.bytes(), context.now());
@@ -121,6 +122,7 @@ final class Folds {
         long epoch = lineage.getFirst().id().to();
         long bytes = replica.arrivals.drop(other -> other == epoch);
         heldBytes -= bytes;
+        replica.unsettledEpoch = epoch;
         plan(new Step(replica, lineage, bytes), owned);
     }
 
@@ -160,6 +162,7 @@ final class Folds {
             Replica replica = batch.get(i).replica;
             replica.folding = false;
             replica.ahead = results.get(i);
+            if (replica.ahead == null) replica.unsettledEpoch = Replica.NO_EPOCH;
             replicas.add(replica);
         }
         stepped.accept(replicas);

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica {
 
+    static final long NO_EPOCH = Long.MAX_VALUE;
+
     final Rows rows;
     final RequestLedger ledger = new RequestLedger();
     final ReplayDebt debt = new ReplayDebt();
@@ -28,6 +30,9 @@ public final class Replica {
     /** The epoch that a standby has folded beyond its head, until it is known to have committed or is taken back. */
     Replay.@Nullable Folded ahead;
 
+    /** The epoch that a standby is folding, has folded beyond its head or is taking back; else none. */
+    long unsettledEpoch = NO_EPOCH;
+
     /** The request ids of a standby's head. The next fold adds them to the ledger, which spares the protocol thread. */
     RequestLedger.@Nullable Applied unfiled;
 
@@ -38,7 +43,7 @@ public final class Replica {
     long readableFrom;
 
     /** The last epoch that can be read while it is not serving. */
-    volatile long readableThrough = -1;
+    private volatile long readableThrough = -1;
 
     boolean loading;
     boolean folding;
@@ -99,6 +104,13 @@ public final class Replica {
     /** Whether a worker may be writing its rows. */
     boolean busy() {
         return loading || folding || inEpoch;
+    }
+
+    /** Versions of an aborted epoch would show at every later one, until a worker has taken them back. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the protocol thread writes it.
+    void readableUpTo(long epoch) {
+        long clean = inEpoch ? head : Math.min(epoch, unsettledEpoch - 1);
+        readableThrough = Math.max(readableThrough, clean);
     }
 
     /** For whoever is its writer. */

@@ -122,7 +122,7 @@ public final class Replicas {
             replica.readable = true;
             listsChanged = true;
         }
-        replica.readableThrough = level ? state.committed() : Math.max(replica.readableThrough, replica.head);
+        replica.readableUpTo(level ? state.committed() : Math.min(replica.head, state.committed()));
         return inMemory;
     }
 
@@ -265,7 +265,7 @@ public final class Replicas {
         long lately = state.recent(3).getFirst().epoch();
         return standbys.stream()
                 .filter(r -> state.placement(r.partition()).hasSuccessor() && !r.spoiled)
-                .filter(r -> Duty.of(context, r.partition()) == Duty.SUCCESSOR && r.readableThrough >= lately)
+                .filter(r -> Duty.of(context, r.partition()) == Duty.SUCCESSOR && r.readableThrough() >= lately)
                 .map(Replica::partition)
                 .toList();
     }

@@ -10,6 +10,8 @@ import io.tidetable.core.port.Lane;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Layout;
+import io.tidetable.core.state.Placement;
+import io.tidetable.wire.RowUpdate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +47,12 @@ public final class LogCopies {
             end = entry.position() + 1;
         }
 
-        Tail uncommitted(SegmentId id, long committed) {
+        void dropUpTo(long committed) {
             while (!entries.isEmpty() && entries.getFirst().stamp() <= committed) entries.removeFirst();
+        }
+
+        Tail uncommitted(SegmentId id, long committed) {
+            dropUpTo(committed);
             return new Tail(id.partition, id.term, end, List.copyOf(entries));
         }
     }
@@ -151,6 +158,23 @@ public final class LogCopies {
 
     private void write(byte[] record, Peer owner, ToLog.ToOwner answer) {
         gate.append(owner, record, disk.watching(() -> context.send(owner, Lane.PROMPT, answer)));
+    }
+
+    /** An epoch that holds all the account's acknowledged updates of the row, if this node has the partition's active segment. */
+    public OptionalLong epochHolding(int partition, String account, long rowHash) {
+        Placement placement = state.placement(partition);
+        Segment segment =
+                segments.get(new SegmentId(partition, placement.active().term()));
+        if (segment == null
+                || !placement.activated()
+                || !placement.active().peers().contains(context.self())) return OptionalLong.empty();
+        sort();
+        segment.dropUpTo(state.committed());
+        for (LogEntry entry : segment.entries.reversed()) {
+            if (entry.account().equals(account) && RowUpdate.rowHash(entry.body()) == rowHash)
+                return OptionalLong.of(entry.stamp());
+        }
+        return OptionalLong.of(state.committed());
     }
 
     /** R12: the answer covers every append accepted, synced yet or not. */

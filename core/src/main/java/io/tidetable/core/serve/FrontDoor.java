@@ -30,6 +30,7 @@ public final class FrontDoor {
     private final Scans scans;
     private final Updates updates;
     private final Intake intake;
+    private final StandbyMap standbys;
 
     public FrontDoor(
             Context context, Reads reads, OwnReads ownReads, Loans loans, Scans scans, Updates updates, Intake intake) {
@@ -40,6 +41,7 @@ public final class FrontDoor {
         this.scans = scans;
         this.updates = updates;
         this.intake = intake;
+        standbys = new StandbyMap(context);
     }
 
     public void handle(Request request, Caller caller) {
@@ -69,6 +71,10 @@ public final class FrontDoor {
             } else if (request instanceof Request.ReadOwn(Request.Read read, String account)) {
                 RowUpdate.checkKey(view.catalog(), read.table(), read.key());
                 ownReads.read(read, account, caller);
+            } else if (request instanceof Request.ReadStandby(Request.Read read, boolean own, String account)) {
+                RowUpdate.checkKey(view.catalog(), read.table(), read.key());
+                if (own) ownReads.readAnyCopy(read, account, caller);
+                else reads.readAnyCopy(read, caller);
             } else if (request instanceof Request.Update update) {
                 updates.submit(check(update, view, caller));
             } else {
@@ -114,6 +120,7 @@ public final class FrontDoor {
             case Request.ListStreams list -> () -> scans.listStreams(list, caller);
             case Request.Sync sync -> () -> reads.sync(sync, caller);
             case Request.GetEpoch get -> () -> caller.reply(epoch(get));
+            case Request.GetStandbys get -> () -> caller.reply(standbys.answer(get.id()));
             case Request.GetMap get -> () -> caller.reply(map(get.id()));
             case Request.Hello _, Request.GetUsage _, Request.RowRead _, Request.Update _, Request.ForController _ ->
                 throw new MalformedException("unexpected " + request.getClass().getSimpleName());

@@ -1,11 +1,16 @@
 package io.tidetable.core.serve;
 
+import io.tidetable.core.log.LogCopies;
 import io.tidetable.core.log.OwnedLogs;
 import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
 import io.tidetable.core.port.Caller;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
+import java.util.OptionalLong;
 
 /**
  * P4 for a client whose calls come through several nodes and carry no token: the owner, which has seen every update of the
@@ -15,11 +20,15 @@ public final class OwnReads {
     private final Context context;
     private final Reads reads;
     private final OwnedLogs logs;
+    private final LogCopies copies;
+    private final Lease lease;
 
-    public OwnReads(Context context, Reads reads, OwnedLogs logs) {
+    public OwnReads(Context context, Lease lease, Reads reads, OwnedLogs logs, LogCopies copies) {
         this.context = context;
         this.reads = reads;
         this.logs = logs;
+        this.copies = copies;
+        this.lease = lease;
     }
 
     /** Any thread. A row with no such update is read at once. */
@@ -35,6 +44,24 @@ public final class OwnReads {
         context.host()
                 .execute(() ->
                         reads.await(read, caller, read.waitMillis(), () -> !logs.lacksTail(partition), afterUpdates));
+    }
+
+    /** An update is only acknowledged once the standby's copy of the log has it, so a standby can hold the read back too. Any thread. */
+    void readAnyCopy(Request.Read read, String account, Caller caller) {
+        int partition = Partitioning.of(read.table(), read.key(), reads.view().served().length);
+        if (reads.view().served()[partition] != null) read(read, account, caller);
+        else if (read.exact()) reads.readAnyCopy(read, caller);
+        else context.host().execute(() -> readAsStandby(read, partition, account, caller));
+    }
+
+    private void readAsStandby(Request.Read read, int partition, String account, Caller caller) {
+        // Without a lease, the log may have gone on without this node.
+        OptionalLong needed = lease.held()
+                ? copies.epochHolding(partition, account, RowUpdate.rowHash(read.table(), read.key()))
+                : OptionalLong.empty();
+        if (needed.isPresent()) reads.readAnyCopy(atLeast(needed.getAsLong(), read), caller);
+        else
+            caller.reply(new Reply.Refused(read.id(), Refusal.NOT_OWNER, "this node has no copy of the row's updates"));
     }
 
     private static Request.Read atLeast(long epoch, Request.Read read) {

@@ -36,6 +36,9 @@ public final class Reads {
     private List<Waiter> waiters = new ArrayList<>();
     private List<Replica> serving = List.of();
     private View.@Nullable Served[] served;
+    private List<Replica> standing = List.of();
+    private @Nullable Replica[] standbys;
+    private final StandbyReads standbyReads;
     private volatile View view;
 
     public Reads(Context context, Lease lease, Replicas replicas) {
@@ -44,7 +47,10 @@ public final class Reads {
         this.lease = lease;
         this.replicas = replicas;
         served = new View.Served[state.partitions()];
+        standbys = new Replica[state.partitions()];
+        standbyReads = new StandbyReads(context, this);
         view = current();
+        replicas.onLevel(this::wakeWaiters);
     }
 
     View view() {
@@ -59,7 +65,17 @@ public final class Reads {
             for (Replica replica : serving)
                 served[replica.partition()] = new View.Served(replica.rows(), replica.readableFrom());
         }
+        if (standing != replicas.standbys()) {
+            standing = replicas.standbys();
+            standbys = new Replica[state.partitions()];
+            for (Replica replica : standing) standbys[replica.partition()] = replica;
+        }
+        if (view.newest().epoch() != state.committed()) standbyReads.superseded(view);
         view = current();
+        wakeWaiters();
+    }
+
+    private void wakeWaiters() {
         if (waiters.isEmpty()) return;
         List<Waiter> waiting = waiters;
         waiters = new ArrayList<>();
@@ -80,6 +96,7 @@ public final class Reads {
                 state.job().catalog(),
                 state.recent(context.tuning().readableEpochs()),
                 served,
+                standbys,
                 layout.routing().nodeOfPartition(),
                 layout.owners().indexOf(context.self()),
                 lease.freshUntilNanos());
@@ -115,19 +132,38 @@ public final class Reads {
 
     /** Any thread. */
     void read(Request.Read request, Caller caller) {
+        read(request, caller, false);
+    }
+
+    /** As the owner, or else as a standby. Any thread. */
+    void readAnyCopy(Request.Read request, Caller caller) {
+        read(request, caller, true);
+    }
+
+    private void read(Request.Read request, Caller caller, boolean anyCopy) {
         View seen = view;
         int partition = Partitioning.of(request.table(), request.key(), seen.served().length);
         View.Served rows = seen.served()[partition];
         if (rows == null) {
-            caller.reply(seen.unserved(request.id(), partition));
+            // A standby that is taking over can be read while it still takes back the aborted epoch.
+            if (anyCopy || seen.ownerOf()[partition] == seen.self())
+                standbyReads.read(seen, partition, request, caller);
+            else caller.reply(seen.unserved(request.id(), partition));
             return;
         }
         long needed = request.exact() ? request.epoch() : Math.max(request.epoch(), rows.from());
         if (needed > seen.newest().epoch()) {
             context.host()
-                    .execute(() -> whenAt(needed, request.waitMillis(), request, caller, () -> read(request, caller)));
+                    .execute(() -> whenAt(
+                            needed, request.waitMillis(), request, caller, () -> read(request, caller, anyCopy)));
             return;
         }
+        answer(seen, rows, request, caller);
+    }
+
+    /** Call once the view has reached the epoch that the read needs. */
+    void answer(View seen, View.Served rows, Request.Read request, Caller caller) {
+        long needed = request.epoch();
         CommittedEpoch epoch = request.exact() ? seen.find(needed).orElse(null) : seen.newest();
         if (epoch == null || epoch.epoch() < rows.from()) {
             caller.reply(gone(request.id(), needed));

@@ -1,5 +1,6 @@
 package io.tidetable.core.serve;
 
+import io.tidetable.core.history.Replica;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.wire.Catalog;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readable the committed epochs that can be read, oldest first
  * @param served by partition; null where this node serves none
+ * @param standbys by partition; null where this node has none that can be read
  * @param freshUntilNanos R11: after this, its reads are stale
  */
 record View(
@@ -21,6 +23,7 @@ record View(
         Catalog catalog,
         List<CommittedEpoch> readable,
         @Nullable Served[] served,
+        @Nullable Replica[] standbys,
         int[] ownerOf,
         int self,
         long freshUntilNanos) {

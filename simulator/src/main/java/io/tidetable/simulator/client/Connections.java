@@ -20,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -35,6 +36,7 @@ final class Connections {
     private final World world;
     private final Map<Server, Deque<Call>> sending = new HashMap<>();
     private Reply.@Nullable ClusterMap map;
+    private Reply.Standbys standbys = new Reply.Standbys(0, -1, List.of(), List.of());
     private boolean fetching;
 
     Connections(Clients clients) {
@@ -68,6 +70,23 @@ final class Connections {
 
     Server ownerOf(Ledger.Key key) {
         return ownerOf(Partitioning.of(key.table(), key.bytes(), world.setup.partitions()));
+    }
+
+    /** A client that has not asked lately may come to any node that once was the standby, or is its owner now. */
+    Server standbyOf(Ledger.Key key) {
+        int partition = Partitioning.of(key.table(), key.bytes(), world.setup.partitions());
+        int standby =
+                partition < standbys.standbys().size() ? standbys.standbys().get(partition) : -1;
+        return standby < 0
+                ? clients.anyServer()
+                : world.serverAt(standbys.addresses().get(standby));
+    }
+
+    void fetchStandbys() {
+        call(clients.anyServer(), Request.GetStandbys::new, answer -> {
+            if (answer.reply instanceof Reply.Standbys fresh && fresh.generation() >= standbys.generation())
+                standbys = fresh;
+        });
     }
 
     Server ownerOf(int partition) {
@@ -148,7 +167,9 @@ final class Connections {
             answered = true;
             world.trace.note(Arrays.hashCode(Reply.CODEC.encode(reply)), () -> server + " > client " + Show.of(reply));
             // A copy is held to the same promises as the row.
-            Request asked = request instanceof Request.ReadCopy copy ? copy.read() : request;
+            Request asked = request instanceof Request.RowRead row ? row.read() : request;
+            if (request instanceof Request.ReadStandby && reply instanceof Reply.Row)
+                world.trace.count("reads answered for a standby", 1);
             for (Invariant invariant : clients.invariants) invariant.answered(server, asked, reply);
             if (!clients.mishap()) clients.later(latency(), () -> finish(reply));
         }

@@ -80,18 +80,23 @@ final class Session {
 
     private void read(Ledger.Key key, long epoch, boolean exact, LongConsumer then) {
         boolean ofCopy = !exact && dice.chance(0.2);
-        Server server = ofCopy || (unruly && dice.chance(0.1)) ? clients.anyServer() : connections.ownerOf(key);
+        boolean ofStandby = !ofCopy && dice.chance(0.3);
+        Server server = ofCopy || (unruly && dice.chance(0.1))
+                ? clients.anyServer()
+                : ofStandby ? connections.standbyOf(key) : connections.ownerOf(key);
         int waitMillis = 3 * clients.world.setup.intervalMillis();
         connections.call(
                 server,
                 id -> {
                     var read = new Request.Read(
                             id, connections.cluster(), key.table(), key.bytes(), epoch, exact, waitMillis);
+                    if (ofStandby) return new Request.ReadStandby(read, false, "");
                     return ofCopy ? new Request.ReadCopy(read) : read;
                 },
                 answer -> {
                     if (!(answer.reply() instanceof Reply.Row row)) {
-                        connections.refresh();
+                        if (ofStandby) connections.fetchStandbys();
+                        else connections.refresh();
                         return;
                     }
                     long[] fields = row.found() ? Ledger.row(row.row(), 0, row.row().length) : null;

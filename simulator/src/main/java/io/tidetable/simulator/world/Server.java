@@ -48,6 +48,10 @@ public final class Server {
         public long diskDelayNanos;
 
         public int workSlowdown = 1;
+
+        /** Added to each task of a standby, which runs on time that no other work wants. */
+        public long standbyDelayNanos;
+
         public long wallStepMillis;
         public double memoryPressure;
         /** What its host reports as its longest recent stall. */
