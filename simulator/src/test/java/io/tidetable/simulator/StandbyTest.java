@@ -194,11 +194,11 @@ class StandbyTest {
         @Test
         void itGoesWhenMemoryIsShortAndIsBuiltAgain() {
             commitMove(0);
-            standby().handicaps.memoryFull = true;
+            standby().handicaps.memoryPressure = 0.95;
             world.timeline.runFor(SECOND / 2);
             assertDropped();
 
-            standby().handicaps.memoryFull = false;
+            standby().handicaps.memoryPressure = 0.5;
             commitMove(1);
             world.timeline.runFor(2 * SECOND);
             assertLevel();
