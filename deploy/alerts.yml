@@ -84,6 +84,16 @@ groups:
           summary: Losing a node of {{ $labels.job }} would halt epochs for about {{ $value | humanizeDuration }}.
           description: Checkpoints are not keeping up. Look at the disk of the node with the most replay debt.
 
+      - alert: TidetableDamagedFiles
+        # What a node finds as it starts is in its first sample, where increase() would miss it.
+        expr: >-
+          increase(tidetable_node_damage_total[1h]) > 0
+          or (tidetable_node_damage_total > 0 unless tidetable_node_damage_total offset 1h)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damage on its disk ({{ $labels.kind }})."
+          description: Its log names the files. It repairs its data by itself, but not the accounts file. Check the disk.
+
       - alert: TidetableDeadLetters
         expr: max by (job) (increase(tidetable_dead_letters_total[10m])) > 0
         labels: {severity: warning}
