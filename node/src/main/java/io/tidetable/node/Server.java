@@ -64,7 +64,7 @@ public final class Server {
         ClientPolicy policy = new ClientPolicy(accounts, tls, config.clients(), new RequestMeters(registry));
         try (FileChannel lock = config.folder().lock();
                 MemoryAccount memory = new MemoryAccount(config.protocol().memory(), registry);
-                AccountsWatcher watcher = new AccountsWatcher(accounts, secrets.accounts());
+                AccountsWatcher watcher = new AccountsWatcher(accounts, secrets.accounts(), damage);
                 Doorway doorway = Doorway.open(
                         config.bound(config.advertised()),
                         trust,

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.node.DataFolder;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.storage.Durably;
@@ -31,6 +32,7 @@ public final class BackupCommand extends DataCommand {
         int versionBefore = client.admin().job().version();
         BackupManifest manifest = client.withSnapshot(snapshot -> copy(client, snapshot, versionBefore));
         manifest.write(folder);
+        DataFolder.inMemory(folder).ifPresent(danger -> remark(danger + ": copy the backup to a disk"));
         report("backed up " + manifest.summary(), manifest.summaryJson());
     }
 

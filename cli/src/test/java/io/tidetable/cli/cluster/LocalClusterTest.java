@@ -1,5 +1,11 @@
 package io.tidetable.cli.cluster;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.apache.commons.io.file.PathUtils;
+import java.nio.charset.StandardCharsets;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -131,6 +137,24 @@ class LocalClusterTest {
                     .contains("port " + taken.getLocalPort() + ", which node n3 needs, is in use");
         }
         assertThat(new ClusterFolder(Path.of(folder)).isUsed()).isFalse();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aStartInMemorySaysSo() throws IOException {
+        Path folder = Files.createTempDirectory(Path.of("/dev/shm"), "tidetable-");
+        PrintStream usual = System.err;
+        var log = new ByteArrayOutputStream();
+        int base = PortBlocks.findFree(5);
+        // The taken port ends the start before any node runs.
+        try (ServerSocket _ = new ServerSocket(base, 1, InetAddress.getLoopbackAddress())) {
+            System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
+            run("cluster", "start", "--dir", folder.toString(), "--base-port", "" + base);
+        } finally {
+            System.setErr(usual);
+            PathUtils.deleteDirectory(folder);
+        }
+        assertThat(log.toString(StandardCharsets.UTF_8)).contains(folder + " is in memory");
     }
 
     @Test

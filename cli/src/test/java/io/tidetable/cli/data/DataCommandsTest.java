@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static java.nio.charset.StandardCharsets.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -214,6 +215,7 @@ class DataCommandsTest {
                     .json();
         Path export = folder.resolve("totals.jsonl");
         run("export", "totals", "-o", export).json();
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(export))).isEqualTo("rw-------");
         run("update", "totals", "edited", "--delete").json();
         assertThat(row("edited").isNull()).isTrue();
         run("import", "totals", export).json();

@@ -16,6 +16,7 @@ public final class DamageLog {
         JOURNAL,
         MARK,
         CONTROL_LOG,
+        ACCOUNTS,
         /** A partition's history is not whole on a disk that counted as a copy of it. */
         COPY
     }

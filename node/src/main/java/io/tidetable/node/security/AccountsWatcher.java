@@ -1,5 +1,6 @@
 package io.tidetable.node.security;
 
+import io.tidetable.core.port.DamageLog;
 import io.tidetable.gateway.access.Accounts;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,13 +17,15 @@ public final class AccountsWatcher implements AutoCloseable {
 
     private final Accounts accounts;
     private final Path file;
+    private final DamageLog damage;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("accounts").daemon().factory());
     private String trouble = "";
 
-    public AccountsWatcher(Accounts accounts, Path file) {
+    public AccountsWatcher(Accounts accounts, Path file, DamageLog damage) {
         this.accounts = accounts;
         this.file = file;
+        this.damage = damage;
         var _ = thread.scheduleWithFixedDelay(this::reload, 1, 1, TimeUnit.SECONDS);
     }
 
@@ -32,7 +35,11 @@ public final class AccountsWatcher implements AutoCloseable {
             if (!changed.isEmpty()) AUDIT.info("accounts added, changed or removed: {}", changed);
             trouble = "";
         } catch (IOException e) {
-            if (!e.toString().equals(trouble)) AUDIT.warn("the accounts stay as they were: {}", e.toString());
+            // An account that the operator has just removed still works, which a line in the log alone would not bring to notice.
+            if (!e.toString().equals(trouble)) {
+                AUDIT.warn("the accounts stay as they were: {}", e.toString());
+                damage.found(DamageLog.Kind.ACCOUNTS, "the accounts file cannot be used, so the accounts stay as they were");
+            }
             trouble = e.toString();
         }
     }
