@@ -1,8 +1,8 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.node.DataFolder;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.node.DataFolder;
 import io.tidetable.storage.Durably;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;

@@ -1,6 +1,5 @@
 package io.tidetable.cli.data;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import static java.nio.charset.StandardCharsets.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
@@ -215,7 +215,8 @@ class DataCommandsTest {
                     .json();
         Path export = folder.resolve("totals.jsonl");
         run("export", "totals", "-o", export).json();
-        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(export))).isEqualTo("rw-------");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(export)))
+                .isEqualTo("rw-------");
         run("update", "totals", "edited", "--delete").json();
         assertThat(row("edited").isNull()).isTrue();
         run("import", "totals", export).json();

@@ -35,10 +35,12 @@ public final class AccountsWatcher implements AutoCloseable {
             if (!changed.isEmpty()) AUDIT.info("accounts added, changed or removed: {}", changed);
             trouble = "";
         } catch (IOException e) {
-            // An account that the operator has just removed still works, which a line in the log alone would not bring to notice.
+            // An account that the operator has just removed still works, which a line in the log alone would not bring
+            // to notice.
             if (!e.toString().equals(trouble)) {
                 AUDIT.warn("the accounts stay as they were: {}", e.toString());
-                damage.found(DamageLog.Kind.ACCOUNTS, "the accounts file cannot be used, so the accounts stay as they were");
+                damage.found(
+                        DamageLog.Kind.ACCOUNTS, "the accounts file cannot be used, so the accounts stay as they were");
             }
             trouble = e.toString();
         }

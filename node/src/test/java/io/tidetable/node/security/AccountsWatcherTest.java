@@ -1,16 +1,17 @@
 package io.tidetable.node.security;
 
-import io.tidetable.gateway.access.Right;
-import io.tidetable.gateway.access.AccountsFile;
-import io.tidetable.gateway.access.Accounts;
 import static org.awaitility.Awaitility.await;
-import java.util.EnumSet;
+
 import io.tidetable.core.port.DamageLog;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
+import io.tidetable.gateway.access.Accounts;
+import io.tidetable.gateway.access.AccountsFile;
+import io.tidetable.gateway.access.Right;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class AccountsWatcherTest {
