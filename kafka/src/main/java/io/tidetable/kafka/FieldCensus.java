@@ -66,8 +66,8 @@ final class FieldCensus {
         List<String> extra = unread();
         List<String> absent = absent();
         if (extra.isEmpty() || absent.isEmpty()) return Optional.empty();
-        return Optional.of(
-                "fields " + some(extra) + " arrive and are not read, while " + some(absent) + " do not arrive");
+        return Optional.of("fields " + some(extra) + " arrive and are not read, while " + some(absent)
+                + " have not arrived since");
     }
 
     private static String some(List<String> names) {

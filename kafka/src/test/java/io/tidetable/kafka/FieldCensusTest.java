@@ -30,7 +30,7 @@ class FieldCensusTest {
     void aFieldThatItsProducerRenamesIsNamedUntilItArrivesAgain() {
         read("{\"cents\": 1, \"unit_price\": 2}", "{\"cents\": 1, \"unitPrice\": 2}");
         assertThat(census.note())
-                .hasValue("fields [unitPrice] arrive and are not read, while [unit_price] do not arrive");
+                .hasValue("fields [unitPrice] arrive and are not read, while [unit_price] have not arrived since");
         read("{\"unit_price\": 0, \"unitPrice\": 2}");
         assertThat(census.note()).isEmpty();
         assertThat(census.unread()).containsExactly("unitPrice");

@@ -253,7 +253,7 @@ class KafkaSourceTest extends KafkaFixture {
         deploy();
         producer.send(new ProducerRecord<>(topic, event(0, 1).value().replace("watch_ms", "watchMs")))
                 .get();
-        awaitProblem("[extra, watchMs] arrive and are not read, while [watch_ms] do not arrive");
+        awaitProblem("[extra, watchMs] arrive and are not read, while [watch_ms] have not arrived since");
         soon().until(() -> client.status().join().healthy());
         soon().untilAsserted(() -> assertThat(metrics())
                 .contains(
