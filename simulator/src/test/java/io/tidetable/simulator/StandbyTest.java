@@ -158,17 +158,16 @@ class StandbyTest {
         }
 
         @Test
-        void whileItFoldsItGivesTheEpochBeforeToThoseWhoMayHaveIt() {
-            long before = commitMove(0);
+        void aReadWaitsWhileItFoldsTheNewestEpoch() {
+            commitMove(0);
             standby().handicaps.standbyDelayNanos = 2 * SECOND;
             long newest = commitMove(1);
             world.timeline.runFor(5 * MILLI);
 
-            assertThat(ask(standby(), ofStandby(0, false)))
-                    .singleElement()
-                    .isInstanceOfSatisfying(
-                            Reply.Row.class, read -> assertThat(read.epoch()).isEqualTo(before));
-            assertThat(ask(standby(), ofStandby(newest, false))).isEmpty();
+            List<Reply> replies = ask(standby(), ofStandby(0, false));
+            assertThat(replies).isEmpty();
+            within(5, () -> !replies.isEmpty());
+            assertThat(((Reply.Row) replies.getFirst()).epoch()).isEqualTo(newest);
         }
 
         @Test

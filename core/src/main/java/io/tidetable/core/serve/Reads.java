@@ -70,7 +70,6 @@ public final class Reads {
             standbys = new Replica[state.partitions()];
             for (Replica replica : standing) standbys[replica.partition()] = replica;
         }
-        if (view.newest().epoch() != state.committed()) standbyReads.superseded(view);
         view = current();
         wakeWaiters();
     }
