@@ -14,6 +14,7 @@ import io.tidetable.core.log.OwnedLogs;
 import io.tidetable.core.log.Updates;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.DiskProbe;
+import io.tidetable.core.member.Health;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Membership;
 import io.tidetable.core.member.Programs;
@@ -32,7 +33,6 @@ import io.tidetable.core.serve.OwnReads;
 import io.tidetable.core.serve.Reads;
 import io.tidetable.core.serve.Scans;
 import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.Member;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -44,7 +44,7 @@ final class Roles {
 
     private final Context context;
     private final Lease lease;
-    private final DiskProbe disk;
+    private final Health health;
     private final Membership membership;
     private final Programs programs;
     private final Keeper keeper;
@@ -67,7 +67,7 @@ final class Roles {
     private long retainedFor = -1;
 
     Roles(Context context, Lease lease, DiskProbe disk, Membership membership) {
-        this.disk = disk;
+        health = new Health(context, disk);
         this.context = context;
         this.lease = lease;
         this.membership = membership;
@@ -153,7 +153,7 @@ final class Roles {
                                 .voters()
                                 .contains(context.self().name())
                 ? 1
-                : Math.clamp(context.tuning().suspectAfter().dividedBy(HEARTBEAT) / 4, 1, 3);
+                : Math.clamp(context.tuning().suspectAfter().dividedBy(HEARTBEAT) / 3, 1, 3);
     }
 
     private void followScans() {
@@ -162,11 +162,6 @@ final class Roles {
     }
 
     private void heartbeat() {
-        long limit = context.tuning().stallAfter().toNanos();
-        List<Peer> stalled = context.state().members().stream()
-                .map(Member::peer)
-                .filter(peer -> context.ports().links().stalledNanos(peer) > limit)
-                .toList();
         List<String> problems = Stream.of(
                         replicas.problems(),
                         logs.problems(),
@@ -176,11 +171,9 @@ final class Roles {
                 .toList();
         context.tellController(new ToController.Heartbeat(
                 context.now(),
-                stalled,
-                keeper.diskStalled() || copies.diskStalled(),
-                keeper.diskLate(),
-                disk.health(),
+                health.vitals(Math.max(keeper.diskWaitNanos(), copies.diskWaitNanos())),
                 replicas.warm(),
+                membership.knocking(),
                 membership.retiring(),
                 checkpointer.load(intake.backlogBytes()),
                 problems,

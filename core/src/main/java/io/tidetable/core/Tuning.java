@@ -5,8 +5,8 @@ import java.time.Duration;
 /**
  * Limits and timings. None of them decides what is right, so the simulator draws them from its seed.
  *
- * @param suspectAfter silence after which the controller expels a node
- * @param stallAfter how long a link or disk may make no progress, or a disk stay slow, before a node is set aside;
+ * @param suspectAfter silence after which the controller passes a node over
+ * @param stallAfter how long a link or disk may make no progress, before its node is passed over;
  *     repairs give way to a recovery for four times as long
  * @param updateLinger the time between two group commits of a busy stream of updates
  * @param rangeBytes input gathered for one read task
@@ -43,7 +43,7 @@ public record Tuning(
         boolean standbys,
         boolean balance) {
     public static final Tuning DEFAULTS = new Tuning(
-            Duration.ofMillis(1500),
+            Duration.ofMillis(700),
             Duration.ofSeconds(3),
             Duration.ofMillis(6),
             2 << 20,
@@ -60,4 +60,9 @@ public record Tuning(
             12,
             true,
             true);
+
+    /** Nodes try their disks once in a round, and the controller judges once in a round who is late. */
+    public long roundNanos() {
+        return stallAfter.toNanos() / 3;
+    }
 }

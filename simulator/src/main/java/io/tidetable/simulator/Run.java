@@ -3,6 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
+import io.tidetable.simulator.check.Epochs;
 import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.client.Scanner;
 import io.tidetable.simulator.fault.Nemesis;
@@ -64,6 +65,7 @@ public final class Run {
         if (world.servers.stream().anyMatch(server -> server.damage.count() > 0))
             throw new Violation("Calm", "a node reported damage");
         if (world.trace.tally().containsKey(Server.RESTARTS)) throw new Violation("Calm", "a node restarted");
+        if (world.trace.tally().containsKey(Epochs.PASSED_OVER)) throw new Violation("Calm", "a node was passed over");
     }
 
     private void playFaults() {

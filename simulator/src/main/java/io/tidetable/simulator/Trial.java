@@ -12,6 +12,7 @@ import io.tidetable.simulator.check.P4Session;
 import io.tidetable.simulator.check.P5NextBatch;
 import io.tidetable.simulator.check.P6Fresh;
 import io.tidetable.simulator.check.P7Majority;
+import io.tidetable.simulator.check.R14Kept;
 import io.tidetable.simulator.check.Settled;
 import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.client.Clients;
@@ -60,7 +61,8 @@ final class Trial implements AutoCloseable {
                 new P4Session(),
                 new P5NextBatch(epochs),
                 new P6Fresh(setup.intervalNanos(), mode == Mode.CALM),
-                new P7Majority(world));
+                new P7Majority(world),
+                new R14Kept(world, epochs));
         world.watch(epochs);
         invariants.forEach(world::watch);
         clients = new Clients(world, invariants);

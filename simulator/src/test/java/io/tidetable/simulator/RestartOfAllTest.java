@@ -67,15 +67,14 @@ class RestartOfAllTest extends Script {
     }
 
     @Test
-    void oneWhoseDiskHangsGetsNoReprieve() {
-        Peer awaited = admit();
+    void oneWhoseDiskHangsStillGivesItsTailsAndIsPassedOver() {
+        admit();
+        long epoch = state.committed();
         slow.handicaps.diskDelayNanos = 20 * SECOND;
-
-        within(5, () -> !state.isMember(awaited));
+        within(5, () -> state.committed() > epoch);
         slow.handicaps.diskDelayNanos = 0;
     }
 
-    /** A node that cannot reach the controller cannot join, and is waited for like one that is down. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4})
     void aLinkThatFailsOneWayBetweenTwoOtherNodesIsGotAround(int index) {
@@ -89,6 +88,22 @@ class RestartOfAllTest extends Script {
 
         within(40, () -> state.committed() > epoch);
         world.network.mend(slow, other);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLinkThatFailsOneWayBetweenANodeAndTheControllerIsGotAround(boolean toController) {
+        long epoch = state.committed();
+        world.timeline.runFor(2 * SECOND);
+        world.servers.stream().filter(server -> !server.equals(slow)).forEach(Server::start);
+        within(30, () -> world.control.leader().isPresent());
+        Server from = toController ? slow : leader();
+        Server to = toController ? leader() : slow;
+        world.network.cut(from, to);
+        slow.start();
+
+        within(40, () -> state.committed() > epoch);
+        world.network.mend(from, to);
     }
 
     private Peer freezeOnceAdmitted() {

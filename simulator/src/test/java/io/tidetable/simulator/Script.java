@@ -173,17 +173,27 @@ abstract class Script {
     }
 
     static Setup setup(int nodes, int partitions, int readableEpochs, boolean balance, long bulkBytesPerSecond) {
-        return setup(nodes, partitions, readableEpochs, balance, bulkBytesPerSecond, true);
+        return setup(nodes, partitions, readableEpochs, balance, bulkBytesPerSecond, true, 3);
     }
 
     static Setup withoutStandbys(int nodes, int partitions, int readableEpochs) {
-        return setup(nodes, partitions, readableEpochs, false, 1 << 20, false);
+        return setup(nodes, partitions, readableEpochs, false, 1 << 20, false, 3);
+    }
+
+    static Setup withRareCheckpoints(int nodes, int partitions) {
+        return setup(nodes, partitions, 2, true, 1 << 20, true, 30);
     }
 
     private static Setup setup(
-            int nodes, int partitions, int readableEpochs, boolean balance, long bulkBytesPerSecond, boolean standbys) {
+            int nodes,
+            int partitions,
+            int readableEpochs,
+            boolean balance,
+            long bulkBytesPerSecond,
+            boolean standbys,
+            int checkpointSeconds) {
         Tuning tuning = new Tuning(
-                Duration.ofMillis(1500),
+                Tuning.DEFAULTS.suspectAfter(),
                 Duration.ofSeconds(2),
                 Duration.ofMillis(2),
                 1 << 10,
@@ -193,7 +203,7 @@ abstract class Script {
                 Tuning.DEFAULTS.keyLifetime(),
                 readableEpochs,
                 Duration.ofSeconds(4),
-                Duration.ofSeconds(3),
+                Duration.ofSeconds(checkpointSeconds),
                 1 << 20,
                 1 << 12,
                 bulkBytesPerSecond,

@@ -220,11 +220,9 @@ class StaleReadsTest extends Script {
         var usual = Objects.requireNonNull(lastHeartbeat);
         var full = new ToController.Heartbeat(
                 usual.sentNanos(),
-                List.of(),
-                false,
-                false,
-                new ToController.Disk(true, 0, 0, 0),
+                new ToController.Vitals(0, 0, 0, true, List.of()),
                 usual.warm(),
+                List.of(),
                 List.of(),
                 usual.load(),
                 List.of(),

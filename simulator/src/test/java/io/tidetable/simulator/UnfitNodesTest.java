@@ -13,9 +13,7 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,55 +110,17 @@ class UnfitNodesTest extends Script {
     }
 
     @Test
-    void aNodeThatIsLateForAFewEpochsGetsShadowsAndKeepsItsPartitions() {
+    void aNodeThatIsLateForAFewEpochsKeepsItsPartitions() {
         long generation = state.generation();
+        long epoch = state.committed();
         node.handicaps.workSlowdown = 600;
         node.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = 50 * MILLI;
-        within(10, () -> warmUps() == owned(node));
+        within(10, () -> state.committed() > epoch);
         node.handicaps.workSlowdown = 1;
         node.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = 0;
         world.timeline.runFor(15 * SECOND);
 
-        assertThat(status().counters().shadowsStarted()).isPositive();
-        assertThat(warmUps()).isZero();
         assertThat(state.generation()).isEqualTo(generation);
-    }
-
-    @Test
-    void theHeirsOfASilentNodeLoadItsPartitionsBeforeItIsExpelledAndThenOwnThem() {
-        node.setPaused(true);
-        world.timeline.runFor(SECOND);
-        assertThat(state.member(node.name)).isNotNull();
-        Map<Integer, String> successors = IntStream.range(0, state.partitions())
-                .filter(p -> owner(p).equals(node))
-                .boxed()
-                .collect(Collectors.toMap(p -> p, p -> state.placement(p).successor()));
-
-        within(2, () -> state.member(node.name) == null && state.layout().settled());
-
-        assertThat(successors)
-                .isNotEmpty()
-                .allSatisfy((p, heir) -> assertThat(owner(p).name).isEqualTo(heir));
-        node.setPaused(false);
-    }
-
-    @Test
-    void aNodeThatSpeaksAgainInTimeKeepsItsPartitions() {
-        long generation = state.generation();
-        node.setPaused(true);
-        world.timeline.runFor(SECOND);
-        assertThat(warmUps()).isPositive();
-        node.setPaused(false);
-        world.timeline.runFor(15 * SECOND);
-
-        assertThat(warmUps()).isZero();
-        assertThat(state.generation()).isEqualTo(generation);
-    }
-
-    private long warmUps() {
-        return IntStream.range(0, state.partitions())
-                .filter(p -> state.placement(p).hasSuccessor())
-                .count();
     }
 
     @Test

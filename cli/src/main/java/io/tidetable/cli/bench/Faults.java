@@ -19,13 +19,14 @@ final class Faults {
     private static final Duration LIMIT = Duration.ofMinutes(5);
     private static final String SERVING = "every partition serves again";
     private static final String WHOLE = "three copies exist again";
-    private static final Pattern RECOVERY_LOG = Pattern.compile(" - (expelling|loaded|recovered:) ");
+    private static final Pattern RECOVERY_LOG =
+            Pattern.compile(" - (expelling|passing over|replacing|loaded|recovered:) ");
 
-    /** Runs for 5 ms in every 50, until its input closes. It then leaves the process running. */
+    /** Stops a process for $2 seconds and runs it for $3, by turns, until its input closes. It then leaves the process running. */
     private static final String DUTY_CYCLE = """
             trap 'kill -CONT $1' EXIT
             pause() { read -r -t "$1"; [ $? -gt 128 ]; }
-            while kill -STOP $1 && pause 0.045 && kill -CONT $1 && pause 0.005; do :; done
+            while kill -STOP $1 && pause "$2" && kill -CONT $1 && pause "$3"; do :; done
             """;
 
     private Faults() {}
@@ -85,19 +86,28 @@ final class Faults {
                 .forEach(stage::show);
     }
 
-    static void slowTenfold(Stage stage, LocalNode node, double untilSecond) throws IOException, InterruptedException {
+    /** Stops and runs a node by turns. It stays stopped throughout if the first stop is long enough. */
+    static void stutter(Stage stage, LocalNode node, Duration stop, Duration run, double untilSecond)
+            throws IOException, InterruptedException {
         stage.watchAllBut(status(stage), List.of(node.id()));
-        Process cycle = new ProcessBuilder("bash", "-c", DUTY_CYCLE, "duty-cycle", Long.toString(node.pid())).start();
+        Process cycle = new ProcessBuilder(
+                        "bash", "-c", DUTY_CYCLE, "duty-cycle", Long.toString(node.pid()), seconds(stop), seconds(run))
+                .start();
         try {
-            stage.note(node.id() + " runs a tenth of the time");
-            noteBy(stage, untilSecond, node.id() + " is marked slow", status -> isIn(status, node.id(), "slow"));
-            noteBy(stage, untilSecond, node.id() + " owns no partition", status -> owned(status, node.id()) == 0);
+            stage.note("%s stops for %d ms in every %d"
+                    .formatted(node.id(), stop.toMillis(), stop.plus(run).toMillis()));
+            noteBy(stage, untilSecond, node.id() + " is passed over", status -> isIn(status, node.id(), "slow"));
+            noteBy(stage, untilSecond, SERVING, status -> servesWithout(status, List.of(node.id())));
             stage.sleepUntil(untilSecond);
         } finally {
             cycle.getOutputStream().close();
         }
         cycle.waitFor();
         stage.note(node.id() + " is at full speed again, and owns " + owned(status(stage), node.id()) + " partitions");
+    }
+
+    private static String seconds(Duration time) {
+        return Double.toString(time.toMillis() / 1000.0);
     }
 
     /** Notes the moment at which the condition holds, and returns whether that came before the given second. */

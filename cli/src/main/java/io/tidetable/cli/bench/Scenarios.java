@@ -24,6 +24,8 @@ final class Scenarios {
     private static final int GROWTH_SECONDS = 10;
     private static final int NEW_ROWS_PER_BATCH = 1000;
 
+    private static final int PAUSE_SECONDS = 5;
+
     static final List<Scenario> ALL = List.of(
             Scenario.of("viral", "One video, which keeps changing, takes 30% of events, reads and updates.")
                     .withLoad("load", Load.VIRAL)
@@ -33,12 +35,13 @@ final class Scenarios {
                     .acting((stage, _) -> noteHeat(stage)),
             Scenario.of("slow-node", "One node runs a tenth of the time. Add --balance false to turn the defence off.")
                     .withFaults()
-                    .acting((stage, scratch) -> {
-                        stage.sleepUntil(10);
-                        String id =
-                                Faults.ordinaryNodes(Faults.status(stage), 1).getFirst();
-                        Faults.slowTenfold(stage, scratch.cluster().node(id), stage.seconds() - 15);
-                    }),
+                    .acting(stutter(45, 5, Scenarios::ordinary, Integer.MAX_VALUE)),
+            Scenario.of("stuttering-node", "One of seven nodes stops for 100 ms in every second.")
+                    .onNodes(7)
+                    .withFaults()
+                    .acting(stutter(100, 900, Scenarios::ordinary, Integer.MAX_VALUE)),
+            pause("paused-node", "One of seven nodes stops for five seconds.", Scenarios::ordinary),
+            pause("paused-controller", "The controller stops for five seconds.", Status::controller),
             death("dead-node", "One of seven nodes dies with its disk.", status -> Faults.ordinaryNodes(status, 1)),
             death("dead-controller", "The controller dies with its disk.", status -> List.of(status.controller())),
             death(
@@ -94,6 +97,29 @@ final class Scenarios {
             Faults.destroy(stage, scratch, victims.apply(Faults.status(stage)));
             Faults.awaitCopies(stage, scratch);
         });
+    }
+
+    private static String ordinary(Status status) {
+        return Faults.ordinaryNodes(status, 1).getFirst();
+    }
+
+    private static Scenario pause(String name, String summary, Function<Status, String> victim) {
+        return Scenario.of(name, summary)
+                .onNodes(7)
+                .withFaults()
+                .acting(stutter(1000 * PAUSE_SECONDS, 1000, victim, PAUSE_SECONDS));
+    }
+
+    /** It starts at the tenth second, and ends 15 seconds before the load does, if not sooner. */
+    private static Scenario.Act stutter(
+            int stopMillis, int runMillis, Function<Status, String> victim, int mostSeconds) {
+        return (stage, scratch) -> {
+            stage.sleepUntil(10);
+            LocalNode node = scratch.cluster().node(victim.apply(Faults.status(stage)));
+            double until = Math.min(10.0 + mostSeconds, stage.seconds() - 15);
+            Faults.stutter(stage, node, Duration.ofMillis(stopMillis), Duration.ofMillis(runMillis), until);
+            Faults.awaitCopies(stage, scratch);
+        };
     }
 
     private static void noteHeat(Stage stage) throws InterruptedException {

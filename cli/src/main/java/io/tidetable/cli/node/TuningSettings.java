@@ -12,14 +12,14 @@ final class TuningSettings {
             names = "--suspect-after",
             paramLabel = "TIME",
             converter = Units.Time.class,
-            description = "Silence after which a node is expelled.")
+            description = "Silence after which a node is passed over.")
     Duration suspectAfter = DEFAULTS.suspectAfter();
 
     @Option(
             names = "--stall-after",
             paramLabel = "TIME",
             converter = Units.Time.class,
-            description = "How long a link or disk may make no progress before a node is set aside.")
+            description = "How long a link or disk may make no progress before its node is passed over.")
     Duration stallAfter = DEFAULTS.stallAfter();
 
     @Option(

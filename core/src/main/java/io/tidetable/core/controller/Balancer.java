@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves partitions while they serve, between epochs. A seat moves by replacing an heir, which a base checkpoint then
- * fills. Ownership moves only to a whole heir that has warmed up. A slow owner's shadows are the same warm-ups.
+ * fills. Ownership moves only to a whole heir that has warmed up.
  */
 final class Balancer {
     /** Ownership starts to move when two nodes' loads are this far apart, and goes on until they are level. */
@@ -30,76 +30,60 @@ final class Balancer {
     /** Moves cost epochs time, so new ones wait while those are short of it, but for no more than this many intervals. */
     private static final int PATIENCE_INTERVALS = 8;
 
-    private record SeatsSeen(long generation, List<Member> fit) {}
+    private record SeatsSeen(long generation, List<Member> fit, boolean forLoad) {}
 
     private final Office office;
     private final ClusterState state;
     private final Roster roster;
-    private final Stragglers stragglers;
+    private final TaskTimes tasks;
+    private final PartitionCosts costs;
     private final PlannedMoves planned;
-    private final Standby standby;
-    private final Rescue rescue;
     private final Map<Integer, Long> groomedNanos = new HashMap<>();
     private @Nullable SeatsSeen level;
     private boolean levelling;
     private long lookedNanos;
-    private long rescuedNanos;
     private long roomNanos;
 
-    Balancer(Office office, Roster roster, Stragglers stragglers, PlannedMoves planned, Standby standby) {
-        this.standby = standby;
+    Balancer(Office office, Roster roster, TaskTimes tasks, PartitionCosts costs, PlannedMoves planned) {
         this.office = office;
         this.state = office.state();
         this.roster = roster;
-        this.stragglers = stragglers;
+        this.tasks = tasks;
+        this.costs = costs;
         this.planned = planned;
-        rescue = new Rescue(office);
         lookedNanos = office.now();
-        rescuedNanos = lookedNanos;
         roomNanos = lookedNanos;
     }
 
-    /** What it returns must be proposed at once. Only a rescue is worth aborting an epoch for. */
-    List<Decision> moves(boolean betweenEpochs) {
+    /** Call only between epochs. What it returns must be proposed at once. */
+    List<Decision> moves() {
         long now = office.now();
-        boolean routine = betweenEpochs && now - lookedNanos >= 2 * state.intervalNanos() * 9 / 10;
-        if (!state.layout().settled() || (!routine && now - rescuedNanos < state.intervalNanos() / 4)) return List.of();
-        if (routine) lookedNanos = now;
-        rescuedNanos = now;
-        boolean rescuing = rescue.needed();
-        if (!routine && !rescuing) return List.of();
+        if (!state.layout().settled() || now - lookedNanos < 2 * state.intervalNanos() * 9 / 10) return List.of();
+        lookedNanos = now;
         Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
-        if (heartbeats.size() < state.members().size()) return List.of();
         List<Member> fit = state.fitMembers();
+        if (!fit.stream().map(Member::peer).allMatch(heartbeats::containsKey)) return List.of();
         Map<Integer, Decision> moves = new TreeMap<>();
         // A warm-up holds back checkpoints, so it is ended even where no new move is possible.
         promote(heartbeats, fit, moves);
-        boolean partial = rescuing && !rescue.completedBy(moves);
-        boolean waiting = partial && !rescue.overdue();
-        // An epoch is as late with one partition on a slow owner as with all, so it is not aborted for a part.
-        if (waiting || (partial && !routine)) moves.clear();
-        if (rescuing && !waiting) rescue.plan(moves);
         if (fit.size() >= Trio.SIZE) {
-            boolean room =
-                    routine && (!stragglers.pressed() || now - roomNanos > PATIENCE_INTERVALS * state.intervalNanos());
+            boolean room = !tasks.late() || now - roomNanos > PATIENCE_INTERVALS * state.intervalNanos();
             if (room) roomNanos = now;
-            if (room && !waiting) moveSeats(fit, moves);
-            groom(fit, room && office.tuning().balance() && !standby.active(), moves);
+            // A node that is only passed over is expected back, and would undo whatever was levelled without it.
+            boolean forLoad =
+                    office.tuning().balance() && state.sidelined().stream().noneMatch(state::passedOver);
+            if (room) moveSeats(fit, forLoad, moves);
+            groom(fit, room && forLoad, moves);
         }
         moves.values().forEach(this::note);
         return List.copyOf(moves.values());
     }
 
-    private void moveSeats(List<Member> fit, Map<Integer, Decision> moves) {
+    private void moveSeats(List<Member> fit, boolean forLoad, Map<Integer, Decision> moves) {
         // Looking at every seat holds up this node's updates, so it is not done again while the answer stands.
-        var seats = new SeatsSeen(state.generation(), fit);
+        var seats = new SeatsSeen(state.generation(), fit, forLoad);
         if (seats.equals(level)) return;
-        new SeatMoves(
-                        state,
-                        new Seating(state, office.tuning().heirSpread()),
-                        fit,
-                        office.tuning().balance())
-                .plan(moves);
+        new SeatMoves(state, new Seating(state, office.tuning().heirSpread()), fit, forLoad).plan(moves);
         boolean still = IntStream.range(0, state.partitions())
                 .mapToObj(state::placement)
                 .allMatch(p -> p.fullyCopied() && !p.hasSuccessor());
@@ -107,7 +91,7 @@ final class Balancer {
     }
 
     private void groom(List<Member> fit, boolean forLoad, Map<Integer, Decision> moves) {
-        List<Decision.Groom> grooms = new OwnerMoves(state, fit, stragglers.costs())
+        List<Decision.Groom> grooms = new OwnerMoves(state, fit, costs.costs())
                 .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? 1.05 : TOLERANCE);
         // Each round of moves holds up updates, however few it has, so the last thousandth is not worth chasing.
         int few = state.partitions() / 1024;
@@ -116,17 +100,12 @@ final class Balancer {
     }
 
     private void note(Decision move) {
-        Tally tally = office.tally();
-        if (move instanceof Decision.Groom groom
-                && !groom.successor().isEmpty()
-                && rescue.hasSidelinedOwner(groom.partition())) tally.shadowsStarted++;
         if (!(move instanceof Decision.Assign assign)) return;
         planned.begin(assign);
         if (assign.trio()
                 .getFirst()
                 .equals(state.placement(assign.partition()).assigned().owner().name())) return;
-        tally.partitionsMoved++;
-        if (rescue.hasSidelinedOwner(assign.partition())) tally.shadowTakeovers++;
+        office.tally().partitionsMoved++;
     }
 
     private void promote(Map<Peer, ToController.Heartbeat> heartbeats, List<Member> fit, Map<Integer, Decision> moves) {
@@ -138,7 +117,7 @@ final class Balancer {
         groomedNanos.keySet().removeIf(partition -> !state.placement(partition).hasSuccessor());
         for (int partition = 0; partition < state.partitions(); partition++) {
             Placement placement = state.placement(partition);
-            if (!placement.hasSuccessor() || standby.holds(partition)) continue;
+            if (!placement.hasSuccessor()) continue;
             Set<Integer> ready = warm.get(placement.successor());
             long since = groomedNanos.computeIfAbsent(partition, _ -> office.now());
             if (ready != null && ready.contains(partition)) {

@@ -44,7 +44,8 @@ final class Barrier {
     private final ClusterState state;
     private final Freshness freshness;
     private final Leases leases;
-    private final Stragglers stragglers;
+    private final TaskTimes tasks;
+    private final PartitionCosts costs;
     private final Runnable wake;
     private final BatchClock clock;
     private final Map<Peer, ToController.Report> reports = new LinkedHashMap<>();
@@ -62,12 +63,13 @@ final class Barrier {
     private long openNanos;
     private long preparedNanos;
 
-    Barrier(Office office, Freshness freshness, Leases leases, Stragglers stragglers, Runnable wake) {
+    Barrier(Office office, Freshness freshness, Leases leases, TaskTimes tasks, PartitionCosts costs, Runnable wake) {
         this.office = office;
         this.state = office.state();
         this.freshness = freshness;
         this.leases = leases;
-        this.stragglers = stragglers;
+        this.tasks = tasks;
+        this.costs = costs;
         this.wake = wake;
         clock = new BatchClock(committedMillis(), office.now());
         manifest = Manifest.of(Map.of(), state, false);
@@ -90,7 +92,7 @@ final class Barrier {
      * would be stale anyway. Nor is it left behind for an epoch that has nothing else to do.
      */
     private boolean gathered(long now) {
-        if (reports.size() == state.members().size() || now >= Math.max(closingNanos, dueNanos)) return true;
+        if (reports.size() == state.participants().size() || now >= Math.max(closingNanos, dueNanos)) return true;
         return now >= closingNanos
                 && leftOut.stream().allMatch(peer -> reports.containsKey(peer) || !state.isMember(peer))
                 && reports.values().stream()
@@ -106,10 +108,10 @@ final class Barrier {
                 ? dueNanos + state.intervalNanos()
                 : now + state.intervalNanos();
         reports.clear();
-        stragglers.ticked();
+        tasks.ticked();
         freshness.ticked(now);
         var message = new ToRunner.Tick(++tick, state.version());
-        state.members().forEach(member -> office.send(member.peer(), message));
+        state.participants().forEach(member -> office.send(member.peer(), message));
         closingNanos = now + 2 * state.intervalNanos();
         office.after(dueNanos - now, wake);
     }
@@ -118,8 +120,8 @@ final class Barrier {
         if (phase != Phase.GATHERING || report.tick() != tick) return;
         reports.put(from, report);
         if (report.lagNanos() != ToController.Lag.FOLLOWS) freshness.lagged(from, report.lagNanos());
-        stragglers.reported(from, report, office.now() - tickNanos);
-        if (reports.size() != state.members().size() / 2 + 1) return;
+        tasks.reported(from, report, office.now() - tickNanos);
+        if (reports.size() != state.participants().size() / 2 + 1) return;
         closingNanos = office.now() + state.intervalNanos() / GRACE_DIVISOR;
         office.after(state.intervalNanos() / GRACE_DIVISOR, wake);
     }
@@ -130,7 +132,7 @@ final class Barrier {
 
     private void open(long now) {
         readClocks();
-        leftOut = state.members().stream()
+        leftOut = state.participants().stream()
                 .map(Member::peer)
                 .filter(peer -> !reports.containsKey(peer))
                 .toList();
@@ -141,7 +143,7 @@ final class Barrier {
         manifest = Manifest.of(reports, state, full.isEmpty());
         // A late member may hold updates. Expiry needs batch time to pass, and accepted state a new epoch.
         quiet = manifest.attempts().isEmpty()
-                && reports.size() == state.members().size()
+                && reports.size() == state.participants().size()
                 && reports.values().stream().noneMatch(ToController.Report::hasUpdates)
                 && state.acceptedEpoch() <= state.committed()
                 && state.job().catalog().tables().stream().allMatch(table -> table.expiryMillis() == 0);
@@ -163,7 +165,7 @@ final class Barrier {
 
     /** The lower median of a majority's clocks, so that a few that are wrong count for nothing. */
     private void readClocks() {
-        if (reports.size() <= state.members().size() / 2) return;
+        if (reports.size() <= state.participants().size() / 2) return;
         long[] clocks = reports.values().stream()
                 .mapToLong(ToController.Report::wallMillis)
                 .sorted()
@@ -180,7 +182,7 @@ final class Barrier {
     }
 
     void ran(Peer from, long number) {
-        if (phase == Phase.OPEN && number == epoch.epoch()) stragglers.ran(from, office.now() - openNanos);
+        if (phase == Phase.OPEN && number == epoch.epoch()) tasks.ran(from, office.now() - openNanos);
     }
 
     void prepared(Peer from, ToController.Prepared report) {
@@ -201,7 +203,8 @@ final class Barrier {
     void decided(Proposal proposal) {
         if (proposal.decisions().stream().noneMatch(Decision.Commit.class::isInstance)) return;
         finish();
-        stragglers.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
+        tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
+        costs.committed(prepared.values());
         Tally tally = office.tally();
         tally.discardedAttempts += manifest.discarded();
         tally.deadLetters += prepared.values().stream()

@@ -3,12 +3,11 @@ package io.tidetable.core.controller;
 import io.tidetable.core.NodeConfig;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
-import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
-import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Proposal;
+import io.tidetable.core.state.Trio;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
@@ -32,7 +31,6 @@ final class Controller {
     private final ClusterState state;
     private final OwnPauses pauses;
     private final Roster roster;
-    private final Detector detector;
     private final Freshness freshness;
     private final Leases leases;
     private final Sidelines sidelines;
@@ -40,7 +38,7 @@ final class Controller {
     private final PlannedMoves planned;
     private final Barrier barrier;
     private final Balancer balancer;
-    private final Standby standby;
+    private final Resignation resignation;
     private final Planner planner;
     private final DamagedCopies damaged;
     private final AdminDesk admin;
@@ -51,29 +49,27 @@ final class Controller {
     private ToMember.@Nullable State image;
     private long activationsDueNanos;
     private boolean installed;
-    private boolean resigned;
 
     Controller(Office office) {
         this.office = office;
         state = office.state();
         activationsDueNanos = office.now();
         pauses = new OwnPauses(office.now());
-        roster = new Roster(office);
-        detector = new Detector(office);
+        var detector = new Detector(state, office.tuning());
+        roster = new Roster(office, detector);
         freshness = new Freshness(office);
         leases = new Leases(office, roster, freshness, pauses);
-        sidelines = new Sidelines(office, roster);
-        BrokenLinks brokenLinks = new BrokenLinks();
-        admissions = new Admissions(office, roster, detector, sidelines, brokenLinks);
+        sidelines = new Sidelines(office, roster, detector);
+        admissions = new Admissions(office, roster, sidelines);
+        resignation = new Resignation(office, roster);
         planned = new PlannedMoves(state);
-        standby = new Standby(office, detector);
-        Stragglers stragglers = new Stragglers(office, sidelines, standby);
-        barrier = new Barrier(office, freshness, leases, stragglers, this::step);
-        balancer = new Balancer(office, roster, stragglers, planned, standby);
+        var tasks = new TaskTimes(state, detector);
+        var costs = new PartitionCosts(state);
+        barrier = new Barrier(office, freshness, leases, tasks, costs, this::step);
+        balancer = new Balancer(office, roster, tasks, costs, planned);
         planner = new Planner(
-                state,
-                brokenLinks,
                 office.tuning().heirSpread(),
+                office.tuning().standbys(),
                 Math.max(Planner.LEAST_NODES, office.config().seeds().size()));
         admin = new AdminDesk(office, barrier::acceptClock, this::step);
         damaged = new DamagedCopies(state);
@@ -125,7 +121,6 @@ final class Controller {
         inFlight = null;
         state.members().forEach(member -> office.send(member.peer(), decided));
         roster.follow();
-        detector.follow();
         freshness.follow();
         admissions.review();
         barrier.decided(proposal);
@@ -145,47 +140,31 @@ final class Controller {
     }
 
     private void poll() {
-        detector.age(pauses.look(office.now()));
+        roster.age(pauses.look(office.now()));
         admissions.invite();
         admissions.review();
         step();
-        resignIfUnfit();
+        if (inFlight == null) resignation.consider(barrier.betweenEpochs());
         office.after(POLL.toNanos(), this::poll);
-    }
-
-    /** A draining node is about to be stopped, and a handover between epochs is far quicker than an election. A sidelined one is slow at this too. */
-    private void resignIfUnfit() {
-        Member self = state.member(office.self().name());
-        if (resigned || self == null || state.fit(self) || inFlight != null) return;
-        if (!barrier.betweenEpochs() && !state.sidelined().contains(self.name())) return;
-        // The office may go to another draining voter. If each passed it on at once, nothing would get done.
-        if (office.sinceNanos() < office.tuning().stallAfter().toNanos()) return;
-        ControlLog controlLog = office.ports().controlLog();
-        resigned = state.fitMembers().stream()
-                .anyMatch(member -> controlLog.voters().contains(member.name()));
-        if (resigned) controlLog.resign();
     }
 
     void receive(Peer from, ToController message) {
         if (!installed) return;
         if (message instanceof ToController.Join join) {
             if (join.cluster() == 0 || join.cluster() == state.cluster()) leases.alive(from.name());
-            admissions.join(join, planner.awaited());
+            admissions.join(join);
         }
-        if (!state.isMember(from)) {
-            detector.heardOutsider(from);
-            return;
-        }
+        if (!state.isMember(from)) return;
         switch (message) {
             case ToController.Join _ -> {}
             case ToController.WantState _ -> office.send(from, image());
             case ToController.Heartbeat heartbeat -> {
                 roster.heard(from, heartbeat);
-                detector.heard(from);
                 leases.alive(from.name());
                 leases.renew(from);
                 admissions.retire(heartbeat.retiring());
-                return;
+                if (!heartbeat.vitals().diskFull()) return;
+                admissions.review();
             }
             case ToController.Report report -> barrier.reported(from, report);
             case ToController.Lag lag -> barrier.lagged(from, lag);
@@ -225,8 +204,7 @@ final class Controller {
         List<Decision> decisions = new ArrayList<>();
         barrier.commit().ifPresent(decisions::add);
         if (decisions.isEmpty()) decisions.addAll(repairs());
-        if (decisions.isEmpty()) decisions.addAll(standby.changes());
-        if (decisions.isEmpty()) decisions.addAll(balancer.moves(barrier.betweenEpochs()));
+        if (decisions.isEmpty() && barrier.betweenEpochs()) decisions.addAll(balancer.moves());
         // Checkpoints ride with the next commit, so that they cost no round of their own while epochs run.
         if (!decisions.isEmpty() || barrier.idle()) {
             decisions.addAll(0, checkpoints);
@@ -249,11 +227,27 @@ final class Controller {
             activations.clear();
             activationsDueNanos = office.now() + ACTIVATION_PERIOD.toNanos();
         }
-        decisions.addAll(admissions.changes());
+        List<Decision> aboutMembers = admissions.changes(barrier.betweenEpochs());
+        decisions.addAll(aboutMembers);
+        ClusterState next = state.after(aboutMembers);
         // After a restart of all, the last node to be found gone would pass for a survivor, and inherit all its trios.
-        if (decisions.isEmpty() && detector.allAccountedFor()) decisions.addAll(planner.repairs());
+        // And a node that has restarted must see for which partitions its disk counted, before new terms end that.
+        if (roster.allAccountedFor(next) && aboutMembers.stream().noneMatch(Decision.Admit.class::isInstance)) {
+            List<Decision.Assign> terms = planner.repairs(next, roster.stalledLinks());
+            office.tally().takeovers += terms.stream()
+                    .filter(term -> takesFromSidelined(term, next))
+                    .count();
+            decisions.addAll(terms);
+        }
         if (decisions.isEmpty()) decisions.addAll(damaged.newTerms());
         if (decisions.isEmpty()) decisions.addAll(admin.next());
         return decisions;
+    }
+
+    private static boolean takesFromSidelined(Decision.Assign term, ClusterState next) {
+        Trio old = next.placement(term.partition()).assigned();
+        return old.term() > 0
+                && next.isMember(old.owner())
+                && next.spares(old.owner().name());
     }
 }

@@ -1,150 +1,166 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.Tuning;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiPredicate;
 
-/** Tells which members are silent or gone. */
+/**
+ * Gives each member one score for how much it holds up the others. At 1 it is suspect, and {@link Sidelines} acts.
+ *
+ * <p>Every {@link Sign} is judged by the same rule. A node's measure is divided by a limit, which is the sign's allowance
+ * or a multiple of what the others have lately shown, whichever is more. The others are represented by the worst node
+ * that would be left if the whole budget of nodes were passed over. So when more are late than can be spared, the limit
+ * rises with them, and nobody is blamed for an overload. A sign that stops the others scores that ratio at once. One that
+ * only slows them must be over its limit for several rounds.
+ */
 final class Detector {
-    /** How many more limits of silence a newcomer gets. */
-    private static final int NEWCOMER_LIMITS = 2;
-
-    /** A member has fallen silent after this part of the limit. Heartbeats come at least once in a quarter of it. */
-    private static final int SILENT_DIVISOR = 3;
-
-    private static final class Contact {
-        boolean heard;
-
-        /** Whether it was a member before this controller took over, and has not been heard since. */
-        boolean inDoubt;
-
-        boolean replaced;
-        long joinedAtEpoch;
-        long silentNanos;
+    /** @param nanos the sign's present measure */
+    record Score(double value, Sign sign, long nanos) {
+        boolean suspect() {
+            return value >= 1;
+        }
     }
 
-    private final Office office;
+    /** Late rounds that make a node suspect. Two good rounds make up for one. */
+    private static final int LATE_ROUNDS = 4;
+
+    /** What is left of a node's worst measure after each round. */
+    private static final double MEMORY = 0.75;
+
+    /** While most nodes are well, a cluster waits this many allowances at most for stopped ones, however many they are. */
+    private static final int MOST_DOUBT = 5;
+
+    /** A node near a limit would go and return by turns, so one that is sidelined must stay under this share of it. */
+    private static final double RETURN_SHARE = 0.5;
+
+    private static final Sign[] SIGNS = Sign.values();
+
+    private static final class Watch {
+        final long[] nanos = new long[SIGNS.length];
+        final long[] worstNanos = new long[SIGNS.length];
+
+        /** From 0 to 1. */
+        double lateness;
+
+        Sign lateSign = Sign.TASKS;
+
+        /** A process that has just started runs much code for the first time. While this lasts, it may be silent for longer. */
+        long coldNanos;
+
+        /** Since its last long silence. Its links and its disk stall while it is paused, which the silence has paid for. */
+        long audibleNanos = Long.MAX_VALUE / 2;
+
+        long measure(Sign sign) {
+            return sign.stops && sign != Sign.SILENCE
+                    ? Math.min(nanos[sign.ordinal()], audibleNanos)
+                    : nanos[sign.ordinal()];
+        }
+
+        void note(Sign sign, long measure) {
+            nanos[sign.ordinal()] = measure;
+            worstNanos[sign.ordinal()] = Math.max(worstNanos[sign.ordinal()], measure);
+        }
+    }
+
     private final ClusterState state;
-    private final Map<Peer, Contact> contacts = new LinkedHashMap<>();
-    private final Peer predecessor;
-    private final SilenceLimit silenceLimit;
-    /** By name, the last incarnation that was expelled for its silence. */
-    private final Map<String, Peer> silenced = new HashMap<>();
+    private final Tuning tuning;
+    private final Map<Peer, Watch> watches = new LinkedHashMap<>();
+    private final double[] limitNanos = new double[SIGNS.length];
+    private long roundLeftNanos;
 
-    private List<Peer> fallenSilent = List.of();
-    private boolean first = true;
-
-    Detector(Office office) {
-        this.office = office;
-        state = office.state();
-        predecessor = state.controller();
-        silenceLimit = new SilenceLimit(office.tuning().suspectAfter().toNanos());
+    Detector(ClusterState state, Tuning tuning) {
+        this.state = state;
+        this.tuning = tuning;
+        state.members().forEach(this::watch);
     }
 
     /** Call after each decision. */
     void follow() {
-        contacts.keySet().removeIf(peer -> !state.isMember(peer));
+        watches.keySet().removeIf(peer -> !state.isMember(peer));
         for (Member member : state.members()) {
-            if (contacts.containsKey(member.peer())) continue;
-            Contact contact = new Contact();
-            contact.inDoubt = first;
-            contact.joinedAtEpoch = first ? -1 : state.committed();
-            contact.replaced = member.name().equals(office.self().name());
-            // An election took place because the predecessor fell silent.
-            if (first && member.peer().equals(predecessor))
-                contact.silentNanos = office.tuning().suspectAfter().toNanos() / 2;
-            // Before its first heartbeat a newcomer dials, takes the state and runs much code for the first time.
-            if (!first)
-                contact.silentNanos =
-                        -NEWCOMER_LIMITS * office.tuning().suspectAfter().toNanos();
-            contacts.put(member.peer(), contact);
+            if (!watches.containsKey(member.peer()))
+                watch(member).coldNanos = 2 * tuning.stallAfter().toNanos();
         }
-        first = false;
     }
 
+    private Watch watch(Member member) {
+        Watch watch = new Watch();
+        // Whatever it was sidelined for, it has yet to show that this is over.
+        watch.lateness = sidelined(member.peer()) ? 1 : 0;
+        watches.put(member.peer(), watch);
+        return watch;
+    }
+
+    /** A measure stands until the next. Silence also grows by itself. */
+    void note(Peer member, Sign sign, long nanos) {
+        Watch watch = watches.get(member);
+        if (watch != null) watch.note(sign, nanos);
+    }
+
+    /** Call often, with the time for which the controller has been listening since the last call. */
     void age(long elapsedNanos) {
-        contacts.values().forEach(contact -> contact.silentNanos += elapsedNanos);
-        // A predecessor that has only handed over its office is about to be heard.
-        if (office.sinceNanos() < OwnPauses.LONGEST_LOOK_NANOS) return;
-        long limit = silenceLimit.nanos(office.now()) / SILENT_DIVISOR;
-        fallenSilent = others((_, contact) -> contact.silentNanos > limit);
+        for (Watch watch : watches.values()) {
+            watch.note(Sign.SILENCE, watch.measure(Sign.SILENCE) + elapsedNanos);
+            boolean silent = watch.measure(Sign.SILENCE) > tuning.suspectAfter().toNanos();
+            watch.audibleNanos = silent ? 0 : watch.audibleNanos + elapsedNanos;
+            watch.coldNanos -= elapsedNanos;
+        }
+        for (Sign sign : SIGNS) limitNanos[sign.ordinal()] = limitNanos(sign);
+        roundLeftNanos -= elapsedNanos;
+        if (roundLeftNanos > 0) return;
+        roundLeftNanos += tuning.roundNanos();
+        watches.forEach(this::endRound);
     }
 
-    /** The members that had missed several heartbeats at the last look. */
-    List<Peer> fallenSilent() {
-        return fallenSilent;
+    private double limitNanos(Sign sign) {
+        long[] worst = watches.entrySet().stream()
+                .filter(entry -> !sidelined(entry.getKey()))
+                .mapToLong(entry -> entry.getValue().worstNanos[sign.ordinal()])
+                .sorted()
+                .toArray();
+        double allowed = sign.allowedNanos(tuning, state.intervalNanos());
+        if (worst.length == 0) return allowed;
+        int budget = Math.max(2, watches.size() / 3) - (watches.size() - worst.length);
+        double doubt = (double) sign.margin() * worst[Math.clamp(worst.length - 1 - budget, 0, worst.length - 1)];
+        double median = (double) sign.margin() * worst[worst.length / 2];
+        return Math.max(Math.max(allowed, median), sign.stops ? Math.min(doubt, MOST_DOUBT * allowed) : doubt);
     }
 
-    void heard(Peer from) {
-        Contact contact = Objects.requireNonNull(contacts.get(from));
-        if (!contact.heard) heardFirst();
-        else silenceLimit.cameBack(from.name(), contact.silentNanos, office.now());
-        contact.heard = true;
-        contact.inDoubt = false;
-        contact.silentNanos = 0;
+    private void endRound(Peer member, Watch watch) {
+        boolean late = false;
+        for (Sign sign : SIGNS) {
+            double ratio = ratio(watch, sign);
+            if (sidelined(member) ? ratio > RETURN_SHARE : ratio > 1 && !sign.stops) {
+                late = true;
+                watch.lateSign = sign;
+            }
+            int index = sign.ordinal();
+            watch.worstNanos[index] = Math.max(watch.nanos[index], (long) (MEMORY * watch.worstNanos[index]));
+        }
+        watch.lateness = Math.clamp(watch.lateness + (late ? 1.0 : -0.5) / LATE_ROUNDS, 0, 1);
     }
 
-    /** One that was expelled for its silence has shown that the limit was too short for it. */
-    void heardOutsider(Peer from) {
-        if (silenced.remove(from.name(), from))
-            silenceLimit.cameBack(from.name(), silenceLimit.nanos(office.now()), office.now());
+    private double ratio(Watch watch, Sign sign) {
+        double limit = Math.max(limitNanos[sign.ordinal()], (double) sign.allowedNanos(tuning, state.intervalNanos()));
+        if (sign == Sign.SILENCE && watch.coldNanos > 0)
+            limit = Math.max(limit, (double) tuning.stallAfter().toNanos());
+        return watch.measure(sign) / limit;
     }
 
-    /** A large cluster takes seconds to reach a new controller. While members are still arriving, the rest may be behind them. */
-    private void heardFirst() {
-        contacts.forEach((peer, contact) -> {
-            if (!contact.heard && !peer.equals(predecessor)) contact.silentNanos = Math.min(contact.silentNanos, 0);
-        });
+    /** A sign that stops the others goes before mere lateness. */
+    Score score(Peer member) {
+        Watch watch = Objects.requireNonNull(watches.get(member));
+        for (Sign sign : SIGNS) {
+            if (sign.stops && ratio(watch, sign) >= 1) return new Score(ratio(watch, sign), sign, watch.measure(sign));
+        }
+        return new Score(watch.lateness, watch.lateSign, 0);
     }
 
-    /** A later process has the address of a member in doubt. Dialling it would tell the same, but a slow starter answers late. */
-    void joining(Peer newcomer) {
-        Member member = state.member(newcomer.name());
-        if (member == null || member.peer().equals(newcomer) || !inDoubt(member.peer())) return;
-        if (member.peer().address().equals(newcomer.address()) && !state.wasExpelled(newcomer))
-            Objects.requireNonNull(contacts.get(member.peer())).replaced = true;
-    }
-
-    /** The members whose processes have ended. */
-    List<Peer> gone() {
-        return others(
-                (peer, contact) -> contact.replaced || office.ports().links().gone(peer));
-    }
-
-    /** The members that have been silent for too long. */
-    List<Peer> silent() {
-        long common = silenceLimit.nanos(office.now());
-        List<Peer> silent = others((peer, contact) -> contact.silentNanos > common
-                // Until its first commit a member runs cold code, and has short silences before a long one.
-                && (contact.joinedAtEpoch != state.committed() || contact.silentNanos > silenceLimit.own(peer.name())));
-        silent.forEach(peer -> silenced.put(peer.name(), peer));
-        return silent;
-    }
-
-    private List<Peer> others(BiPredicate<Peer, Contact> test) {
-        return contacts.entrySet().stream()
-                .filter(entry -> !entry.getKey().equals(office.self()) && test.test(entry.getKey(), entry.getValue()))
-                .map(Map.Entry::getKey)
-                .toList();
-    }
-
-    /** Whether each member of the last term of office has been heard or expelled. */
-    boolean allAccountedFor() {
-        return contacts.values().stream().noneMatch(contact -> contact.inDoubt);
-    }
-
-    long silentNanos(Peer member) {
-        return Objects.requireNonNull(contacts.get(member)).silentNanos;
-    }
-
-    boolean inDoubt(Peer member) {
-        Contact contact = contacts.get(member);
-        return contact != null && contact.inDoubt;
+    private boolean sidelined(Peer member) {
+        return state.sidelined().contains(member.name());
     }
 }

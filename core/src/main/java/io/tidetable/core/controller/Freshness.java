@@ -50,7 +50,6 @@ final class Freshness {
     private long resentNanos;
 
     private boolean recovering;
-    private List<String> sidelined = List.of();
     private boolean first = true;
 
     Freshness(Office office) {
@@ -63,16 +62,19 @@ final class Freshness {
 
     /** Call after each decision. */
     void follow() {
+        List<Peer> participants =
+                state.participants().stream().map(Member::peer).toList();
         recovering |= inputs.entrySet().stream()
-                .anyMatch(entry -> !entry.getValue().draining && !state.isMember(entry.getKey()));
+                .anyMatch(entry -> !entry.getValue().draining
+                        && (!state.isMember(entry.getKey())
+                                || state.passedOver(entry.getKey().name()))
+                        && !participants.contains(entry.getKey()));
         recovering |= first && state.committed() > 0 && !state.layout().settled();
-        boolean left = inputs.keySet().removeIf(peer -> !state.isMember(peer));
-        if (left || (!first && !sidelined.containsAll(state.sidelined())))
-            resentNanos = Math.max(resentNanos, office.now() + state.intervalNanos() / RESEND_DIVISOR);
+        boolean left = inputs.keySet().retainAll(participants);
+        if (left) resentNanos = Math.max(resentNanos, office.now() + state.intervalNanos() / RESEND_DIVISOR);
         if (recovering) resentNanos = office.now() + RESEND_INTERVALS * state.intervalNanos();
         recovering &= !state.layout().settled();
-        sidelined = List.copyOf(state.sidelined());
-        for (Member member : state.members())
+        for (Member member : state.participants())
             inputs.computeIfAbsent(member.peer(), _ -> unreported()).draining = member.draining();
         first = false;
     }

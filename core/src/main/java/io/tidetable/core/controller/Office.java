@@ -10,10 +10,16 @@ import io.tidetable.core.port.Lane;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Ports;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What the controller's parts share during one term of office. Its state is the control log's, ahead of any member's. */
 final class Office {
+    private static final Logger LOG = LoggerFactory.getLogger(Office.class);
+
     private final NodeConfig config;
     private final Ports ports;
     private final ClusterState state;
@@ -82,6 +88,16 @@ final class Office {
     void send(Peer to, Message message) {
         ports.links()
                 .send(to, Lane.PROMPT, new Envelope(message instanceof ToRunner ? state.generation() : 0, message));
+    }
+
+    /** The decision that expels a member. The controller cannot expel its own node, and hands over the lead instead. */
+    Optional<Decision> expel(Peer member, String why) {
+        if (member.equals(self())) {
+            ports.controlLog().resign();
+            return Optional.empty();
+        }
+        LOG.warn("expelling {}: {}", member, why);
+        return Optional.of(new Decision.Expel(member));
     }
 
     void hail(String address, ToMember message) {

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells the operator where a recovery's time went, from the first expulsion until an epoch commits again. */
+/** Tells the operator where a recovery's time went, from the first expulsion or passing over until an epoch commits again. */
 final class Outage {
     private static final Logger LOG = LoggerFactory.getLogger(Outage.class);
 
@@ -30,7 +30,8 @@ final class Outage {
     }
 
     void proposed(Proposal proposal) {
-        if (phase == Phase.NONE && has(proposal, Decision.Expel.class)) enter(Phase.ASSIGNING);
+        if (phase == Phase.NONE && (has(proposal, Decision.Expel.class) || has(proposal, Decision.PassOver.class)))
+            enter(Phase.ASSIGNING);
     }
 
     void decided(Proposal proposal) {

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Chooses heirs to warm up: for all partitions of a sidelined owner, and a few at a time to drain or to level the rest. */
+/** Chooses heirs to warm up: a few at a time, to drain a node or to level the rest. */
 final class OwnerMoves {
     private final ClusterState state;
     private final double[] costs;
@@ -60,7 +60,7 @@ final class OwnerMoves {
             if (weights.containsKey(owner)) {
                 if (budget <= 0 || load(owner, 0) <= tolerance * load(heir.get(), cost)) continue;
                 budget--;
-            } else if (!state.sidelined().contains(owner) && drainBudget-- <= 0) continue;
+            } else if (drainBudget-- <= 0) continue;
             loads.merge(owner, -cost, Double::sum);
             loads.merge(heir.get(), cost, Double::sum);
             grooms.add(new Decision.Groom(partition, heir.get()));

@@ -1,31 +1,31 @@
 package io.tidetable.core.controller;
 
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Keeps nodes out of something for a while, and twice as long each time that they soon need it again. */
+/** Keeps a sidelined node out for a while, and twice as long each time that it is soon sidelined again. */
 final class Probation {
     private static final int MOST_DOUBLINGS = 5;
 
-    private record Sentence(long untilNanos, int doublings) {}
+    private record Sentence(long fromNanos, long untilNanos, int doublings) {}
 
-    private final long firstNanos;
     private final Map<String, Sentence> sentences = new HashMap<>();
 
-    Probation(Duration first) {
-        firstNanos = first.toNanos();
-    }
-
-    void begin(String node, long now) {
+    /** @param firstNanos how long a first sentence lasts */
+    void begin(String node, long firstNanos, long now) {
         Sentence last = sentences.get(node);
         boolean again = last != null && now - last.untilNanos < firstNanos << MOST_DOUBLINGS;
         int doublings = last != null && again ? Math.min(last.doublings + 1, MOST_DOUBLINGS) : 0;
-        sentences.put(node, new Sentence(now + (firstNanos << doublings), doublings));
+        sentences.put(node, new Sentence(now, now + (firstNanos << doublings), doublings));
     }
 
     boolean holds(String node, long now) {
         Sentence sentence = sentences.get(node);
         return sentence != null && now < sentence.untilNanos;
+    }
+
+    long servedNanos(String node, long now) {
+        Sentence sentence = sentences.get(node);
+        return sentence == null ? 0 : now - sentence.fromNanos;
     }
 }

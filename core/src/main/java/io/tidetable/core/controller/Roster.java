@@ -4,36 +4,79 @@ import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The latest heartbeat of each member. */
+/** The latest heartbeat of each member. It passes on to the {@link Detector} what they show. */
 final class Roster {
+    /** An election follows the predecessor's silence, so this share of its allowance is taken to be used up. */
+    private static final double PREDECESSOR_SILENCE = 0.8;
+
     record Heard(ToController.Heartbeat heartbeat, long nanos) {}
 
     private final Office office;
     private final ClusterState state;
+    private final Detector detector;
     private final Map<Peer, Heard> latest = new LinkedHashMap<>();
+    private final Set<Peer> inDoubt = new HashSet<>();
     private List<Peer> members = List.of();
+    private StalledLinks stalledLinks = StalledLinks.NONE;
 
-    Roster(Office office) {
+    Roster(Office office, Detector detector) {
         this.office = office;
+        this.detector = detector;
         state = office.state();
+        state.members().forEach(member -> inDoubt.add(member.peer()));
+        long allowedNanos = office.tuning().suspectAfter().toNanos();
+        detector.note(state.controller(), Sign.SILENCE, (long) (PREDECESSOR_SILENCE * allowedNanos));
     }
 
     /** Call after each decision. */
     void follow() {
+        detector.follow();
         List<Peer> now = state.members().stream().map(Member::peer).toList();
         if (now.equals(members)) return;
         members = now;
         latest.keySet().removeIf(peer -> !state.isMember(peer));
+        inDoubt.removeIf(peer -> !state.isMember(peer));
         office.ports().controlLog().candidates(members);
     }
 
     void heard(Peer from, ToController.Heartbeat heartbeat) {
         latest.put(from, new Heard(heartbeat, office.now()));
+        inDoubt.remove(from);
+        ToController.Vitals vitals = heartbeat.vitals();
+        detector.note(from, Sign.SILENCE, 0);
+        detector.note(from, Sign.DISK, vitals.diskWaitNanos());
+        detector.note(from, Sign.SYNCS, vitals.syncNanos());
+        detector.note(from, Sign.PAUSES, vitals.pausedNanos());
+    }
+
+    /** @param elapsedNanos for how long the controller has been listening since the last call */
+    void age(long elapsedNanos) {
+        stalledLinks = StalledLinks.of(heartbeats(), state);
+        Map<Peer, Long> blamed = stalledLinks.blame(state);
+        members.forEach(member -> detector.note(member, Sign.LINK, blamed.getOrDefault(member, 0L)));
+        detector.note(office.self(), Sign.SILENCE, 0);
+        detector.age(elapsedNanos);
+    }
+
+    StalledLinks stalledLinks() {
+        return stalledLinks;
+    }
+
+    /** Whether it was a member before this controller took over, and has not been heard since. */
+    boolean inDoubt(Peer member) {
+        return inDoubt.contains(member);
+    }
+
+    /** Whether each member that the controller found has been heard, or is expelled or sidelined in that state. */
+    boolean allAccountedFor(ClusterState next) {
+        return inDoubt.stream().allMatch(peer -> !next.isMember(peer) || next.spares(peer.name()));
     }
 
     @Nullable
@@ -42,15 +85,8 @@ final class Roster {
     }
 
     Map<Peer, ToController.Heartbeat> heartbeats() {
-        return heartbeatsSince(Long.MIN_VALUE);
-    }
-
-    /** The latest heartbeat of each member that has sent one since that moment. */
-    Map<Peer, ToController.Heartbeat> heartbeatsSince(long nanos) {
         Map<Peer, ToController.Heartbeat> heartbeats = new LinkedHashMap<>();
-        latest.forEach((peer, heard) -> {
-            if (heard.nanos >= nanos) heartbeats.put(peer, heard.heartbeat);
-        });
+        latest.forEach((peer, heard) -> heartbeats.put(peer, heard.heartbeat));
         return heartbeats;
     }
 }

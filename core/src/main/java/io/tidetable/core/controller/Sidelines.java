@@ -1,172 +1,192 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.core.member.Lease;
-import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Member;
+import io.tidetable.core.state.Placement;
 import io.tidetable.core.state.Trio;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which nodes are kept from partitions and input. Such a node stays a member, so it still hands out its history
- * and frees its disk, and it costs no outage when it restarts.
+ * Acts on the {@link Detector}'s scores. A sidelined node stays a member, with no partitions and no input. At first it is
+ * only passed over: it keeps its history and still counts as a copy of it, so nothing is copied, and a mistake costs little.
  *
  * <pre>
- * fit -> sidelined   its tasks are late, or its disk is slow, stalled or full
- * sidelined -> fit   its probation is over, and its trial writes have long been quick
+ * fit         -> passed over   it is suspect
+ * fit         -> replaced      its disk is full
+ * fit         -> expelled      it has stopped, and cannot be passed over
+ * passed over -> replaced      it has been out for long; its history is copied to the stand-ins
+ * sidelined   -> expelled      it stays silent or out of reach; the same
+ * sidelined   -> fit           its score is 0, and its probation is over
  * </pre>
  */
 final class Sidelines {
     private static final Logger LOG = LoggerFactory.getLogger(Sidelines.class);
 
-    /** Nothing shows that an idle node has become fast again, so it waits long. */
-    private static final Duration LATE_PROBATION = Duration.ofSeconds(60);
+    /** A stopped node is expelled after this many stall limits, unless that would let the cluster go on sooner. */
+    private static final int EXPEL_STALLS = 5;
 
-    private static final int DISK_PROBATION_STALLS = 4;
+    /** A node that is alive is replaced once it has been passed over for this many. */
+    private static final int REPLACE_STALLS = 20;
 
-    /** A disk is slow if its syncs take longer than this, and than so many times those of most others. */
-    private static final long SLOW_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    private static final int SLOWER_THAN_MOST = 4;
-
-    /** A disk near the limit would go and return by turns. */
-    private static final int RETURN_MARGIN = 2;
+    private static final int PROBATION_STALLS = 4;
 
     private final Office office;
     private final ClusterState state;
     private final Roster roster;
-    private final Duration firstDiskProbation;
-    private final Probation lateProbation = new Probation(LATE_PROBATION);
-    private final Probation diskProbation;
-    private final Set<String> pending = new TreeSet<>();
-    /** When each node's trial writes last looked slow. */
-    private final Map<String, Long> slowNanos = new HashMap<>();
+    private final Detector detector;
+    private final long stallNanos;
+    private final Probation probation = new Probation();
+    private long replacedNanos;
 
-    private long sidelinedNanos;
-
-    Sidelines(Office office, Roster roster) {
+    Sidelines(Office office, Roster roster, Detector detector) {
         this.office = office;
         this.roster = roster;
+        this.detector = detector;
         state = office.state();
-        firstDiskProbation = office.tuning().stallAfter().multipliedBy(DISK_PROBATION_STALLS);
-        diskProbation = new Probation(firstDiskProbation);
-        sidelinedNanos = Lease.never(office.now());
+        stallNanos = office.tuning().stallAfter().toNanos();
+        replacedNanos = office.now() - stallNanos;
+        state.sidelined().forEach(node -> probation.begin(node, PROBATION_STALLS * stallNanos, office.now()));
     }
 
-    boolean maySidelineLate() {
-        return office.tuning().balance() && canSpareOne();
+    /**
+     * What it returns must be proposed at once.
+     *
+     * @param leaving members that the same record expels
+     * @param betweenEpochs whether a node may return, which is not worth aborting an epoch for
+     */
+    List<Decision> review(Set<Peer> leaving, boolean betweenEpochs) {
+        List<Decision> decisions = new ArrayList<>(0);
+        Set<Peer> out = new HashSet<>(leaving);
+        for (Member member : state.members()) {
+            Peer peer = member.peer();
+            if (leaving.contains(peer)) continue;
+            Optional<Decision> verdict = state.sidelined().contains(member.name())
+                    ? judgeSidelined(member, betweenEpochs)
+                    : judgeFit(peer, out);
+            verdict.ifPresent(decisions::add);
+            if (verdict.isPresent()) out.add(peer);
+        }
+        return decisions;
     }
 
-    void late(String node) {
-        sideline(node, lateProbation, "its tasks are late");
+    private Optional<Decision> judgeFit(Peer peer, Set<Peer> out) {
+        if (diskFull(peer)) return Optional.of(diskFailed(peer.name()));
+        Detector.Score score = detector.score(peer);
+        if (!score.suspect()) return Optional.empty();
+        Sign sign = score.sign();
+        if ((sign == Sign.PAUSES || sign == Sign.TASKS) && !office.tuning().balance()) return Optional.empty();
+        if (!canDoWithout(peer, out) || (sign == Sign.SILENCE && holdsLastTail(peer, out)))
+            return expelIfDue(peer, score, neededForTail(peer) && !roster.inDoubt(peer));
+        // Nothing shows that a node with no tasks has become quick again, so it waits long.
+        begin(peer.name(), sign == Sign.TASKS ? REPLACE_STALLS : PROBATION_STALLS);
+        LOG.warn("passing over {}: {}", peer.name(), sign.reason);
+        return Optional.of(new Decision.PassOver(peer.name()));
     }
 
-    void diskFailed(String node) {
-        sideline(node, diskProbation, "its disk is full, failing or stalled");
+    private Optional<Decision> judgeSidelined(Member member, boolean betweenEpochs) {
+        Peer peer = member.peer();
+        String node = member.name();
+        long now = office.now();
+        Detector.Score score = detector.score(peer);
+        if (score.value() == 0 && !diskFull(peer) && !probation.holds(node, now)) {
+            if (!betweenEpochs) return Optional.empty();
+            LOG.info("{} may take partitions again", node);
+            return Optional.of(new Decision.Sideline(node, false));
+        }
+        if (!state.spares(node)) return expelIfDue(peer, score, false);
+        // Copying history loads the others, so nodes that may be alive are replaced one at a time.
+        if (now - replacedNanos < stallNanos) return Optional.empty();
+        // A restart frees the messages that wait for a node, but does nothing for its disk.
+        Optional<Decision> verdict = score.sign() == Sign.DISK ? Optional.empty() : expelIfDue(peer, score, true);
+        boolean overdue = probation.servedNanos(node, now) > (REPLACE_STALLS + 1) * stallNanos
+                || score.nanos() > EXPEL_STALLS * stallNanos;
+        if (verdict.isEmpty() && state.passedOver(node) && (overdue || diskFull(peer) || member.draining())) {
+            LOG.warn("replacing {}: its history is copied to other nodes", node);
+            verdict = Optional.of(new Decision.Sideline(node, true));
+        }
+        if (verdict.isPresent()) replacedNanos = now;
+        return verdict;
     }
 
-    /** Nodes that merely lag go one at a time and stay few, so that overload sets off no storm of repairs. */
-    private boolean canSpareOne() {
-        long sidelined = state.members().stream()
-                .filter(member -> state.sidelined().contains(member.name()))
-                .count();
-        return sidelined < mostOut(state.members().size())
-                && state.fitMembers().size() > Trio.SIZE
-                && office.now() - sidelinedNanos > office.tuning().stallAfter().toNanos();
+    /** @param patient whether expelling it gains no time, since nothing waits for it, or all would wait for its restart */
+    private Optional<Decision> expelIfDue(Peer peer, Detector.Score score, boolean patient) {
+        if (score.nanos() < (patient ? EXPEL_STALLS : 1) * stallNanos) return Optional.empty();
+        if (score.sign() != Sign.SILENCE && state.members().size() <= Trio.SIZE) return Optional.empty();
+        return office.expel(peer, score.sign().reason);
     }
 
-    static int mostOut(int members) {
-        return Math.min(members / 4, 2 + members / 32);
+    /** A full disk takes no more history, so there is no point in only passing it over. */
+    Decision diskFailed(String node) {
+        if (!state.sidelined().contains(node)) {
+            LOG.warn("sidelining {}: its disk is full or failing", node);
+            begin(node, PROBATION_STALLS);
+        }
+        return new Decision.Sideline(node, true);
     }
 
-    private void sideline(String node, Probation probation, String why) {
-        if (state.sidelined().contains(node) || !pending.add(node)) return;
-        LOG.warn("sidelining {}: {}", node, why);
-        sidelinedNanos = office.now();
-        probation.begin(node, office.now());
+    private void begin(String node, int stalls) {
+        probation.begin(node, stalls * stallNanos, office.now());
         office.tally().nodesSetAside++;
     }
 
-    /** Judges the disks. Gives the decisions that let nodes back. */
-    List<Decision> review() {
-        Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
-        long limit = slowSyncNanos(heartbeats.values());
-        List<Decision> decisions = new ArrayList<>(0);
-        heartbeats.forEach((peer, heartbeat) -> {
-            ToController.Disk disk = heartbeat.disk();
-            String node = peer.name();
-            if (disk.worstSyncNanos() > limit / RETURN_MARGIN) slowNanos.put(node, office.now());
-            if (disk.full()) {
-                diskFailed(node);
-            } else if (!state.sidelined().contains(node)) {
-                if (disk.bestSyncNanos() > limit && canSpareOne()) sideline(node, diskProbation, "its disk is slow");
-            } else if (longQuick(node) && served(node)) {
-                LOG.info("{} may take partitions again", node);
-                decisions.add(new Decision.Sideline(node, false));
-            }
-        });
-        return decisions;
+    private boolean diskFull(Peer member) {
+        Roster.Heard heard = roster.latest(member);
+        return heard != null && heard.heartbeat().vitals().diskFull();
     }
 
-    /** A slow disk has a few quick syncs in a row now and then. */
-    private boolean longQuick(String node) {
-        return office.now() - slowNanos.getOrDefault(node, Lease.never(office.now()))
-                > 2 * office.tuning().stallAfter().toNanos();
+    private boolean canDoWithout(Peer peer, Set<Peer> out) {
+        return state.fitMembers().stream()
+                        .filter(member -> !member.peer().equals(peer) && !out.contains(member.peer()))
+                        .count()
+                >= Trio.SIZE;
     }
 
-    /** A new controller does not know the sentences, and takes each for a first one. */
-    private boolean served(String node) {
-        return office.sinceNanos() > firstDiskProbation.toNanos()
-                && !lateProbation.holds(node, office.now())
-                && !diskProbation.holds(node, office.now());
+    /** R12: whether some update log's end can be had only with this node's help, so that others could not take its place. */
+    private boolean holdsLastTail(Peer peer, Set<Peer> out) {
+        return neededForTail(peer)
+                || placements()
+                        .map(placement -> placement.active().peers())
+                        .filter(trio -> trio.contains(peer))
+                        .anyMatch(trio -> trio.stream()
+                                .allMatch(other -> !state.isMember(other) || out.contains(other) || silent(other)));
     }
 
-    private static long slowSyncNanos(Collection<ToController.Heartbeat> heartbeats) {
-        long usual = Math.min(usualSyncNanos(heartbeats), Long.MAX_VALUE / SLOWER_THAN_MOST);
-        return Math.max(SLOW_SYNC_NANOS, SLOWER_THAN_MOST * usual);
+    private boolean silent(Peer member) {
+        Detector.Score score = detector.score(member);
+        return score.sign() == Sign.SILENCE && score.nanos() > 0;
     }
 
-    /** Disks do not all slow down at one instant, so each counts with its worst. */
-    static long usualSyncNanos(Collection<ToController.Heartbeat> heartbeats) {
-        long[] worst = heartbeats.stream()
-                .mapToLong(heartbeat -> heartbeat.disk().worstSyncNanos())
-                .sorted()
-                .toArray();
-        return worst.length == 0 ? 0 : worst[worst.length / 2];
+    private boolean neededForTail(Peer peer) {
+        return !state.layout().settled()
+                && placements()
+                        .anyMatch(placement -> state.neededForTail(placement).contains(peer.name()));
     }
 
-    /** The decisions that sideline nodes. What it returns must be proposed at once. */
-    List<Decision> take() {
-        List<Decision> decisions = pending.stream()
-                .<Decision>map(node -> new Decision.Sideline(node, true))
-                .toList();
-        pending.clear();
-        return decisions;
+    private Stream<Placement> placements() {
+        return IntStream.range(0, state.partitions()).mapToObj(state::placement);
     }
 
+    /** For the cluster's status. */
     List<String> problems() {
-        Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
-        long limit = slowSyncNanos(heartbeats.values());
         List<String> problems = new ArrayList<>(0);
-        heartbeats.forEach((peer, heartbeat) -> {
-            ToController.Disk disk = heartbeat.disk();
-            boolean slow = state.sidelined().contains(peer.name())
-                    ? disk.bestSyncNanos() > 0 && disk.worstSyncNanos() > limit / RETURN_MARGIN
-                    : disk.bestSyncNanos() > limit;
-            if (disk.full()) problems.add(peer.name() + ": its disk is full or failing");
-            else if (slow) problems.add(peer.name() + ": its disk is slow");
-        });
+        for (Member member : state.members()) {
+            Detector.Score score = detector.score(member.peer());
+            String node = member.name();
+            if (diskFull(member.peer())) problems.add(node + ": its disk is full or failing");
+            else if (silent(member.peer()) && !state.spares(node))
+                problems.add("waiting for " + node + ", which is silent; retire a machine that is gone for good");
+            else if (score.suspect() && score.sign() != Sign.TASKS) problems.add(node + ": " + score.sign().reason);
+        }
         return problems;
     }
 }

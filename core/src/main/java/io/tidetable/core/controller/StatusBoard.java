@@ -76,11 +76,9 @@ public final class StatusBoard {
                 if (line.startsWith(Status.NOTE)) notes.add(line);
                 else problems.add(peer.name() + ": " + line);
             }
-            if (heartbeat.diskStalled()) problems.add(peer.name() + ": its disk has stalled");
-            if (!heartbeat.stalled().isEmpty())
-                problems.add(peer.name() + ": its messages do not reach "
-                        + heartbeat.stalled().stream().map(Peer::name).toList());
         });
+        problems.addAll(
+                roster.stalledLinks().problems(office.tuning().stallAfter().toNanos()));
         boolean healthy = problems.isEmpty();
         heartbeats.forEach(
                 (peer, heartbeat) -> heartbeat.notices().forEach(notice -> problems.add(peer.name() + ": " + notice)));
@@ -152,7 +150,9 @@ public final class StatusBoard {
             int owned = held[0];
             int inherited = held[1] + held[2];
             String condition = member.draining()
-                    ? (owned + inherited == 0 && !planned.needs(member.peer()) ? "drained" : "draining")
+                    ? (owned + inherited == 0 && !planned.needs(member.peer()) && !state.passedOver(name)
+                            ? "drained"
+                            : "draining")
                     : state.sidelined().contains(name) ? "slow" : "up";
             nodes.add(new Status.NodeStatus(
                     name,

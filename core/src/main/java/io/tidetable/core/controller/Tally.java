@@ -15,8 +15,10 @@ final class Tally {
     long updates;
     long deadLetters;
     long discardedAttempts;
-    long shadowsStarted;
-    long shadowTakeovers;
+
+    /** Partitions that an heir took over from a sidelined owner, whose tasks may still have been running. */
+    long takeovers;
+
     long partitionsMoved;
     long nodesSetAside;
     List<Status.HotKey> hotKeys = List.of();
@@ -38,8 +40,8 @@ final class Tally {
                 updates,
                 deadLetters,
                 discardedAttempts,
-                shadowsStarted,
-                shadowTakeovers,
+                takeovers,
+                takeovers,
                 partitionsMoved,
                 nodesSetAside);
     }

@@ -51,6 +51,7 @@ final class Witness {
                 nextTicket, state.version(), stream(submission), submission.overlap.checkedTo(), inquiry.upTo);
         inquiries.put(nextTicket++, inquiry);
         for (Member member : state.members()) {
+            if (state.passedOver(member.name())) continue;
             inquiry.awaited.add(member.peer());
             context.send(member.peer(), Lane.EPOCH, recall);
         }
@@ -76,7 +77,7 @@ final class Witness {
     void reconcile() {
         questions.removeIf(this::answer);
         new LinkedHashMap<>(inquiries).forEach((ticket, inquiry) -> {
-            inquiry.awaited.removeIf(peer -> !state.isMember(peer));
+            inquiry.awaited.removeIf(peer -> !state.isMember(peer) || state.passedOver(peer.name()));
             concludeIfDone(ticket, inquiry);
         });
     }

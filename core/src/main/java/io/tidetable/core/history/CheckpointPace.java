@@ -106,7 +106,7 @@ final class CheckpointPace {
         if (now - need.seenNanos < state.intervalNanos() || givesWay()) return need;
         List<Replica> serving = replicas.serving();
         long unrepaired = serving.stream()
-                .filter(replica -> !state.placement(replica.partition()).fullyCopied())
+                .filter(replica -> state.needsRepair(replica.partition()))
                 .count();
         need = new Need(
                 ReplayDebt.total(serving, now).pressure(tuning),

@@ -128,7 +128,7 @@ public final class Checkpointer {
             int partition = replica.partition();
             Placement placement = state.placement(partition);
             if (replica.head == 0 || replica.head > state.committed() || jobs.containsKey(partition)) continue;
-            if (!placement.fullyCopied() && state.settled(partition)) return Optional.of(replica);
+            if (state.needsRepair(partition) && state.settled(partition)) return Optional.of(replica);
             if (!settled) continue;
             long newest = state.checkpoints(partition).newest();
             if (replica.head == newest) continue;
@@ -159,14 +159,14 @@ public final class Checkpointer {
         int partition = replica.partition();
         Placement placement = state.placement(partition);
         boolean base =
-                replica.deltaFrom == 0 || replica.diverged || !placement.fullyCopied() || replica.debt.wantsBase();
+                replica.deltaFrom == 0 || replica.diverged || state.needsRepair(partition) || replica.debt.wantsBase();
         long epoch = replica.diverged ? state.acceptedEpoch() : replica.head;
         replica.pinned = state.committed();
         Job job = new Job(
                 replica,
                 new Decision.Checkpoint(partition, placement.assigned().term(), epoch, base),
                 base ? 0 : replica.deltaFrom);
-        job.urgent = replica.diverged || !placement.fullyCopied();
+        job.urgent = replica.diverged || state.needsRepair(partition);
         jobs.put(partition, job);
         if (base) replica.deltaFrom = replica.head;
         writeNext(job);

@@ -26,11 +26,13 @@ import org.jspecify.annotations.Nullable;
 public final class Keeper {
     private static final int MESSAGE_BYTES = 1 << 20;
 
-    private record Call(Peer peer, Consumer<Optional<ToKeeper.Response>> then) {}
+    /** @param abandonable whether it ends when its peer is passed over, since another node may have what it asks for */
+    private record Call(Peer peer, boolean abandonable, Consumer<Optional<ToKeeper.Response>> then) {}
 
     private final Context context;
     private final ClusterState state;
     private final PieceStore store;
+    private final AbsenteeCopies absenteeCopies;
     private final DiskWatch lineageDisk;
     private final DiskWatch checkpointDisk;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -44,6 +46,7 @@ public final class Keeper {
         this.context = context;
         state = context.state();
         store = context.ports().pieces();
+        absenteeCopies = new AbsenteeCopies(context, this::store);
         lineageDisk = new DiskWatch(context);
         checkpointDisk = new DiskWatch(context);
         cleanedFor = new Checkpoints[state.partitions()];
@@ -62,22 +65,30 @@ public final class Keeper {
             for (Peer peer : state.placement(piece.id().partition()).assigned().peers())
                 byPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(piece);
         }
-        int[] unsynced = {1};
-        Runnable oneSynced = () -> {
-            if (--unsynced[0] == 0) synced.run();
-        };
-        byPeer.forEach((peer, share) -> {
-            for (List<Piece> batch : Batches.of(share, Piece::bytes, MESSAGE_BYTES)) {
-                unsynced[0]++;
-                Lane lane = batch.getFirst().id().kind() == PieceId.Kind.LINEAGE ? Lane.EPOCH : Lane.BULK;
-                call(
-                        peer,
-                        lane,
-                        ticket -> new ToKeeper.Store(ticket, batch),
-                        response -> response.ifPresent(_ -> oneSynced.run()));
-            }
-        });
+        Runnable oneSynced = afterAll(byPeer.size() + 1, synced);
+        byPeer.forEach((peer, share) -> store(peer, share, oneSynced));
+        absenteeCopies.send(pieces);
         oneSynced.run();
+    }
+
+    private void store(Peer peer, List<Piece> pieces, Runnable synced) {
+        List<List<Piece>> batches = Batches.of(pieces, Piece::bytes, MESSAGE_BYTES);
+        Runnable oneSynced = afterAll(batches.size(), synced);
+        for (List<Piece> batch : batches) {
+            Lane lane = batch.getFirst().id().kind() == PieceId.Kind.LINEAGE ? Lane.EPOCH : Lane.BULK;
+            call(
+                    peer,
+                    lane,
+                    ticket -> new ToKeeper.Store(ticket, batch),
+                    response -> response.ifPresent(_ -> oneSynced.run()));
+        }
+    }
+
+    private static Runnable afterAll(int count, Runnable then) {
+        int[] left = {count};
+        return () -> {
+            if (--left[0] == 0) then.run();
+        };
     }
 
     /** What a member holds of a partition; nothing if it is lost first. */
@@ -110,8 +121,10 @@ public final class Keeper {
             context.host().execute(() -> then.accept(Optional.empty()));
             return;
         }
-        calls.put(nextTicket, new Call(peer, then));
-        context.send(peer, lane, request.apply(nextTicket++));
+        ToKeeper message = request.apply(nextTicket);
+        boolean abandonable = message instanceof ToKeeper.Fetch && !state.passedOver(peer.name());
+        calls.put(nextTicket++, new Call(peer, abandonable, then));
+        context.send(peer, lane, message);
     }
 
     public void receive(Peer from, ToKeeper message) {
@@ -161,26 +174,21 @@ public final class Keeper {
                 .isPresent();
     }
 
-    /** No epoch or update waits for a checkpoint, so those may be slow. */
-    public boolean diskStalled() {
-        return lineageDisk.stalled() || checkpointDisk.stuck();
-    }
-
-    public boolean diskLate() {
-        return lineageDisk.late();
+    public long diskWaitNanos() {
+        return Math.max(lineageDisk.waitNanos(), checkpointDisk.waitNanos());
     }
 
     public void reconcile() {
         for (Iterator<Call> open = calls.values().iterator(); open.hasNext(); ) {
             Call call = open.next();
-            if (state.isMember(call.peer)) continue;
+            if (state.isMember(call.peer) && !(call.abandonable && state.passedOver(call.peer.name()))) continue;
             open.remove();
             context.host().execute(() -> call.then.accept(Optional.empty()));
         }
         for (int partition = 0; partition < cleanedFor.length; partition++) clean(partition);
     }
 
-    /** R14: drops what recorded checkpoints cover. A replaced heir keeps the rest until the new trio is whole. */
+    /** R14: drops what recorded checkpoints cover. A replaced or passed-over heir keeps the rest until the new trio is whole. */
     @SuppressWarnings("ReferenceEquality") // Spares each decision a cache miss for every partition.
     private void clean(int partition) {
         if (emptied.get(partition)) return;

@@ -217,7 +217,7 @@ public final class LogCopies {
         gate.snapshot(JournalRecord.CODEC.encode(new JournalRecord.Summary(records)));
     }
 
-    public boolean diskStalled() {
-        return disk.stalled();
+    public long diskWaitNanos() {
+        return disk.waitNanos();
     }
 }

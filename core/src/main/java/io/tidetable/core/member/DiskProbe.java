@@ -1,6 +1,5 @@
 package io.tidetable.core.member;
 
-import io.tidetable.core.message.ToController;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -43,12 +42,14 @@ public final class DiskProbe {
         return full;
     }
 
-    public ToController.Disk health() {
-        long underWay = syncing ? context.now() - syncingSinceNanos : 0;
-        return samples.size() < SAMPLES
-                ? new ToController.Disk(full, 0, Long.MAX_VALUE, underWay)
-                : new ToController.Disk(
-                        full, Collections.min(samples), Math.max(underWay, Collections.max(samples)), underWay);
+    /** One slow sync proves nothing, so this is the quickest of the last few. It is 0 until there have been enough. */
+    long syncNanos() {
+        return samples.size() < SAMPLES ? 0 : Collections.min(samples);
+    }
+
+    /** For how long the present trial sync has been under way. */
+    long waitNanos() {
+        return syncing ? context.now() - syncingSinceNanos : 0;
     }
 
     private void tryRoom(Runnable then) {
@@ -77,7 +78,7 @@ public final class DiskProbe {
         syncing = false;
         samples.add(nanos);
         if (samples.size() > SAMPLES) samples.removeFirst();
-        long pause = context.tuning().stallAfter().toNanos() / SAMPLES - (context.now() - syncingSinceNanos);
+        long pause = context.tuning().roundNanos() - (context.now() - syncingSinceNanos);
         context.host().after(Math.max(0, pause), () -> {
             boolean doubted =
                     full || context.state().sidelined().contains(context.self().name());

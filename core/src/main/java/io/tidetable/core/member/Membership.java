@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ public final class Membership {
     private final Runnable changed;
     private final Set<Peer> linked = new LinkedHashSet<>();
     private final Set<String> retiring = new TreeSet<>();
+    private final Map<String, Long> knockedNanos = new TreeMap<>();
     private ToMember.Invite invite = new ToMember.Invite(0, "");
     private final DiskProbe disk;
     private @Nullable Peer askedForState;
@@ -70,8 +73,15 @@ public final class Membership {
 
     /** Points a joining node at the controller, which need not be a seed. */
     public void redirect(Peer joining) {
+        knockedNanos.put(joining.name(), context.now());
         if (invite.version() > 0 && !context.config().seeds().contains(invite.address()))
             context.hail(joining.address(), invite);
+    }
+
+    /** The nodes that have lately asked this one how to join. The controller may be unable to hear them. */
+    public List<String> knocking() {
+        knockedNanos.values().removeIf(nanos -> context.now() - nanos > Lease.LENGTH.toNanos());
+        return List.copyOf(knockedNanos.keySet());
     }
 
     public void invited(ToMember.Invite newer) {

@@ -24,19 +24,15 @@ public sealed interface ToController extends Message {
 
     /**
      * @param sentNanos the sender's clock
-     * @param stalled members to which its messages do not get through
-     * @param diskStalled whether its disk is stuck, or has long been too slow for epochs
-     * @param diskLate whether a sync of lineage has lately taken over an interval
      * @param notices what the status shows without being unhealthy for it
      * @param warm partitions that it is ready to take over
+     * @param knocking the nodes that have lately asked it how to join
      */
     record Heartbeat(
             long sentNanos,
-            List<Peer> stalled,
-            boolean diskStalled,
-            boolean diskLate,
-            Disk disk,
+            Vitals vitals,
             List<Integer> warm,
+            List<String> knocking,
             List<String> retiring,
             Status.NodeLoad load,
             List<String> problems,
@@ -44,13 +40,17 @@ public sealed interface ToController extends Message {
             implements ToController {}
 
     /**
-     * What a node's latest trial writes showed.
+     * How much a node keeps others waiting, by its own measure.
      *
-     * @param full whether a new file could not be written
-     * @param bestSyncNanos 0 until there have been enough of them, while the worst is endless
-     * @param waitingNanos for how long the one under way has been so
+     * @param pausedNanos for how much of the last round its process was kept from running
+     * @param syncNanos the quickest of its last trial syncs; 0 until there have been enough of them
+     * @param diskWaitNanos for how long its disk has had writes to do, and has finished none
+     * @param diskFull whether a new file could not be written
      */
-    record Disk(boolean full, long bestSyncNanos, long worstSyncNanos, long waitingNanos) {}
+    record Vitals(long pausedNanos, long syncNanos, long diskWaitNanos, boolean diskFull, List<Stall> stalls) {}
+
+    /** Messages to that member have not got through for so long. */
+    record Stall(Peer peer, long nanos) {}
 
     /** @param deal tells apart the ways in which outside input has been dealt out to the nodes */
     record Outside(long deal, Sources.Lag lag) {

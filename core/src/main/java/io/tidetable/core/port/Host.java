@@ -30,6 +30,11 @@ public interface Host {
     /** How full this process's memory is, as a share of the level at which input is pushed back on. Any thread. */
     double memoryPressure();
 
+    /** The sum of the times for which this thread was kept from running, by anything but its own work. */
+    default long pausedNanos() {
+        return 0;
+    }
+
     /**
      * Ends this incarnation: no later task or callback of it runs, and its client connections close. A new one starts on
      * the same disk and control log. An exception on the protocol thread, a worker or the disk has the same effect.

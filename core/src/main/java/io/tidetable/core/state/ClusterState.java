@@ -50,6 +50,19 @@ public final class ClusterState implements ControlLog.Machine {
         return true;
     }
 
+    /**
+     * For planning: the members and partitions as they would be after decisions about members. It must not be changed,
+     * since it shares the partitions with this state.
+     */
+    public ClusterState after(List<Decision> aboutMembers) {
+        if (aboutMembers.isEmpty()) return this;
+        ClusterState next = new ClusterState();
+        next.nodes.copy(nodes);
+        next.partitions = partitions;
+        aboutMembers.forEach(next::decide);
+        return next;
+    }
+
     private void decide(Decision decision) {
         switch (decision) {
             case Decision.Found found -> found(found);
@@ -66,6 +79,7 @@ public final class ClusterState implements ControlLog.Machine {
             case Decision.Drain drain -> nodes.drain(drain.node(), drain.draining());
             case Decision.Vacate vacate -> nodes.vacate(vacate.node(), vacate.draining());
             case Decision.Sideline sideline -> nodes.sideline(sideline.node(), sideline.sidelined());
+            case Decision.PassOver passOver -> nodes.passOver(passOver.node());
             case Decision.Retire retire -> nodes.retired.add(retire.node());
             case Decision.Assign assign -> assign(assign);
             case Decision.Groom groom -> partitions.groom(groom);
@@ -90,7 +104,7 @@ public final class ClusterState implements ControlLog.Machine {
         List<Peer> peers = assign.trio().stream()
                 .map(name -> Objects.requireNonNull(member(name)).peer())
                 .toList();
-        partitions.assign(assign.partition(), peers);
+        partitions.assign(assign.partition(), peers, nodes);
         layout = null;
     }
 
@@ -127,7 +141,9 @@ public final class ClusterState implements ControlLog.Machine {
                         partitions.headList(),
                         streams.all(),
                         List.copyOf(nodes.vacated),
-                        List.copyOf(nodes.sidelined))
+                        List.copyOf(nodes.sidelined),
+                        List.copyOf(nodes.passedOver),
+                        partitions.standIns.all())
                 .encode();
     }
 
@@ -242,6 +258,19 @@ public final class ClusterState implements ControlLog.Machine {
         return nodes.sidelined.contains(node) && fitMembers().size() >= Trio.SIZE;
     }
 
+    /** Whether the member is sidelined, and still counts as a copy of the history that it held then. */
+    public boolean passedOver(String node) {
+        return nodes.passedOver.contains(node);
+    }
+
+    /** The members that epochs wait for. One that is spared may be silent, and has nothing to give to an epoch. */
+    public Collection<Member> participants() {
+        if (nodes.sidelined.isEmpty()) return members();
+        return members().stream()
+                .filter(member -> !spares(member.name()) || layout().owners().contains(member.peer()))
+                .toList();
+    }
+
     /** The nodes that share the fetching of outside input, sorted. */
     public List<String> fetchers() {
         return members().stream()
@@ -295,6 +324,17 @@ public final class ClusterState implements ControlLog.Machine {
 
     public Placement placement(int partition) {
         return partitions.placements[partition];
+    }
+
+    public List<StandIn> standIns(int partition) {
+        return partitions.standIns.of(partition, nodes);
+    }
+
+    /** R14: whether some of the partition's history is on fewer than three disks that count, so that it needs a new base. */
+    public boolean needsRepair(int partition) {
+        Placement placement = placement(partition);
+        return !placement.fullyCopied()
+                && placement.whole().size() + standIns(partition).size() < Trio.SIZE;
     }
 
     public Checkpoints checkpoints(int partition) {

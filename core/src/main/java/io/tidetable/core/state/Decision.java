@@ -28,7 +28,10 @@ public sealed interface Decision {
     /** An operator's drain, which outlasts restarts, or its end. */
     record Vacate(String node, boolean draining) implements Decision {}
 
-    /** Keeps partitions and input off a node that is slow or whose disk is unwell, or lets them back. */
+    /** Sidelines a node, which still counts as a copy of its history. Each of its places in trios gets a {@link StandIn}. */
+    record PassOver(String node) implements Disruptive {}
+
+    /** Keeps partitions and input off a node that is slow or whose disk is unwell, or lets them back. Either ends a {@link PassOver}. */
     record Sideline(String node, boolean sidelined) implements Decision {}
 
     record Retire(String node) implements Decision {}

@@ -25,6 +25,19 @@ final class Nodes {
 
     final Set<String> sidelined = new TreeSet<>();
 
+    /** The sidelined members whose history has not been replaced. */
+    final Set<String> passedOver = new TreeSet<>();
+
+    void copy(Nodes other) {
+        other.members.values().forEach(this::add);
+        absent.putAll(other.absent);
+        expelled.addAll(other.expelled);
+        retired.addAll(other.retired);
+        vacated.addAll(other.vacated);
+        sidelined.addAll(other.sidelined);
+        passedOver.addAll(other.passedOver);
+    }
+
     void restore(StateImage image) {
         members.clear();
         incarnations.clear();
@@ -35,6 +48,7 @@ final class Nodes {
         replace(retired, image.retired());
         replace(vacated, image.vacated());
         replace(sidelined, image.sidelined());
+        replace(passedOver, image.passedOver());
     }
 
     void admit(Member member) {
@@ -47,6 +61,7 @@ final class Nodes {
         members.remove(peer.name());
         incarnations.remove(peer.incarnation());
         absent.put(peer.name(), peer);
+        passedOver.remove(peer.name());
         expelled.add(peer.incarnation());
         if (expelled.size() > REMEMBERED_EXPULSIONS) expelled.removeFirst();
     }
@@ -62,6 +77,18 @@ final class Nodes {
 
     void sideline(String node, boolean aside) {
         include(sidelined, node, aside);
+        passedOver.remove(node);
+    }
+
+    void passOver(String node) {
+        sidelined.add(node);
+        passedOver.add(node);
+    }
+
+    /** Whether that incarnation's old history still counts: it is passed over, or is about to get its places back. */
+    boolean keepsHistory(Peer peer) {
+        return incarnations.contains(peer.incarnation())
+                && (passedOver.contains(peer.name()) || !sidelined.contains(peer.name()));
     }
 
     private void add(Member member) {

@@ -12,6 +12,7 @@ final class Partitions {
     final Placement[] placements;
     final Checkpoints[] checkpoints;
     final long[] heads;
+    final StandIns standIns = new StandIns();
 
     Partitions(int count) {
         placements = Collections.nCopies(count, Placement.NONE).toArray(Placement[]::new);
@@ -23,11 +24,13 @@ final class Partitions {
         placements = image.placements().toArray(Placement[]::new);
         checkpoints = image.checkpoints().toArray(Checkpoints[]::new);
         heads = image.heads().stream().mapToLong(Long::longValue).toArray();
+        standIns.restore(image.standIns());
     }
 
     /** Starts the partition's next term. */
-    void assign(int partition, List<Peer> peers) {
+    void assign(int partition, List<Peer> peers, Nodes nodes) {
         Placement old = placements[partition];
+        standIns.assign(partition, old, peers, nodes);
         List<String> whole = peers.stream()
                 .filter(old.assigned().peers()::contains)
                 .map(Peer::name)
@@ -47,6 +50,7 @@ final class Partitions {
         if (old.assigned().term() != activate.term() || old.activated()) return false;
         placements[activate.partition()] =
                 new Placement(old.assigned(), old.assigned(), activate.whole(), old.successor());
+        standIns.nowWhole(activate.partition(), activate.whole());
         return true;
     }
 
@@ -66,6 +70,7 @@ final class Partitions {
                     placement.active(),
                     placement.assigned().names(),
                     placement.successor());
+            standIns.nowWhole(partition, placement.assigned().names());
         }
     }
 

@@ -29,8 +29,11 @@ record StateImage(
         List<Long> heads,
         List<StreamPosition> streams,
         List<String> vacated,
-        List<String> sidelined) {
-    static final int FORMAT = 2;
+        List<String> sidelined,
+        List<String> passedOver,
+        List<StandIn> standIns) {
+    static final int FORMAT = 3;
+    private static final int LISTS_SINCE_FORMAT_2 = 2;
     private static final Codec<StateImage> CODEC = Codec.of(StateImage.class);
 
     byte[] encode() {
@@ -39,8 +42,9 @@ record StateImage(
 
     static StateImage decode(byte[] bytes) {
         int format = ByteBuffer.wrap(bytes).getInt();
-        // Format 1 lacks the last two lists, and an empty list is one zero.
-        if (format == 1) return CODEC.decode(Arrays.copyOf(bytes, bytes.length + 2));
+        // Older formats lack the last lists, and an empty list is one zero.
+        if (format == 1) return CODEC.decode(Arrays.copyOf(bytes, bytes.length + 2 + LISTS_SINCE_FORMAT_2));
+        if (format == 2) return CODEC.decode(Arrays.copyOf(bytes, bytes.length + LISTS_SINCE_FORMAT_2));
         if (format != FORMAT)
             throw new MalformedException(
                     "the control state has format " + format + ", and this version reads up to " + FORMAT);

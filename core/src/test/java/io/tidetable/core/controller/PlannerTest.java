@@ -7,6 +7,7 @@ import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Proposal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -21,7 +22,11 @@ class PlannerTest {
     private static final int SPREAD = 12;
 
     private final ClusterState state = new ClusterState();
-    private Planner planner = new Planner(state, new BrokenLinks(), SPREAD, 5);
+    private Planner planner = planner(SPREAD);
+
+    private static Planner planner(int spread) {
+        return new Planner(spread, true, 5);
+    }
 
     private void decide(List<? extends Decision> decisions) {
         assertThat(state.apply(new Proposal(state.version(), 0, List.copyOf(decisions))))
@@ -38,7 +43,7 @@ class PlannerTest {
                 .mapToObj(i -> new Decision.Admit(
                         new Member(new Peer("n" + i, i, "n" + i), i == 0 ? 2 : 1, domain.apply(i), false)))
                 .toList());
-        decide(planner.repairs());
+        decide(planner.repairs(state, StalledLinks.NONE));
         decide(IntStream.range(0, PARTITIONS)
                 .mapToObj(p -> new Decision.Activate(p, 1, trio(p)))
                 .toList());
@@ -80,7 +85,7 @@ class PlannerTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4, 5})
     void aNarrowSpreadIsKeptExactly(int spread) {
-        planner = new Planner(state, new BrokenLinks(), spread, 5);
+        planner = planner(spread);
         found(20, _ -> "");
 
         assertThat(ownedBy("n1").stream().flatMap(p -> trio(p).stream().skip(1)).distinct())
@@ -93,7 +98,7 @@ class PlannerTest {
         Map<Integer, List<String>> before = ownedBy("n1").stream().collect(Collectors.toMap(p -> p, this::trio));
 
         expel(List.of("n1"));
-        decide(planner.repairs());
+        decide(planner.repairs(state, StalledLinks.NONE));
 
         before.forEach(
                 (partition, old) -> assertThat(trio(partition).getFirst()).isIn(old.subList(1, 3)));
@@ -102,6 +107,53 @@ class PlannerTest {
                         .distinct()
                         .count())
                 .isGreaterThanOrEqualTo(8);
+    }
+
+    @Test
+    void standbysTakeOverInTheRecordThatExpelsTheirOwner() {
+        found(7);
+        Map<Integer, List<String>> before = ownedBy("n1").stream().collect(Collectors.toMap(p -> p, this::trio));
+
+        decideWithRepairs(new Decision.Expel(state.member("n1").peer()));
+
+        before.forEach((partition, old) -> assertThat(trio(partition)).startsWith(old.get(1), old.get(2)));
+        assertThat(before.keySet()).allMatch(state::needsRepair);
+    }
+
+    @Test
+    void passingOverNeedsNoRepairAndIsUndoneByOneTerm() {
+        found(7);
+        List<List<String>> before =
+                IntStream.range(0, PARTITIONS).mapToObj(this::trio).toList();
+
+        decideWithRepairs(new Decision.PassOver("n1"));
+        state.restore(state.snapshot());
+
+        assertThat(IntStream.range(0, PARTITIONS)).noneMatch(p -> trio(p).contains("n1") || state.needsRepair(p));
+        decideWithRepairs(new Decision.Sideline("n1", false));
+        for (int p = 0; p < PARTITIONS; p++) assertThat(trio(p)).hasSameElementsAs(before.get(p));
+    }
+
+    @Test
+    void replacingANodeOrLosingItsStandInCallsForRepair() {
+        found(7);
+        int partition = ownedBy("n1").getFirst();
+        decideWithRepairs(new Decision.PassOver("n1"));
+        byte[] passedOver = state.snapshot();
+
+        decideWithRepairs(new Decision.Sideline("n1", true));
+        assertThat(state.needsRepair(partition)).isTrue();
+
+        state.restore(passedOver);
+        decideWithRepairs(
+                new Decision.Expel(state.standIns(partition).getFirst().standIn()));
+        assertThat(state.needsRepair(partition)).isTrue();
+    }
+
+    private void decideWithRepairs(Decision aboutMember) {
+        List<Decision> record = new ArrayList<>(List.of(aboutMember));
+        record.addAll(planner.repairs(state.after(record), StalledLinks.NONE));
+        decide(record);
     }
 
     @Test
@@ -121,7 +173,7 @@ class PlannerTest {
                 .map(old -> new Decision.Admit(new Member(
                         new Peer(old.name(), old.peer().incarnation() + 100, old.name()), 1, old.domain(), false)))
                 .toList());
-        decide(planner.repairs());
+        decide(planner.repairs(state, StalledLinks.NONE));
 
         assertThat(members).allMatch(member -> ownedBy(member.name()).size() < PARTITIONS / 5);
     }
@@ -132,7 +184,7 @@ class PlannerTest {
         List<String> lost = trio(0);
 
         expel(lost);
-        decide(planner.repairs());
+        decide(planner.repairs(state, StalledLinks.NONE));
 
         assertThat(trio(0)).isEqualTo(lost);
         assertThat(planner.awaited()).containsExactlyInAnyOrderElementsOf(lost);

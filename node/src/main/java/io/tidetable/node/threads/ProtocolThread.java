@@ -33,6 +33,7 @@ public final class ProtocolThread implements Host, AutoCloseable {
     private final EventLoop loop = group.next();
     private final CompletableFuture<Ending> ending = new CompletableFuture<>();
     private final SecureRandom random = new SecureRandom();
+    private final Pauses pauses = new Pauses();
     private long probeDueNanos = nanos();
     private long stallBeganNanos;
     private long stallEndedNanos = nanos() - AFTERMATH_NANOS;
@@ -105,6 +106,11 @@ public final class ProtocolThread implements Host, AutoCloseable {
     }
 
     @Override
+    public long pausedNanos() {
+        return pauses.sumNanos();
+    }
+
+    @Override
     public void restart(String reason) {
         ending.complete(new Ending(reason, false, Optional.empty()));
     }
@@ -128,6 +134,7 @@ public final class ProtocolThread implements Host, AutoCloseable {
 
     private void probe() {
         noteStall(nanos());
+        pauses.timerRan(nanos() - probeDueNanos);
         probeDueNanos = nanos() + PROBE_NANOS;
         after(PROBE_NANOS, this::probe);
     }

@@ -3,6 +3,8 @@ package io.tidetable.simulator.check;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Proposal;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
 import io.tidetable.simulator.world.World;
@@ -15,6 +17,9 @@ import java.util.TreeSet;
 
 /** The truth about epochs, taken from the control log itself and from the first message that opened each. */
 public final class Epochs implements Watcher {
+    /** The name under which a run counts them. */
+    public static final String PASSED_OVER = "records that pass a node over";
+
     private final World world;
     private final ClusterState state = new ClusterState();
     private final Map<Long, Long> openedAt = new HashMap<>();
@@ -33,7 +38,9 @@ public final class Epochs implements Watcher {
 
     @Override
     public void committed(byte[] controlRecord) {
-        state.apply(controlRecord);
+        Proposal proposal = Proposal.CODEC.decode(controlRecord);
+        if (state.apply(proposal) && proposal.decisions().stream().anyMatch(Decision.PassOver.class::isInstance))
+            world.trace.count(PASSED_OVER, 1);
         if (!committed.add(state.committed())) return;
         committedByOpening.put(Objects.requireNonNull(openedAt.get(state.committed())), state.committed());
         world.trace.count("epochs", 1);

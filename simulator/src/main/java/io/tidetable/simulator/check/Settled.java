@@ -81,7 +81,7 @@ public final class Settled {
                         .anyMatch(last -> reaches(held, last.to(), head));
     }
 
-    private static boolean hasAllParts(List<PieceId> held, PieceId last) {
+    static boolean hasAllParts(List<PieceId> held, PieceId last) {
         return IntStream.range(0, last.part())
                 .mapToObj(part ->
                         new PieceId(last.partition(), last.term(), last.kind(), last.from(), last.to(), part, false))

@@ -29,6 +29,7 @@ public final class Drive {
     private final Map<Inode, List<byte[]>> syncedButUnnamed = new LinkedHashMap<>();
     private Map<String, Inode> folder = new TreeMap<>();
     private Map<String, Inode> durableFolder = new TreeMap<>();
+    private boolean rotten;
     private boolean full;
     private int syncsToFail;
 
@@ -96,7 +97,13 @@ public final class Drive {
         };
     }
 
+    /** Whether bits have flipped behind a running node's back. */
+    public boolean rotten() {
+        return rotten;
+    }
+
     public void rot() {
+        rotten = true;
         if (!folder.isEmpty()) dice.pick(List.copyOf(folder.values())).flip(dice);
     }
 

@@ -34,6 +34,7 @@ final class MachineFaults {
                 new Fault("power cut of all", (_, _) -> stop(world.servers, Server::cutPower)),
                 new Fault("pause", (victim, _) -> Fault.toggle(victim::setPaused)),
                 new Fault("pause of two", (victim, _) -> each(withOthers(victim, 1), Server::setPaused)),
+                new Fault("stutter", this::stutter),
                 new Fault("protocol thread held up", MachineFaults::holdUp),
                 new Fault("slow workers", (victim, _) -> slow(by -> victim.handicaps.workSlowdown = by)),
                 new Fault("slow disk", (victim, _) -> slow(by -> victim.handicaps.diskSlowdown = by)),
@@ -70,6 +71,17 @@ final class MachineFaults {
         victims.forEach(how);
         return () -> victims.forEach(
                 victim -> world.timeline.after(world.dice.spread(MILLI, 1000 * MILLI), () -> losses.revive(victim)));
+    }
+
+    /** It lasts longer than other faults, since the controller takes seconds to judge it. */
+    private Runnable stutter(Server victim, long nanos) {
+        long period = world.dice.spread(50 * MILLI, 1000 * MILLI);
+        long pause = world.dice.spread(period / 10, period * 9 / 10);
+        for (long at = 0; at < 2 * nanos; at += period) {
+            world.timeline.after(at, () -> victim.setPaused(true));
+            world.timeline.after(at + pause, () -> victim.setPaused(false));
+        }
+        return Fault.NOTHING_TO_UNDO;
     }
 
     private static Runnable holdUp(Server victim, long nanos) {

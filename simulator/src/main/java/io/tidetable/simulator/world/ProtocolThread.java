@@ -66,6 +66,11 @@ final class ProtocolThread implements Host {
     }
 
     @Override
+    public long pausedNanos() {
+        return server.pausedNanos();
+    }
+
+    @Override
     public void restart(String reason) {
         stopThen(() -> server.restart(reason));
     }

@@ -4,6 +4,7 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 
 import io.tidetable.core.port.DamageLog;
 import io.tidetable.core.port.Lane;
+import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Sources;
 import io.tidetable.simulator.disk.Drive;
 import io.tidetable.simulator.disk.Mount;
@@ -38,6 +39,8 @@ public final class Server {
     private @Nullable Incarnation incarnation;
     private boolean powered = true;
     private boolean paused;
+    private long pausedAt;
+    private long pausedNanos;
     private String haltedFor = "";
 
     /** What faults have done to the machine, short of stopping it. */
@@ -87,6 +90,10 @@ public final class Server {
         return incarnation;
     }
 
+    public boolean runs(Peer peer) {
+        return incarnation != null && incarnation.alive() && incarnation.peer.equals(peer);
+    }
+
     public Drive drive() {
         return drive;
     }
@@ -123,6 +130,8 @@ public final class Server {
     }
 
     public void setPaused(boolean paused) {
+        pausedNanos = pausedNanos();
+        pausedAt = world.now();
         this.paused = paused && running();
         if (!paused) wake();
     }
@@ -134,6 +143,11 @@ public final class Server {
 
     public boolean ready() {
         return incarnation != null && incarnation.alive() && incarnation.node().ready();
+    }
+
+    /** The sum of its pauses so far. */
+    long pausedNanos() {
+        return pausedNanos + (paused ? world.now() - pausedAt : 0);
     }
 
     boolean powered() {

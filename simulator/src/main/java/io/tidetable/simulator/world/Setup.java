@@ -39,8 +39,8 @@ public record Setup(
         long slowest = ample ? MILLI : 8 * MILLI;
         long leastBytes = ample ? 1 << 16 : 256;
         Tuning tuning = new Tuning(
-                Duration.ofMillis(dice.between(1200, 2000)),
-                Duration.ofMillis(dice.between(1500, 3000)),
+                Duration.ofMillis(dice.between(500, 1500)),
+                Duration.ofMillis(dice.between(ample ? 1500 : 700, 3000)),
                 Duration.ofNanos(dice.spread(10 * MICRO, 20 * MILLI)),
                 (int) dice.spread(32, 1 << 14),
                 dice.spread(leastBytes, 1 << 20),

@@ -1,0 +1,73 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.port.ControlLog;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Member;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when this controller should let another voter lead. */
+final class Resignation {
+    private static final Logger LOG = LoggerFactory.getLogger(Resignation.class);
+
+    private final Office office;
+    private final ClusterState state;
+    private final Roster roster;
+    private final long stallNanos;
+
+    /** By name, since when other members have heard a node ask to join, while a recovery waits and this one hears no heartbeat. */
+    private final Map<String, Long> unheardNanos = new HashMap<>();
+
+    private boolean resigned;
+
+    Resignation(Office office, Roster roster) {
+        this.office = office;
+        this.roster = roster;
+        state = office.state();
+        stallNanos = office.tuning().stallAfter().toNanos();
+    }
+
+    /** Call often, while no proposal is in flight. */
+    void consider(boolean betweenEpochs) {
+        // The lead may go to another voter that is no better. If each passed it on at once, nothing would get done.
+        if (resigned || office.sinceNanos() < stallNanos || !(unfit(betweenEpochs) || outOfReach())) return;
+        ControlLog controlLog = office.ports().controlLog();
+        resigned = state.fitMembers().stream()
+                .anyMatch(member -> !member.peer().equals(office.self())
+                        && controlLog.voters().contains(member.name()));
+        if (resigned) controlLog.resign();
+    }
+
+    /** A draining node is about to be stopped, and a handover between epochs is far quicker than an election. A sidelined one is slow at this too. */
+    private boolean unfit(boolean betweenEpochs) {
+        Member self = state.member(office.self().name());
+        return self != null
+                && !state.fit(self)
+                && (betweenEpochs || state.sidelined().contains(self.name()));
+    }
+
+    /** A node that reaches the others but not this one cannot join, and a restart of all may need its update logs (R12). */
+    private boolean outOfReach() {
+        Set<String> knocking = new HashSet<>();
+        if (!state.layout().settled())
+            roster.heartbeats().values().forEach(heartbeat -> knocking.addAll(heartbeat.knocking()));
+        knocking.removeIf(this::heard);
+        unheardNanos.keySet().retainAll(knocking);
+        for (String node : knocking) {
+            if (office.now() - unheardNanos.computeIfAbsent(node, _ -> office.now()) < stallNanos) continue;
+            LOG.warn("handing over the lead: {} reaches other nodes, but not this one", node);
+            return true;
+        }
+        return false;
+    }
+
+    private boolean heard(String node) {
+        Member member = state.member(node);
+        Roster.Heard heard = member == null ? null : roster.latest(member.peer());
+        return heard != null && office.now() - heard.nanos() < stallNanos;
+    }
+}

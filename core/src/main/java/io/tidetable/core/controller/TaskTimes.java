@@ -1,0 +1,96 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/**
+ * Measures {@link Sign#TASKS}: an owner's report and first round, which wait for no other owner. A hot task would be as slow
+ * on any other node, so an owner with more records than most is allowed more time. So is one with more updates, since a
+ * key that draws them draws reads too, and workers yield to reads.
+ */
+final class TaskTimes {
+    /** An epoch that takes more than this share of an interval leaves too little slack. */
+    private static final double LATE_SHARE = 0.7;
+
+    private static final int FEW_UPDATES = 50;
+
+    private final ClusterState state;
+    private final Detector detector;
+    private final Map<Peer, Long> reportNanos = new HashMap<>();
+    private final Map<Peer, Long> eventsRead = new HashMap<>();
+    private final Map<Peer, Long> firstRoundNanos = new LinkedHashMap<>();
+    private boolean measured;
+    private boolean late;
+
+    TaskTimes(ClusterState state, Detector detector) {
+        this.state = state;
+        this.detector = detector;
+    }
+
+    void ticked() {
+        if (!measured) forget();
+        measured = false;
+        reportNanos.clear();
+        eventsRead.clear();
+        firstRoundNanos.clear();
+    }
+
+    void reported(Peer member, ToController.Report report, long nanos) {
+        reportNanos.put(member, nanos);
+        eventsRead.put(
+                member,
+                report.ranges().stream().mapToLong(ToController.Range::events).sum());
+    }
+
+    void ran(Peer owner, long nanos) {
+        firstRoundNanos.put(owner, nanos);
+    }
+
+    /**
+     * @param gatherNanos for how long reports were awaited
+     * @param epochNanos from the tick until all had prepared
+     */
+    void committed(Map<Peer, ToController.Prepared> prepared, long gatherNanos, long epochNanos) {
+        forget();
+        measured = true;
+        late = epochNanos > LATE_SHARE * state.intervalNanos();
+        if (!late) return;
+        double usualRecords = Math.max(1, median(prepared.entrySet().stream().mapToLong(this::records)));
+        double usualUpdates =
+                FEW_UPDATES + median(prepared.values().stream().mapToLong(ToController.Prepared::updates));
+        for (var report : prepared.entrySet()) {
+            Peer owner = report.getKey();
+            long nanos = firstRoundNanos.getOrDefault(owner, 0L) + reportNanos.getOrDefault(owner, gatherNanos);
+            double load =
+                    Math.max(records(report) / usualRecords, report.getValue().updates() / usualUpdates);
+            detector.note(owner, Sign.TASKS, (long) (nanos / Math.max(1, load)));
+        }
+    }
+
+    /** Whether the last tick's epoch was late. */
+    boolean late() {
+        return late;
+    }
+
+    private void forget() {
+        late = false;
+        state.members().forEach(member -> detector.note(member.peer(), Sign.TASKS, 0));
+    }
+
+    private long records(Map.Entry<Peer, ToController.Prepared> report) {
+        return eventsRead.getOrDefault(report.getKey(), 0L)
+                + report.getValue().touched().stream()
+                        .mapToLong(ToController.Touched::records)
+                        .sum();
+    }
+
+    private static long median(LongStream values) {
+        long[] sorted = values.sorted().toArray();
+        return sorted[sorted.length / 2];
+    }
+}

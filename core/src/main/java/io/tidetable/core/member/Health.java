@@ -1,0 +1,54 @@
+package io.tidetable.core.member;
+
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.port.Links;
+import io.tidetable.core.state.Member;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** Measures how much this node, its disk and its links keep others waiting. Only the controller judges the figures. */
+public final class Health {
+    private record Reading(long nanos, long pausedNanos) {}
+
+    private final Context context;
+    private final DiskProbe disk;
+
+    /** Those of about the last round, oldest first. */
+    private final Deque<Reading> readings = new ArrayDeque<>();
+
+    public Health(Context context, DiskProbe disk) {
+        this.context = context;
+        this.disk = disk;
+    }
+
+    /** @param diskWaitNanos the longest wait of a {@link DiskWatch} */
+    public ToController.Vitals vitals(long diskWaitNanos) {
+        return new ToController.Vitals(
+                pausedInLastRoundNanos(),
+                disk.syncNanos(),
+                Math.max(diskWaitNanos, disk.waitNanos()),
+                disk.full(),
+                stalls());
+    }
+
+    private long pausedInLastRoundNanos() {
+        var now = new Reading(context.now(), context.host().pausedNanos());
+        readings.add(now);
+        Reading start = readings.getFirst();
+        while (now.nanos - readings.getFirst().nanos >= context.tuning().roundNanos()) start = readings.removeFirst();
+        return now.pausedNanos - start.pausedNanos;
+    }
+
+    /** A healthy link's acknowledgements can be late too, so short waits are not worth a mention. */
+    private List<ToController.Stall> stalls() {
+        Links links = context.ports().links();
+        List<ToController.Stall> stalls = new ArrayList<>(0);
+        for (Member member : context.state().members()) {
+            long nanos = links.stalledNanos(member.peer());
+            if (nanos > context.tuning().roundNanos()) stalls.add(new ToController.Stall(member.peer(), nanos));
+        }
+        return stalls;
+    }
+}

@@ -1,0 +1,242 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Member;
+import io.tidetable.core.state.Proposal;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Watcher;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Whom the controller blames, how soon, and what that costs, under load and with the default limit of silence. */
+class PassingOverTest extends Script {
+    private final List<Decision> decisions = new ArrayList<>();
+    private List<Member> members;
+    private Server node;
+
+    PassingOverTest() {
+        super(Mode.FAULTS, withRareCheckpoints(7, 21));
+    }
+
+    @BeforeEach
+    void begin() {
+        work();
+        world.timeline.runFor(8 * SECOND);
+        node = follower();
+        members = List.copyOf(state.members());
+        world.watch(new Watcher() {
+            @Override
+            public void committed(byte[] record) {
+                decisions.addAll(Proposal.CODEC.decode(record).decisions());
+            }
+        });
+    }
+
+    @AfterEach
+    void settles() {
+        try (trial) {
+            trial.settle(Set.of());
+            trial.judge();
+        }
+    }
+
+    @Test
+    void aSilentNodeIsPassedOverWithinASecondAndReturnsWholeWithNoRepair() {
+        long places = places();
+        node.setPaused(true);
+        within(1, () -> places() == 0 && state.layout().settled());
+        world.timeline.runFor(2 * SECOND);
+        node.setPaused(false);
+
+        within(15, () -> {
+            return state.sidelined().isEmpty() || partitions().anyMatch(state::needsRepair);
+        });
+        assertThat(state.sidelined()).isEmpty();
+        within(1, () -> state.layout().settled());
+        assertThat(partitions()).allMatch(p -> state.placement(p).fullyCopied());
+        assertThat(places()).isEqualTo(places);
+        assertThat(state.members()).containsExactlyElementsOf(members);
+    }
+
+    @Test
+    void aNodeThatStaysSilentIsExpelledAndItsHistoryReplaced() {
+        Peer silent = state.member(node.name).peer();
+        node.cutPower();
+        world.timeline.runFor(8 * SECOND);
+        assertThat(state.isMember(silent)).isTrue();
+        assertThat(status().lagMillis()).isLessThan(1000);
+
+        within(3, () -> !state.isMember(silent));
+        trial.awaitWhole();
+        node.start();
+    }
+
+    @Test
+    void twoSilentNodesArePassedOverAsSoonAsOne() {
+        List<Server> two = followers(2);
+        two.forEach(server -> server.setPaused(true));
+        within(1, () -> state.sidelined().size() == 2 && state.layout().settled());
+        two.forEach(server -> server.setPaused(false));
+    }
+
+    @Test
+    void historySurvivesTheLossOfBothWholeCopiesWhileTheThirdIsPassedOver() {
+        node.setPaused(true);
+        within(1, () -> places() == 0 && state.layout().settled());
+        world.timeline.runFor(SECOND);
+        int partition = partitions()
+                .filter(p -> !state.standIns(p).isEmpty())
+                .findFirst()
+                .orElseThrow();
+        List<Server> whole =
+                state.placement(partition).whole().stream().map(world::serverAt).toList();
+        whole.forEach(server -> server.swapDrive(server.drive().blank()));
+        node.setPaused(false);
+        whole.forEach(Server::start);
+    }
+
+    @Test
+    void pausesOf300MillisAreWaitedOutOnEveryNode() {
+        for (int turn = 0; turn < 28; turn++) {
+            pause(List.of(world.servers.get(turn % 7)), 300 * MILLI);
+            world.timeline.runFor(1700 * MILLI);
+        }
+        assertNobodyBlamed();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 1000", "45, 50"})
+    void aNodeThatStuttersIsPassedOverWithinSixSecondsAndStaysOut(int pauseMillis, int periodMillis) {
+        stutter(pauseMillis, periodMillis, 6);
+        assertThat(state.sidelined()).containsExactly(node.name);
+
+        stutter(pauseMillis, periodMillis, 60);
+        assertThat(decisions).filteredOn(Decision.PassOver.class::isInstance).hasSize(1);
+        assertThat(decisions).doesNotContain(new Decision.Sideline(node.name, false));
+        assertThat(partitions()).allMatch(p -> state.placement(p).fullyCopied());
+        assertThat(state.members()).containsExactlyElementsOf(members);
+    }
+
+    @Test
+    void aControllerThatStuttersPassesItselfOverAndHandsOn() {
+        node = leader();
+        stutter(100, 1000, 10);
+        assertThat(state.sidelined()).containsExactly(node.name);
+        assertThat(leader()).isNotEqualTo(node);
+    }
+
+    @Test
+    void whenAllPauseTogetherNobodyIsBlamed() {
+        for (long millis : new long[] {200, 2000, 400, 8000, 1000}) {
+            pause(world.servers, millis * MILLI);
+            world.timeline.runFor(500 * MILLI);
+        }
+        assertNobodyBlamed();
+    }
+
+    @Test
+    void aControllerThatHearsNobodyBlamesNobody() {
+        followers(6).forEach(server -> server.incarnation().holdUp(20 * SECOND));
+        world.timeline.runFor(30 * SECOND);
+        assertNobodyBlamed();
+    }
+
+    @Test
+    void aControllerThatIsHeldUpBlamesNobody() {
+        leader().incarnation().holdUp(8 * SECOND);
+        world.timeline.runFor(20 * SECOND);
+        assertNobodyBlamed();
+    }
+
+    @Test
+    void underAnOverloadThatSilencesAllByTurnsNobodyIsExpelled() {
+        for (int turn = 0; turn < 200; turn++) {
+            world.dice.pick(world.servers).incarnation().holdUp(world.dice.spread(100 * MILLI, 2500 * MILLI));
+            world.timeline.runFor(200 * MILLI);
+        }
+        assertThat(state.members()).containsExactlyElementsOf(members);
+    }
+
+    /** The owner finishes its epoch, but nobody hears of it in time. The model then finds each event applied once. */
+    @Test
+    void ofTwoAttemptsThatFinishOneCounts() {
+        Server controller = leader();
+        Map<Server, ToController.Prepared> finished = new LinkedHashMap<>();
+        world.watch(new Watcher() {
+            @Override
+            public void sent(Server from, Server to, Message message) {
+                if (!(message instanceof ToController.Prepared prepared)) return;
+                if (!finished.isEmpty() && prepared.epoch() > finished.get(node).epoch()) {
+                    finished.putIfAbsent(from, prepared);
+                } else if (from.equals(node) && prepared.touched().stream().anyMatch(t -> t.records() > 0)) {
+                    finished.put(node, prepared);
+                    world.network.cut(node, controller);
+                }
+            }
+        });
+        within(10, () -> !finished.isEmpty());
+        ToController.Prepared first = finished.get(node);
+        within(3, () -> state.committed() >= first.epoch());
+        world.network.mend(node, controller);
+
+        int partition = first.touched().stream()
+                .filter(t -> t.records() > 0)
+                .findFirst()
+                .orElseThrow()
+                .partition();
+        assertThat(owner(partition)).isNotEqualTo(node);
+        assertThat(finished.get(owner(partition)).touched()).anyMatch(t -> t.partition() == partition);
+        assertThat(state.recentlyCommitted(first.epoch())).isFalse();
+        assertThat(state.members()).containsExactlyElementsOf(members);
+    }
+
+    private void stutter(int pauseMillis, int periodMillis, int seconds) {
+        for (int at = 0; at < seconds * 1000; at += periodMillis) {
+            pause(List.of(node), pauseMillis * MILLI);
+            world.timeline.runFor((periodMillis - pauseMillis) * MILLI);
+        }
+    }
+
+    private void pause(List<Server> servers, long nanos) {
+        servers.forEach(server -> server.setPaused(true));
+        world.timeline.runFor(nanos);
+        servers.forEach(server -> server.setPaused(false));
+    }
+
+    private void assertNobodyBlamed() {
+        assertThat(decisions).noneMatch(d -> d instanceof Decision.PassOver || d instanceof Decision.Expel);
+    }
+
+    private List<Server> followers(int count) {
+        return world.servers.stream()
+                .filter(server -> !server.equals(leader()))
+                .limit(count)
+                .toList();
+    }
+
+    private IntStream partitions() {
+        return IntStream.range(0, state.partitions());
+    }
+
+    private long places() {
+        return partitions()
+                .filter(p -> state.placement(p).assigned().names().contains(node.name))
+                .count();
+    }
+}
