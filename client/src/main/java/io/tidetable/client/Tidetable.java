@@ -42,6 +42,12 @@ public interface Tidetable extends Operator {
     /** Makes up a key for {@link Update#withKey(String)} that is never applied twice, however late it is sent again. */
     CompletableFuture<DatedKey> newKey();
 
+    /**
+     * Completes once every owner has that committed epoch, or has had two intervals to get it. A server that waits for this
+     * before it passes a read on keeps its callers' epochs from going backward, even if they have no token.
+     */
+    CompletableFuture<Void> whenEverywhere(long epoch);
+
     /** The newest map that this client has seen, with the catalog. */
     Reply.ClusterMap map();
 

@@ -74,6 +74,11 @@ public final class Values {
         }
     }
 
+    /** Whether this is how a read writes a number that JSON lacks. */
+    public static boolean isNonFinite(String text) {
+        return text.equals("NaN") || text.equals("Infinity") || text.equals("-Infinity");
+    }
+
     /** The refusal of a value that does not fit its field. */
     public static RefusedException wrongType(Catalog.Field field, String given) {
         String wanted = switch (field.type()) {

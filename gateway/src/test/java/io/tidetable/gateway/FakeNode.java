@@ -153,7 +153,8 @@ public final class FakeNode implements AutoCloseable {
                 if (batch.from() > next) yield new Reply.Conflict(id, next, false, "the batch leaves a gap");
                 yield new Reply.Committed(id, ++epoch, offsets.merge(batch.stream(), batch.to(), Math::max), List.of());
             }
-            case Request.Sync _, Request.GetEpoch _ -> new Reply.AtEpoch(id, epoch);
+            case Request.AwaitEpoch wait -> new Reply.AtEpoch(id, wait.epoch());
+case Request.Sync _, Request.GetEpoch _ -> new Reply.AtEpoch(id, epoch);
             case Request.GetStatus _ -> new Reply.StatusReport(id, status);
             default -> new Reply.Done(id);
         };

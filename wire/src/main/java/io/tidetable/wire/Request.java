@@ -137,6 +137,9 @@ public sealed interface Request {
      */
     record GetEpoch(long id, long generation, int members) implements Request {}
 
+    /** Answered by {@link Reply.AtEpoch} with this node's newest epoch, once that is at least the given one. */
+    record AwaitEpoch(long id, long epoch, int waitMillis) implements Request {}
+
     /**
      * Keeps a recent committed epoch readable on this node for a scan, or renews that lease, which each page does too.
      * A lease of 0 ends it. Answered by {@link Reply.Done}.

@@ -38,6 +38,7 @@ public final class Client implements Tidetable {
 
     private final ClientOptions.Network network;
     private final Dispatcher dispatcher;
+private final EpochSpread spread;
     private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -45,6 +46,7 @@ public final class Client implements Tidetable {
         options.addresses().forEach(Link::parse);
         network = Objects.requireNonNullElseGet(options.network(), Client::ownNetwork);
         dispatcher = new Dispatcher(options, network);
+spread = new EpochSpread(dispatcher);
     }
 
     public static Operator unconnected(ClientOptions options) {
@@ -71,6 +73,11 @@ public final class Client implements Tidetable {
                 < KEY_DATE_INTERVALS * view.topology().intervalNanos();
         return (current ? CompletableFuture.<Void>completedFuture(null) : refresh())
                 .thenApply(done -> new DatedKey(view.topology().cluster(), view.epoch(), UUID.randomUUID()));
+    }
+
+    @Override
+    public CompletableFuture<Void> whenEverywhere(long epoch) {
+        return spread.await(epoch).copy();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import java.util.Arrays;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
@@ -18,6 +19,7 @@ final class Topology {
     private final Reply.ClusterMap map;
     private final List<String> addresses;
     private final int[] owners;
+private final List<String> owning;
     private final Map<String, Schema> tables = new LinkedHashMap<>();
     private final Map<String, Schema> sources = new LinkedHashMap<>();
 
@@ -25,6 +27,7 @@ final class Topology {
         this.map = map;
         addresses = map.nodes().stream().map(Reply.Endpoint::address).toList();
         owners = map.owners().stream().mapToInt(Integer::intValue).toArray();
+owning = Arrays.stream(owners).filter(owner -> owner >= 0).distinct().mapToObj(addresses::get).toList();
         for (Catalog.Table table : map.catalog().tables())
             tables.put(table.name(), new Schema(table.name(), tables.size(), table.fields()));
         for (Catalog.Source source : map.catalog().sources())
@@ -47,7 +50,10 @@ final class Topology {
         return addresses;
     }
 
-    int partitions() {
+    /** The addresses of the nodes that own a partition. */
+List<String> owning() { return owning; }
+
+int partitions() {
         return owners.length;
     }
 

@@ -1,5 +1,7 @@
 package io.tidetable.client.json;
 
+import io.tidetable.client.Values;
+import io.tidetable.client.Saved;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.UnknownNameException;
@@ -43,6 +45,13 @@ public final class UpdateJson {
         }
     }
 
+    /** Writes the properties of the answer to a saved update. */
+    public static JsonText describe(Saved saved, JsonText out) {
+        out.name("stamp").number(saved.stamp());
+        out.name("position").number(saved.position());
+        return out.name("key_lifetime_s").number(saved.keyLifetime().toSeconds());
+    }
+
     private static Update edits(JsonParser in, Update start, String part) {
         Json.expectObject(in.currentToken(), "'" + part + "'");
         Update update = start;
@@ -53,7 +62,8 @@ public final class UpdateJson {
             Object value = value(in, field);
             if (part.equals("set")) update = update.set(field, value);
             else if (value instanceof Number amount) update = update.add(field, amount);
-            else throw RefusedException.invalid("only a number can be added to field '" + field + "'");
+            else if (value instanceof String text && Values.isNonFinite(text)) update = update.addText(field, text);
+else throw RefusedException.invalid("only a number can be added to field '" + field + "'");
         }
         return update;
     }

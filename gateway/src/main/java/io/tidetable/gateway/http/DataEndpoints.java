@@ -55,11 +55,7 @@ record DataEndpoints(HeavyWork work, PostedBatches posted) {
                         request.hasLargeBody(),
                         () -> UpdateJson.parse(key, request.takeBody()).withKey(identity)))
                 .thenCompose(session::updateAsync)
-                .thenApply(saved -> Response.json(200, out -> {
-                    out.name("stamp").number(saved.stamp());
-                    out.name("position").number(saved.position());
-                    out.name("key_lifetime_s").number(saved.keyLifetime().toSeconds());
-                }));
+                .thenApply(saved -> Response.json(200, out -> UpdateJson.describe(saved, out)));
     }
 
     /** The body goes as one batch, so it commits whole or not at all. */

@@ -19,6 +19,7 @@ final class Connection {
     private SharedSessions.@Nullable Seat seat;
     private String name = "";
     private boolean resp3;
+private boolean readOnly;
 
     Connection(long id, Channel channel, Accounts accounts, SharedSessions sessions) {
         this.id = id;
@@ -54,6 +55,15 @@ final class Connection {
 
     void speakResp3(boolean wanted) {
         resp3 = wanted;
+    }
+
+    /** Whether it has said that it takes stale reads. */
+    boolean isReadOnly() {
+        return readOnly;
+    }
+
+    void setReadOnly(boolean wanted) {
+        readOnly = wanted;
     }
 
     RespWriter reply() {

@@ -76,6 +76,13 @@ record ConnectionCommands(Connection connection) {
         };
     }
 
+    RespWriter readOnly(Command command, boolean wanted) {
+        command.expectArguments(0, 0);
+        connection.seat();
+        connection.setReadOnly(wanted);
+        return connection.reply().ok();
+    }
+
     RespWriter ping(Command command) {
         return command.count() == 0 ? connection.reply().status("PONG") : echo(command);
     }

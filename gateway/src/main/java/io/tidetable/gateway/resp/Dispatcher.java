@@ -1,5 +1,6 @@
 package io.tidetable.gateway.resp;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -14,14 +15,13 @@ import java.util.concurrent.CompletableFuture;
 
 /** Turns a connection's commands into calls. */
 final class Dispatcher extends ChannelInboundHandlerAdapter {
-    private static final String NO_TRANSACTIONS =
-            "transactions are not supported: send these commands in a plain pipeline";
+    
 
     private final Connection connection;
     private final ReadCommands reads;
     private final UpdateCommands updates;
     private final ConnectionCommands housekeeping;
-    private boolean inTransaction;
+    private @Nullable Transaction transaction;
     private boolean ended;
 
     Dispatcher(Connection connection, HeavyWork work) {
@@ -41,7 +41,7 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
             context.fireChannelRead(new PlannedCall(plan(command), command.upload()::release));
             if (command.name().equals("QUIT")) end(context);
         } else if (message instanceof CommandDecoder.Refused refused && !ended) {
-            context.fireChannelRead(new PlannedCall(Plan.refusal(refused.failure()), () -> {}));
+            context.fireChannelRead(new PlannedCall(refusal(refused.failure()), () -> {}));
             if (refused.last()) end(context);
         }
     }
@@ -53,50 +53,55 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
 
     private Plan plan(Command command) {
         try {
-            return inTransaction ? planInTransaction(command) : planAlone(command);
-        } catch (Failure | RefusedException refusal) {
-            return Plan.refusal(refusal);
+            return transaction != null ? planIn(transaction, command) : planAlone(command);
+        } catch (Failure | RefusedException reason) {
+            return refusal(reason);
         }
     }
 
+    private Plan refusal(RuntimeException reason) {
+        if (transaction != null) transaction.abort();
+        return Plan.refusal(reason);
+    }
+
     private Plan planAlone(Command command) {
-        return switch (command.name()) {
-            case "HGET" -> reads.hget(command);
-            case "HMGET" -> reads.hmget(command);
-            case "HGETALL" -> reads.hgetall(command);
-            case "EXISTS" -> reads.exists(command);
-            case "TT.GET" -> reads.get(command);
+        if (RowQuery.COMMANDS.contains(command.name())) return reads.read(RowQuery.of(command));
+return switch (command.name()) {
             case "TT.SESSION" -> reads.session(command);
             case "TT.UPDATE" -> updates.update(command);
             case "HELLO" -> housekeeping.alone(() -> housekeeping.hello(command));
             case "AUTH" -> housekeeping.alone(() -> housekeeping.auth(command));
             case "CLIENT" -> housekeeping.alone(() -> housekeeping.client(command));
-            case "PING" -> housekeeping.authenticated(() -> housekeeping.ping(command));
+            case "READONLY" -> housekeeping.alone(() -> housekeeping.readOnly(command, true));
+case "READWRITE" -> housekeeping.alone(() -> housekeeping.readOnly(command, false));
+case "PING" -> housekeeping.authenticated(() -> housekeeping.ping(command));
             case "ECHO" -> housekeeping.authenticated(() -> housekeeping.echo(command));
             case "SELECT" -> housekeeping.authenticated(() -> housekeeping.select(command));
             case "INFO" -> housekeeping.authenticated(() -> ServerFacts.info(connection.reply()));
             case "COMMAND" -> housekeeping.authenticated(() -> ServerFacts.command(command, connection.reply()));
             case "QUIT" -> ok();
             case "MULTI" -> {
-                inTransaction = true;
+                transaction = new Transaction();
                 yield ok();
             }
             default -> throw PlainWrites.refusalOf(command);
         };
     }
 
-    /** Refusing MULTI alone would let the commands behind it run, while the client reports that all of them failed. */
-    private Plan planInTransaction(Command command) {
+    private Plan planIn(Transaction open, Command command) {
         return switch (command.name()) {
             case "EXEC" -> {
-                inTransaction = false;
-                yield Plan.local(Footprint.NOTHING, () -> connection.reply().error("EXECABORT", NO_TRANSACTIONS));
+                transaction = null;
+                yield open.execute(reads);
             }
             case "DISCARD", "QUIT" -> {
-                inTransaction = false;
+                transaction = null;
                 yield ok();
             }
-            default -> throw Failure.Kind.INVALID.because(NO_TRANSACTIONS);
+            default -> {
+                open.add(command);
+                yield Plan.local(Footprint.NOTHING, () -> connection.reply().status("QUEUED"));
+            }
         };
     }
 

@@ -19,46 +19,18 @@ import java.util.concurrent.CompletableFuture;
 
 /** The commands that read rows, and TT.SESSION. */
 record ReadCommands(Connection connection, HeavyWork work) {
-    private interface Format {
-        void write(Tidetable client, MultiReadResult read, RespWriter out);
-    }
-
-    Plan hget(Command command) {
-        command.expectArguments(2, 2);
-        return fields(command, false);
-    }
-
-    Plan hmget(Command command) {
-        command.expectArguments(2, Integer.MAX_VALUE);
-        return fields(command, true);
-    }
-
-    Plan hgetall(Command command) {
-        command.expectArguments(1, 1);
-        return freshRead(List.of(command.row(0)), (_, read, out) -> {
-            Row row = read.rows().getFirst();
-            if (row == null) out.map(0);
-            else out.row(row);
-        });
-    }
-
-    Plan exists(Command command) {
-        return freshRead(
-                command.rows(),
-                (_, read, out) -> out.integer(
-                        read.rows().stream().filter(Objects::nonNull).count()));
-    }
-
-    Plan get(Command command) {
-        return read(command.rows(), (_, read, out) -> {
-            out.array(3)
-                    .integer(read.epoch())
-                    .integer(read.stale() ? 1 : 0)
-                    .array(read.rows().size());
-            for (Row row : read.rows()) {
-                if (row == null) out.nothing();
-                else out.row(row);
-            }
+    Plan read(RowQuery query) {
+        return new Plan(new Footprint(Footprint.Kind.READ, query.keys()), Operation.READ, () -> {
+            RespWriter out = connection.reply();
+            boolean takesStale = query.statesAge() || connection.isReadOnly();
+            return caughtUp(takesStale).thenCompose(open -> fetch(open, query.keys()).thenCompose(read -> {
+                if (read.stale() && !takesStale) throw tooOld(read).wrapped();
+                // The caller's next read may come through another node, which knows nothing of this one.
+                return open.client().whenEverywhere(read.epoch()).thenCompose(_ -> work.format(read.rows(), () -> {
+                    query.format().write(open.client(), read, out);
+                    return new Answer.AtEpoch(read.epoch(), out);
+                }));
+            }));
         });
     }
 
@@ -73,48 +45,15 @@ record ReadCommands(Connection connection, HeavyWork work) {
         });
     }
 
-    private Plan fields(Command command, boolean asArray) {
-        RowKey key = command.row(0);
-        return freshRead(List.of(key), (client, read, out) -> {
-            Row row = read.rows().getFirst();
-            Schema schema = row == null ? client.table(key.table()) : row.schema();
-            List<Object> values = row == null ? null : row.values();
-            if (command.count() - 1 > Math.max(schema.fields().size(), 16))
-                throw Failure.Kind.TOO_LARGE.because("the command names more fields than the table has");
-            if (asArray) out.array(command.count() - 1);
-            for (int i = 1; i < command.count(); i++) {
-                int field = schema.field(command.text(i));
-                if (values == null) out.nothing();
-                else out.value(values.get(field));
-            }
-        });
+    private CompletableFuture<Open> caughtUp(boolean takesStale) {
+        SharedSessions.Seat seat = connection.seat(Right.READ);
+        if (connection.isReadOnly()) return seat.forAnyEpoch();
+        return takesStale ? seat.forStaleReads() : seat.forReads();
     }
 
-    /** These replies have no place for a stale flag. */
-    private Plan freshRead(List<RowKey> keys, Format format) {
-        return read(keys, (client, read, out) -> {
-            if (read.stale())
-                throw Failure.Kind.STALE
-                        .because(
-                                "epoch " + read.epoch()
-                                        + " may be more than two intervals old; try again, or use TT.GET, which marks stale reads")
-                        .wrapped();
-            format.write(client, read, out);
-        });
-    }
-
-    private Plan read(List<RowKey> keys, Format format) {
-        return new Plan(new Footprint(Footprint.Kind.READ, keys), Operation.READ, () -> {
-            RespWriter out = connection.reply();
-            return connection
-                    .seat(Right.READ)
-                    .forReads()
-                    .thenCompose(open -> fetch(open, keys)
-                            .thenCompose(read -> work.format(read.rows(), () -> {
-                                format.write(open.client(), read, out);
-                                return new Answer.AtEpoch(read.epoch(), out);
-                            })));
-        });
+    private static Failure tooOld(MultiReadResult read) {
+        return Failure.Kind.STALE.because("epoch " + read.epoch()
+                + " may be more than two intervals old; try again, or take it with TT.GET, the field _epoch or READONLY");
     }
 
     private static CompletableFuture<MultiReadResult> fetch(Open open, List<RowKey> keys) {

@@ -1,5 +1,7 @@
 package io.tidetable.gateway.resp;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
 import io.netty.channel.EventLoop;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Session;
@@ -20,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * A session goes with its last connection, which loses nothing: the next one starts by catching up.
  */
 final class SharedSessions {
-    private record Name(String account, String clientName) {}
+    /** Catching up takes two intervals, unless epochs are late. */
+private static final int CATCH_UP_INTERVALS = 3;
+
+private record Name(String account, String clientName) {}
 
     /** The session, as it runs on the client of one connection's thread. */
     record Open(Tidetable client, Session session) {}
@@ -56,7 +61,11 @@ final class SharedSessions {
     /** An account that cannot update has no updates of its own to wait for. */
     private static CompletableFuture<Open> catchUp(Open open, Login login) {
         Session session = open.session();
-        return (login.account().may(Right.UPDATE) ? session.syncAsync() : session.catchUpAsync()).handle((_, error) -> {
+        return orUnavailable(login.account().may(Right.UPDATE) ? session.syncAsync() : session.catchUpAsync(), open);
+    }
+
+    private static CompletableFuture<Open> orUnavailable(CompletableFuture<Long> newestEpoch, Open open) {
+        return newestEpoch.handle((_, error) -> {
             if (error == null) return open;
             throw Failure.Kind.UNAVAILABLE.because(
                     "a new connection's first read waits for the newest epoch, and none came: "
@@ -76,6 +85,8 @@ final class SharedSessions {
         private final EventLoop loop;
         private @Nullable CompletableFuture<Open> opened;
         private @Nullable CompletableFuture<Open> caughtUp;
+private @Nullable CompletableFuture<Open> waited;
+private @Nullable CompletableFuture<Open> polled;
 
         private Seat(Name name, Shared shared, Login login, EventLoop loop) {
             this.name = name;
@@ -99,6 +110,32 @@ final class SharedSessions {
             if (caughtUp == null || caughtUp.isCompletedExceptionally())
                 caughtUp = forUpdates().thenCompose(open -> catchUp(open, login));
             return caughtUp;
+        }
+
+        /** For a read that may be stale. If epochs are late, it is enough to start at the newest one that any node has. */
+        CompletableFuture<Open> forStaleReads() {
+            if (hasCaughtUp()) return forReads();
+            if (polled == null || polled.isCompletedExceptionally())
+                polled = forAnyEpoch().thenCompose(open -> hasCaughtUp() ? CompletableFuture.completedFuture(open) : orUnavailable(open.session().catchUpAsync(), open));
+            return polled;
+        }
+
+        /** For a caller that wants an answer even if no newest epoch can be found, as when the quorum is lost. */
+        CompletableFuture<Open> forAnyEpoch() {
+            if (waited != null && !waited.isCompletedExceptionally()) return waited;
+            CompletableFuture<Open> catchingUp = forReads();
+            waited = forUpdates().thenCompose(open -> {
+                CompletableFuture<Open> over = new CompletableFuture<>();
+                long millis = (long) CATCH_UP_INTERVALS * open.client().map().intervalMillis();
+                var _ = loop.schedule(() -> over.complete(open), millis, TimeUnit.MILLISECONDS);
+                var _ = catchingUp.thenAccept(over::complete);
+                return over;
+            });
+            return waited;
+        }
+
+        private boolean hasCaughtUp() {
+            return caughtUp != null && caughtUp.state() == Future.State.SUCCESS;
         }
 
         void leave() {

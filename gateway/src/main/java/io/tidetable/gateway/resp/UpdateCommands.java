@@ -1,5 +1,7 @@
 package io.tidetable.gateway.resp;
 
+import io.tidetable.client.json.JsonText;
+import io.tidetable.client.json.UpdateJson;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
@@ -20,23 +22,27 @@ import java.util.concurrent.CompletableFuture;
 
 /** TT.UPDATE. */
 record UpdateCommands(Connection connection, HeavyWork work) {
-    private static final String USAGE = "TT.UPDATE TABLE:KEY ID (SET FIELD VALUE | ADD FIELD N | DELETE)...";
+    private static final String USAGE = "TT.UPDATE TABLE:KEY ID [JSON] (SET FIELD VALUE | ADD FIELD N | DELETE)...";
 
     Plan update(Command command) {
         if (command.count() < 3) throw Failure.Kind.INVALID.because("wrong number of arguments: use " + USAGE);
         RowKey key = command.row(0);
+// Spring Data Redis takes nothing but strings in the reply to a command that it does not know.
+boolean asJson = command.keyword(2).equals("JSON");
         return new Plan(new Footprint(Footprint.Kind.WRITE, List.of(key)), Operation.UPDATE, () -> {
             RespWriter out = connection.reply();
             return connection
                     .seat(Right.UPDATE)
                     .forUpdates()
-                    .thenCompose(open -> parse(open.client(), key, command).thenCompose(open.session()::updateAsync))
-                    .thenApply(saved -> out.array(2).integer(saved.stamp()).integer(saved.position()));
+                    .thenCompose(open -> parse(open.client(), key, command, asJson ? 3 : 2).thenCompose(open.session()::updateAsync))
+                    .thenApply(saved -> asJson
+                            ? out.bulk(UpdateJson.describe(saved, new JsonText(96).raw("{")).raw("}").toBytes())
+                            : out.array(2).integer(saved.stamp()).integer(saved.position()));
         });
     }
 
-    private CompletableFuture<Update> parse(Tidetable client, RowKey key, Command command) {
-        return Clients.withFreshNames(client, () -> edits(client.table(key.table()), command))
+    private CompletableFuture<Update> parse(Tidetable client, RowKey key, Command command, int firstEdit) {
+        return Clients.withFreshNames(client, () -> edits(client.table(key.table()), command, firstEdit))
                 .thenCompose(edits -> work.runIf(command.upload().isLarge(), () -> {
                     Update update = Update.of(key).withKey(command.arguments().get(1));
                     for (Edit edit : edits) update = edit.addTo(update);
@@ -48,9 +54,9 @@ record UpdateCommands(Connection connection, HeavyWork work) {
         Update addTo(Update update);
     }
 
-    private static List<Edit> edits(Schema table, Command command) {
+    private static List<Edit> edits(Schema table, Command command, int first) {
         List<Edit> edits = new ArrayList<>();
-        for (int at = 2; at < command.count(); ) {
+        for (int at = first; at < command.count(); ) {
             String verb = command.keyword(at++);
             if (verb.equals("DELETE")) {
                 edits.add(Update::delete);

@@ -1,5 +1,6 @@
 package io.tidetable.gateway.resp;
 
+import io.lettuce.core.output.ByteArrayOutput;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -83,6 +84,19 @@ class StockClientsTest {
                     .anyMatch(command -> command.getName().equals("tt.update"));
         }
         assertThat(gateway.node.received(Request.Update.class)).hasSize(2);
+    }
+
+    /** Spring Data Redis reads the reply to any command that it does not know with this output. */
+    @Test
+    void anUpdateCanBeAnsweredInAFormThatSpringTakes() {
+        try (var lettuce = io.lettuce.core.RedisClient.create("redis://127.0.0.1:" + gateway.respPort())) {
+            byte[] saved = lettuce.connect().sync().dispatch(
+                    () -> UPDATE,
+                    new ByteArrayOutput<>(StringCodec.UTF8),
+                    new CommandArgs<>(StringCodec.UTF8).addValues("viewers:a", "1", "JSON", "ADD", "views", "5"));
+
+            assertThat(saved).asString(StandardCharsets.UTF_8).isEqualTo("{\"stamp\":2,\"position\":2,\"key_lifetime_s\":700}");
+        }
     }
 
     @Test

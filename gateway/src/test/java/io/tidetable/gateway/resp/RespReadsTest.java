@@ -1,0 +1,108 @@
+package io.tidetable.gateway.resp;
+
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Test;
+import redis.clients.jedis.Jedis;
+import static org.awaitility.Awaitility.await;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.gateway.TestGateway;
+import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+@Timeout(60)
+class RespReadsTest {
+    @AutoClose
+    private final TestGateway gateway = new TestGateway();
+
+    @AutoClose
+    private final Jedis jedis = new Jedis("127.0.0.1", gateway.respPort(), 60_000);
+
+    RespReadsTest() throws IOException {
+        talk("TT.UPDATE viewers:a 1 SET views 3\r\n");
+    }
+
+    @Test
+    void theOtherReadsOfAHashAreAnswered() {
+        assertThat(jedis.hlen("viewers:a")).isEqualTo(5);
+        assertThat(jedis.hkeys("viewers:a")).containsExactlyInAnyOrder("views", "banned", "note", "sketch", "model");
+        assertThat(jedis.hvals("viewers:a")).hasSize(5).startsWith("3", "false");
+        assertThat(jedis.hexists("viewers:a", "views")).isTrue();
+        assertThat(jedis.hexists("viewers:a", "nope")).isFalse();
+
+        assertThat(jedis.hlen("viewers:x")).isZero();
+        assertThat(jedis.hkeys("viewers:x")).isEmpty();
+        assertThat(jedis.hvals("viewers:x")).isEmpty();
+        assertThat(jedis.hexists("viewers:x", "views")).isFalse();
+    }
+
+    @Test
+    void aStaleRowIsServedToThoseWhoAskForItsEpochOrSayReadOnly() {
+        assertThat(jedis.hmget("viewers:x", "_stale", "_epoch", "views")).containsExactly("false", "2", null);
+        gateway.node.stale = true;
+
+        assertThat(jedis.hmget("viewers:a", "views", "_epoch", "_stale")).containsExactly("3", "2", "true");
+        assertThatThrownBy(() -> jedis.hvals("viewers:a")).hasMessageStartingWith("STALE");
+        jedis.readonly();
+        assertThat(jedis.hgetAll("viewers:a")).containsEntry("views", "3");
+        jedis.readwrite();
+        assertThatThrownBy(() -> jedis.hget("viewers:a", "views")).hasMessageStartingWith("STALE");
+    }
+
+    @Test
+    void aNewConnectionGetsAStaleRowWhileNoEpochCommits() throws IOException {
+        gateway.node.stale = true;
+        gateway.node.interceptor = request -> request instanceof Request.Sync ? unavailable(request) : null;
+        assertThat(talk("HGET viewers:a _epoch\r\n")).isEqualTo("$1\r\n2\r\n");
+
+        gateway.node.interceptor = request ->
+                request instanceof Request.Sync || request instanceof Request.GetEpoch ? unavailable(request) : null;
+        assertThat(talk("READONLY\r\nHGET viewers:a views\r\n")).isEqualTo("+OK\r\n$1\r\n3\r\n");
+    }
+
+    @Test
+    void theReadsOfATransactionShowOneEpoch() throws IOException {
+        gateway.node.interceptor = request -> request instanceof Request.Read read
+                ? new Reply.Row(read.id(), Math.max(read.epoch(), read.key()[0] == 'a' ? 8 : 9), false, 1, read.key()[0] == 'a', new byte[] {14})
+                : null;
+
+        assertThat(talk("MULTI\r\nHMGET viewers:a _epoch views\r\nEXISTS viewers:a viewers:b\r\nHGET viewers:b views\r\nEXEC\r\n"))
+                .isEqualTo("+OK\r\n" + "+QUEUED\r\n".repeat(3) + "*3\r\n*2\r\n$1\r\n9\r\n$1\r\n7\r\n:1\r\n$-1\r\n");
+    }
+
+    @Test
+    void aTransactionIsAbortedByABadReadOrPastItsLimit() throws IOException {
+        assertThat(talk("MULTI\r\nHGET viewers:a\r\nHLEN viewers:a\r\nEXEC\r\nMULTI\r\nEXEC\r\n"))
+                .contains("-EXECABORT ")
+                .endsWith("+OK\r\n*0\r\n");
+        assertThat(talk("MULTI\r\n" + "HLEN viewers:a\r\n".repeat(1001) + "EXEC\r\n")).contains("-EXECABORT ");
+        assertThat(gateway.node.received(Request.Read.class)).isEmpty();
+    }
+
+    @Test
+    void anEpochIsNotShownUntilEveryOwnerHasIt() {
+        CompletableFuture<Void> spread = new CompletableFuture<>();
+        gateway.node.interceptor = request -> {
+            if (request instanceof Request.AwaitEpoch) spread.join();
+            return null;
+        };
+
+        var read = CompletableFuture.supplyAsync(() -> jedis.hget("viewers:a", "_epoch"));
+        await().until(() -> !gateway.node.received(Request.AwaitEpoch.class).isEmpty());
+        assertThat(gateway.node.received(Request.AwaitEpoch.class).getFirst().epoch()).isEqualTo(2);
+        assertThat(read).isNotDone();
+        spread.complete(null);
+        assertThat(read.join()).isEqualTo("2");
+    }
+
+    private static Reply unavailable(Request request) {
+        return new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "no epoch came");
+    }
+
+    private String talk(String commands) throws IOException {
+        return TestGateway.talk(gateway.respPort(), commands);
+    }
+}
