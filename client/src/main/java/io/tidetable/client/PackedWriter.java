@@ -115,8 +115,9 @@ final class PackedWriter {
         if (value instanceof Long || value instanceof Integer) putLong(field, ((Number) value).longValue());
         else if (value instanceof Double || value instanceof Float) putDouble(field, ((Number) value).doubleValue());
         else if (value instanceof Boolean flag) putBoolean(field, flag);
-        else if (field.type() == FieldType.DOUBLE && value instanceof String text && Values.isNonFinite(text)) putDouble(field, Double.parseDouble(text));
-else if (value instanceof CharSequence text) putText(field, text);
+        else if (field.type() == FieldType.DOUBLE && value instanceof String text && Values.isNonFinite(text))
+            putDouble(field, Double.parseDouble(text));
+        else if (value instanceof CharSequence text) putText(field, text);
         else if (value instanceof byte[] array) putBytes(field, array, 0, array.length);
         else if (value instanceof float[] floats) putFloats(field, floats);
         else if (value instanceof List<?> numbers) putFloats(field, floats(field, numbers));
@@ -128,8 +129,10 @@ else if (value instanceof CharSequence text) putText(field, text);
     private static float[] floats(Catalog.Field field, List<?> numbers) {
         float[] floats = new float[numbers.size()];
         for (int i = 0; i < floats.length; i++) {
-            Object element = numbers.get(i) instanceof String text && Values.isNonFinite(text) ? Double.valueOf(text) : numbers.get(i);
-if (!(element instanceof Number number)) throw Values.wrongType(field, "a list of other things");
+            Object element = numbers.get(i) instanceof String text && Values.isNonFinite(text)
+                    ? Double.valueOf(text)
+                    : numbers.get(i);
+            if (!(element instanceof Number number)) throw Values.wrongType(field, "a list of other things");
             floats[i] = number.floatValue();
             if (Float.isInfinite(floats[i]) && Double.isFinite(number.doubleValue()))
                 throw Values.wrongType(field, "a list with " + number);

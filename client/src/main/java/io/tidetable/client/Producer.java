@@ -49,7 +49,10 @@ public interface Producer extends AutoCloseable {
 
     Counters counters();
 
-    /** Stops at once. What is not yet committed fails as unknown, so {@link #flush} first. */
+    /** Stops at once. What is not yet committed fails through its future alone, and may or may not take effect. */
+    void abort();
+
+    /** Flushes and stops, so that no event is dropped unnoticed. It does not throw what a {@link #flush} has thrown. */
     @Override
     void close();
 }

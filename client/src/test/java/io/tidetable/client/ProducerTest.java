@@ -2,6 +2,7 @@ package io.tidetable.client;
 
 import static io.tidetable.client.Futures.await;
 import static org.assertj.core.api.Assertions.*;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -257,5 +258,22 @@ class ProducerTest {
     private static void commit(FakeCluster.Got got, Reply.Mark... history) {
         Reply.Mark last = history[history.length - 1];
         got.reply(id -> new Reply.Committed(id, last.epoch(), last.to(), List.of(history)));
+    }
+
+    @Test
+    void closingWaitsForWhatWasSentAndReportsItsLoss() throws Exception {
+        Tidetable client = cluster.connect();
+        Producer committing = client.producer(options);
+        var epoch = send(committing);
+        var closed = CompletableFuture.runAsync(committing::close);
+        commit(cluster.next(), new Reply.Mark(11, 0, 2));
+        await(closed);
+        assertThat(await(epoch)).isEqualTo(11);
+
+        Producer refused = client.producer(options);
+        var lost = send(refused);
+        cluster.next().refuse(Refusal.FORBIDDEN);
+        assertThatThrownBy(refused::close).isInstanceOf(RefusedException.class);
+        assertThat(lost).isCompletedExceptionally();
     }
 }

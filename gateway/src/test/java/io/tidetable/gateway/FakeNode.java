@@ -154,7 +154,7 @@ public final class FakeNode implements AutoCloseable {
                 yield new Reply.Committed(id, ++epoch, offsets.merge(batch.stream(), batch.to(), Math::max), List.of());
             }
             case Request.AwaitEpoch wait -> new Reply.AtEpoch(id, wait.epoch());
-case Request.Sync _, Request.GetEpoch _ -> new Reply.AtEpoch(id, epoch);
+            case Request.Sync _, Request.GetEpoch _ -> new Reply.AtEpoch(id, epoch);
             case Request.GetStatus _ -> new Reply.StatusReport(id, status);
             default -> new Reply.Done(id);
         };

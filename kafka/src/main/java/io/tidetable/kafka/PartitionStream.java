@@ -134,7 +134,7 @@ final class PartitionStream {
     }
 
     void rewindAfter(Duration pause) {
-        if (producer != null) producer.close();
+        if (producer != null) producer.abort();
         producer = null;
         position = null;
         resumeNanos = System.nanoTime() + pause.toNanos();

@@ -50,7 +50,8 @@ final class EventSender implements Callable<Evidence.StreamLog> {
     @SuppressWarnings("FutureReturnValueIgnored") // A failed batch fails the flush.
     public Evidence.StreamLog call() throws InterruptedException {
         ProducerOptions options = ProducerOptions.of("events").withStream(name, 0);
-        try (Producer producer = client.producer(options.withOnCommit(this::committed))) {
+        Producer producer = client.producer(options.withOnCommit(this::committed));
+        try {
             EventBatch batch = producer.newBatch();
             long sent = 0;
             long wake = BATCH_NANOS * stream / run.plan().clients().streams();
@@ -75,6 +76,8 @@ final class EventSender implements Callable<Evidence.StreamLog> {
             }
             producer.flush();
             return new Evidence.StreamLog(stream, name, sent, List.copyOf(marks));
+        } finally {
+            producer.abort();
         }
     }
 

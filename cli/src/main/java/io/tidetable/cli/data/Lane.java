@@ -45,6 +45,6 @@ final class Lane implements AutoCloseable {
 
     @Override
     public void close() {
-        producer.close();
+        producer.abort();
     }
 }

@@ -38,7 +38,7 @@ public final class Client implements Tidetable {
 
     private final ClientOptions.Network network;
     private final Dispatcher dispatcher;
-private final EpochSpread spread;
+    private final EpochSpread spread;
     private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -46,7 +46,7 @@ private final EpochSpread spread;
         options.addresses().forEach(Link::parse);
         network = Objects.requireNonNullElseGet(options.network(), Client::ownNetwork);
         dispatcher = new Dispatcher(options, network);
-spread = new EpochSpread(dispatcher);
+        spread = new EpochSpread(dispatcher);
     }
 
     public static Operator unconnected(ClientOptions options) {
@@ -154,7 +154,7 @@ spread = new EpochSpread(dispatcher);
     @Override
     public void close() {
         if (closed.getAndSet(true) || dispatcher.loop().isShuttingDown()) return;
-        producers.forEach(Producer::close);
+        producers.forEach(Producer::abort);
         dispatcher.close();
         if (dispatcher.options().network() == null) {
             // The quiet period lets a call that raced with this one still be refused on the loop.

@@ -1,12 +1,13 @@
 package io.tidetable.client.internal;
 
-import io.tidetable.wire.Request;
 import io.tidetable.wire.Reply;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import java.util.List;
+import io.tidetable.wire.Request;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
 /**
  * Finds out when an epoch has reached every owner. Nodes hear of a commit a few milliseconds apart, so a reader that is
  * shown the epoch sooner, and keeps no token, can get an older one from its next read. Any thread.
@@ -38,7 +39,8 @@ final class EpochSpread {
         List<String> owners = dispatcher.view().topology().owning();
         var all = owners.stream().map(owner -> reached(owner, epoch)).toArray(CompletableFuture<?>[]::new);
         round = new Round(epoch, CompletableFuture.allOf(all));
-        early = owners.stream().collect(Collectors.toMap(owner -> owner, owner -> ask(owner, epoch + 1), (one, same) -> one));
+        early = owners.stream()
+                .collect(Collectors.toMap(owner -> owner, owner -> ask(owner, epoch + 1), (one, same) -> one));
         return round;
     }
 
@@ -57,8 +59,10 @@ final class EpochSpread {
 
     /** Gives the owner's epoch, or 0 if it does not get that far in time or cannot be reached. */
     private CompletableFuture<Long> ask(String owner, long epoch) {
-        Duration wait = Duration.ofNanos(PATIENCE_INTERVALS * dispatcher.view().topology().intervalNanos());
-        var call = new NodeCall<>(dispatcher, Reply.AtEpoch.class, id -> new Request.AwaitEpoch(id, epoch, (int) wait.toMillis()));
+        Duration wait = Duration.ofNanos(
+                PATIENCE_INTERVALS * dispatcher.view().topology().intervalNanos());
+        var call = new NodeCall<>(
+                dispatcher, Reply.AtEpoch.class, id -> new Request.AwaitEpoch(id, epoch, (int) wait.toMillis()));
         return dispatcher
                 .submit(call.onceTo(owner).taking(wait), wait.plusNanos(Call.GRACE_NANOS), false)
                 .handle((reply, failure) -> reply == null ? 0 : reply.epoch());

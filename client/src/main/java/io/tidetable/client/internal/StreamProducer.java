@@ -27,6 +27,7 @@ final class StreamProducer implements Producer {
     private CompletableFuture<Long> last = CompletableFuture.completedFuture(0L);
     private long nextOffset;
     private volatile boolean closed;
+    private volatile boolean toldOfFailure;
 
     StreamProducer(Dispatcher dispatcher, ProducerOptions options, Consumer<Producer> onClose) {
         StreamBatch.checkName(options.stream());
@@ -91,6 +92,7 @@ final class StreamProducer implements Producer {
             dispatcher.await(() -> last);
         } catch (TidetableException e) {
             TidetableException failure = pipeline.failure();
+            toldOfFailure |= failure != null;
             if (failure != null || !(e instanceof OverlapException)) throw Objects.requireNonNullElse(failure, e);
         }
         OverlapException unproved = pipeline.replayed.takeUnproved();
@@ -104,6 +106,20 @@ final class StreamProducer implements Producer {
 
     @Override
     public void close() {
+        try {
+            if (!closed && !toldOfFailure && !isSettledOnLoop()) flush();
+        } finally {
+            abort();
+        }
+    }
+
+    /** The network thread cannot flush, and need not if all has committed. */
+    private boolean isSettledOnLoop() {
+        return dispatcher.loop().inEventLoop() && last.isDone() && !last.isCompletedExceptionally();
+    }
+
+    @Override
+    public void abort() {
         if (closed) return;
         closed = true;
         dispatcher

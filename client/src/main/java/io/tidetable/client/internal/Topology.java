@@ -1,6 +1,5 @@
 package io.tidetable.client.internal;
 
-import java.util.Arrays;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
@@ -9,6 +8,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,7 @@ final class Topology {
     private final Reply.ClusterMap map;
     private final List<String> addresses;
     private final int[] owners;
-private final List<String> owning;
+    private final List<String> owning;
     private final Map<String, Schema> tables = new LinkedHashMap<>();
     private final Map<String, Schema> sources = new LinkedHashMap<>();
 
@@ -27,7 +27,11 @@ private final List<String> owning;
         this.map = map;
         addresses = map.nodes().stream().map(Reply.Endpoint::address).toList();
         owners = map.owners().stream().mapToInt(Integer::intValue).toArray();
-owning = Arrays.stream(owners).filter(owner -> owner >= 0).distinct().mapToObj(addresses::get).toList();
+        owning = Arrays.stream(owners)
+                .filter(owner -> owner >= 0)
+                .distinct()
+                .mapToObj(addresses::get)
+                .toList();
         for (Catalog.Table table : map.catalog().tables())
             tables.put(table.name(), new Schema(table.name(), tables.size(), table.fields()));
         for (Catalog.Source source : map.catalog().sources())
@@ -51,9 +55,11 @@ owning = Arrays.stream(owners).filter(owner -> owner >= 0).distinct().mapToObj(a
     }
 
     /** The addresses of the nodes that own a partition. */
-List<String> owning() { return owning; }
+    List<String> owning() {
+        return owning;
+    }
 
-int partitions() {
+    int partitions() {
         return owners.length;
     }
 

@@ -1,11 +1,11 @@
 package io.tidetable.client.json;
 
-import io.tidetable.client.Values;
-import io.tidetable.client.Saved;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
+import io.tidetable.client.Saved;
 import io.tidetable.client.UnknownNameException;
 import io.tidetable.client.Update;
+import io.tidetable.client.Values;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -63,7 +63,7 @@ public final class UpdateJson {
             if (part.equals("set")) update = update.set(field, value);
             else if (value instanceof Number amount) update = update.add(field, amount);
             else if (value instanceof String text && Values.isNonFinite(text)) update = update.addText(field, text);
-else throw RefusedException.invalid("only a number can be added to field '" + field + "'");
+            else throw RefusedException.invalid("only a number can be added to field '" + field + "'");
         }
         return update;
     }

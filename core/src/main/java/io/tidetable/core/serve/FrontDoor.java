@@ -119,8 +119,14 @@ public final class FrontDoor {
             case Request.ScanStreams page -> () -> scans.scanStreams(page, caller);
             case Request.ListStreams list -> () -> scans.listStreams(list, caller);
             case Request.Sync sync -> () -> reads.sync(sync, caller);
-            case Request.AwaitEpoch wait -> () -> reads.whenAt(wait.epoch(), wait.waitMillis(), wait, caller,
-                    () -> caller.reply(new Reply.AtEpoch(wait.id(), reads.view().newest().epoch())));
+            case Request.AwaitEpoch wait ->
+                () -> reads.whenAt(
+                        wait.epoch(),
+                        wait.waitMillis(),
+                        wait,
+                        caller,
+                        () -> caller.reply(new Reply.AtEpoch(
+                                wait.id(), reads.view().newest().epoch())));
             case Request.GetEpoch get -> () -> caller.reply(epoch(get));
             case Request.GetStandbys get -> () -> caller.reply(standbys.answer(get.id()));
             case Request.GetMap get -> () -> caller.reply(map(get.id()));

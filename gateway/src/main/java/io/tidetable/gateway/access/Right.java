@@ -16,8 +16,12 @@ public enum Right {
     /** The right that a request needs, or none if any account may send it. */
     public static Optional<Right> neededFor(Request request) {
         return switch (request) {
-            case Request.Hello _, Request.GetMap _, Request.GetStandbys _, Request.GetEpoch _, Request.AwaitEpoch _, Request.Sync _ ->
-                Optional.empty();
+            case Request.Hello _,
+                    Request.GetMap _,
+                    Request.GetStandbys _,
+                    Request.GetEpoch _,
+                    Request.AwaitEpoch _,
+                    Request.Sync _ -> Optional.empty();
             case Request.RowRead _,
                     Request.Pin _,
                     Request.Scan _,

@@ -19,7 +19,7 @@ final class Connection {
     private SharedSessions.@Nullable Seat seat;
     private String name = "";
     private boolean resp3;
-private boolean readOnly;
+    private boolean readOnly;
 
     Connection(long id, Channel channel, Accounts accounts, SharedSessions sessions) {
         this.id = id;

@@ -1,6 +1,5 @@
 package io.tidetable.gateway.resp;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -12,10 +11,10 @@ import io.tidetable.gateway.serve.Footprint;
 import io.tidetable.gateway.serve.HeavyWork;
 import io.tidetable.gateway.serve.Operation;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a connection's commands into calls. */
 final class Dispatcher extends ChannelInboundHandlerAdapter {
-    
 
     private final Connection connection;
     private final ReadCommands reads;
@@ -66,15 +65,15 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
 
     private Plan planAlone(Command command) {
         if (RowQuery.COMMANDS.contains(command.name())) return reads.read(RowQuery.of(command));
-return switch (command.name()) {
+        return switch (command.name()) {
             case "TT.SESSION" -> reads.session(command);
             case "TT.UPDATE" -> updates.update(command);
             case "HELLO" -> housekeeping.alone(() -> housekeeping.hello(command));
             case "AUTH" -> housekeeping.alone(() -> housekeeping.auth(command));
             case "CLIENT" -> housekeeping.alone(() -> housekeeping.client(command));
             case "READONLY" -> housekeeping.alone(() -> housekeeping.readOnly(command, true));
-case "READWRITE" -> housekeeping.alone(() -> housekeeping.readOnly(command, false));
-case "PING" -> housekeeping.authenticated(() -> housekeeping.ping(command));
+            case "READWRITE" -> housekeeping.alone(() -> housekeeping.readOnly(command, false));
+            case "PING" -> housekeeping.authenticated(() -> housekeeping.ping(command));
             case "ECHO" -> housekeeping.authenticated(() -> housekeeping.echo(command));
             case "SELECT" -> housekeeping.authenticated(() -> housekeeping.select(command));
             case "INFO" -> housekeeping.authenticated(() -> ServerFacts.info(connection.reply()));

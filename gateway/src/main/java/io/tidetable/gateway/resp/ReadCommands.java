@@ -1,10 +1,7 @@
 package io.tidetable.gateway.resp;
 
 import io.tidetable.client.MultiReadResult;
-import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
-import io.tidetable.client.Schema;
-import io.tidetable.client.Tidetable;
 import io.tidetable.gateway.access.Right;
 import io.tidetable.gateway.resp.SharedSessions.Open;
 import io.tidetable.gateway.serve.Answer;
@@ -14,7 +11,6 @@ import io.tidetable.gateway.serve.HeavyWork;
 import io.tidetable.gateway.serve.Operation;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** The commands that read rows, and TT.SESSION. */
@@ -23,14 +19,17 @@ record ReadCommands(Connection connection, HeavyWork work) {
         return new Plan(new Footprint(Footprint.Kind.READ, query.keys()), Operation.READ, () -> {
             RespWriter out = connection.reply();
             boolean takesStale = query.statesAge() || connection.isReadOnly();
-            return caughtUp(takesStale).thenCompose(open -> fetch(open, query.keys()).thenCompose(read -> {
-                if (read.stale() && !takesStale) throw tooOld(read).wrapped();
-                // The caller's next read may come through another node, which knows nothing of this one.
-                return open.client().whenEverywhere(read.epoch()).thenCompose(_ -> work.format(read.rows(), () -> {
-                    query.format().write(open.client(), read, out);
-                    return new Answer.AtEpoch(read.epoch(), out);
-                }));
-            }));
+            return caughtUp(takesStale)
+                    .thenCompose(open -> fetch(open, query.keys()).thenCompose(read -> {
+                        if (read.stale() && !takesStale) throw tooOld(read).wrapped();
+                        // The caller's next read may come through another node, which knows nothing of this one.
+                        return open.client()
+                                .whenEverywhere(read.epoch())
+                                .thenCompose(_ -> work.format(read.rows(), () -> {
+                                    query.format().write(open.client(), read, out);
+                                    return new Answer.AtEpoch(read.epoch(), out);
+                                }));
+                    }));
         });
     }
 
@@ -52,8 +51,9 @@ record ReadCommands(Connection connection, HeavyWork work) {
     }
 
     private static Failure tooOld(MultiReadResult read) {
-        return Failure.Kind.STALE.because("epoch " + read.epoch()
-                + " may be more than two intervals old; try again, or take it with TT.GET, the field _epoch or READONLY");
+        return Failure.Kind.STALE.because(
+                "epoch " + read.epoch()
+                        + " may be more than two intervals old; try again, or take it with TT.GET, the field _epoch or READONLY");
     }
 
     private static CompletableFuture<MultiReadResult> fetch(Open open, List<RowKey> keys) {

@@ -1,19 +1,20 @@
 package io.tidetable.gateway.resp;
 
-import io.tidetable.gateway.serve.Failure;
-import io.tidetable.wire.Catalog;
 import io.tidetable.client.MultiReadResult;
-import io.tidetable.client.Schema;
-import java.util.function.Function;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.Set;
-import io.tidetable.client.Tidetable;
 import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Tidetable;
+import io.tidetable.gateway.serve.Failure;
+import io.tidetable.wire.Catalog;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
 /**
  * A command that reads rows, taken apart, so that it can run alone or with others at one epoch.
  *
@@ -39,10 +40,24 @@ record RowQuery(List<RowKey> keys, boolean statesAge, Format format) {
             case "HMGET" -> fields(command, true);
             case "HEXISTS" -> hasField(command);
             case "HGETALL" -> wholeRow(command, out -> out.map(0), RespWriter::row);
-            case "HLEN" -> wholeRow(command, out -> out.integer(0), (out, row) -> out.integer(row.schema().fields().size()));
-            case "HKEYS" -> list(command, row -> row.schema().fields().stream().map(Catalog.Field::name).toList());
+            case "HLEN" ->
+                wholeRow(
+                        command,
+                        out -> out.integer(0),
+                        (out, row) -> out.integer(row.schema().fields().size()));
+            case "HKEYS" ->
+                list(
+                        command,
+                        row -> row.schema().fields().stream()
+                                .map(Catalog.Field::name)
+                                .toList());
             case "HVALS" -> list(command, Row::values);
-            case "EXISTS" -> new RowQuery(command.rows(), false, (_, read, out) -> out.integer(read.rows().stream().filter(Objects::nonNull).count()));
+            case "EXISTS" ->
+                new RowQuery(
+                        command.rows(),
+                        false,
+                        (_, read, out) -> out.integer(
+                                read.rows().stream().filter(Objects::nonNull).count()));
             case "TT.GET" -> new RowQuery(command.rows(), true, (_, read, out) -> withEpoch(read, out));
             default -> throw new IllegalArgumentException("not a read: " + command.name());
         };
@@ -50,7 +65,8 @@ record RowQuery(List<RowKey> keys, boolean statesAge, Format format) {
 
     /** One query whose reply is an array of these queries' replies. */
     static RowQuery together(List<RowQuery> queries) {
-        List<RowKey> keys = queries.stream().flatMap(query -> query.keys.stream()).toList();
+        List<RowKey> keys =
+                queries.stream().flatMap(query -> query.keys.stream()).toList();
         return new RowQuery(keys, queries.stream().anyMatch(RowQuery::statesAge), (client, read, out) -> {
             out.array(queries.size());
             int at = 0;
@@ -63,7 +79,10 @@ record RowQuery(List<RowKey> keys, boolean statesAge, Format format) {
     }
 
     private static void withEpoch(MultiReadResult read, RespWriter out) {
-        out.array(3).integer(read.epoch()).integer(read.stale() ? 1 : 0).array(read.rows().size());
+        out.array(3)
+                .integer(read.epoch())
+                .integer(read.stale() ? 1 : 0)
+                .array(read.rows().size());
         for (Row row : read.rows()) {
             if (row == null) out.nothing();
             else out.row(row);
@@ -93,7 +112,12 @@ record RowQuery(List<RowKey> keys, boolean statesAge, Format format) {
         String name = command.text(1);
         return new RowQuery(List.of(command.row(0)), false, (_, read, out) -> {
             Row row = read.rows().getFirst();
-            out.integer(row != null && row.schema().fields().stream().anyMatch(field -> field.name().equals(name)) ? 1 : 0);
+            out.integer(
+                    row != null
+                                    && row.schema().fields().stream()
+                                            .anyMatch(field -> field.name().equals(name))
+                            ? 1
+                            : 0);
         });
     }
 

@@ -1,7 +1,5 @@
 package io.tidetable.gateway.resp;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Future;
 import io.netty.channel.EventLoop;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Session;
@@ -15,6 +13,8 @@ import io.tidetable.gateway.serve.Login;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedSessions {
     /** Catching up takes two intervals, unless epochs are late. */
-private static final int CATCH_UP_INTERVALS = 3;
+    private static final int CATCH_UP_INTERVALS = 3;
 
-private record Name(String account, String clientName) {}
+    private record Name(String account, String clientName) {}
 
     /** The session, as it runs on the client of one connection's thread. */
     record Open(Tidetable client, Session session) {}
@@ -85,8 +85,8 @@ private record Name(String account, String clientName) {}
         private final EventLoop loop;
         private @Nullable CompletableFuture<Open> opened;
         private @Nullable CompletableFuture<Open> caughtUp;
-private @Nullable CompletableFuture<Open> waited;
-private @Nullable CompletableFuture<Open> polled;
+        private @Nullable CompletableFuture<Open> waited;
+        private @Nullable CompletableFuture<Open> polled;
 
         private Seat(Name name, Shared shared, Login login, EventLoop loop) {
             this.name = name;
@@ -116,7 +116,10 @@ private @Nullable CompletableFuture<Open> polled;
         CompletableFuture<Open> forStaleReads() {
             if (hasCaughtUp()) return forReads();
             if (polled == null || polled.isCompletedExceptionally())
-                polled = forAnyEpoch().thenCompose(open -> hasCaughtUp() ? CompletableFuture.completedFuture(open) : orUnavailable(open.session().catchUpAsync(), open));
+                polled = forAnyEpoch()
+                        .thenCompose(open -> hasCaughtUp()
+                                ? CompletableFuture.completedFuture(open)
+                                : orUnavailable(open.session().catchUpAsync(), open));
             return polled;
         }
 

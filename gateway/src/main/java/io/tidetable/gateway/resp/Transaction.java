@@ -1,10 +1,11 @@
 package io.tidetable.gateway.resp;
 
-import io.tidetable.gateway.serve.GatewayLimits;
-import io.tidetable.gateway.serve.Footprint;
 import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.Footprint;
+import io.tidetable.gateway.serve.GatewayLimits;
 import java.util.ArrayList;
 import java.util.List;
+
 /** The commands between MULTI and EXEC. Only reads are taken, and one command that is refused aborts them all. */
 final class Transaction {
     /** Queued commands are outside the node's budget for large requests, so they must stay small. */
@@ -20,7 +21,8 @@ final class Transaction {
     /** @throws Failure if the command is refused; the caller then aborts */
     void add(Command command) {
         if (!RowQuery.COMMANDS.contains(command.name()))
-            throw Failure.Kind.INVALID.because("a transaction may only read rows: send these commands in a plain pipeline");
+            throw Failure.Kind.INVALID.because(
+                    "a transaction may only read rows: send these commands in a plain pipeline");
         RowQuery query = RowQuery.of(command);
         if (aborted) return;
         keys += query.keys().size();
@@ -39,8 +41,13 @@ final class Transaction {
     Plan execute(ReadCommands reads) {
         Connection connection = reads.connection();
         if (aborted)
-            return Plan.local(Footprint.NOTHING, () -> connection.reply().error("EXECABORT", "nothing ran, since a command in the transaction was refused"));
-        if (queries.isEmpty()) return Plan.local(Footprint.NOTHING, () -> connection.reply().array(0));
+            return Plan.local(
+                    Footprint.NOTHING,
+                    () -> connection
+                            .reply()
+                            .error("EXECABORT", "nothing ran, since a command in the transaction was refused"));
+        if (queries.isEmpty())
+            return Plan.local(Footprint.NOTHING, () -> connection.reply().array(0));
         return reads.read(RowQuery.together(queries));
     }
 }

@@ -1,12 +1,12 @@
 package io.tidetable.gateway.resp;
 
-import io.tidetable.client.json.JsonText;
-import io.tidetable.client.json.UpdateJson;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
 import io.tidetable.client.Values;
+import io.tidetable.client.json.JsonText;
+import io.tidetable.client.json.UpdateJson;
 import io.tidetable.gateway.access.Right;
 import io.tidetable.gateway.serve.Clients;
 import io.tidetable.gateway.serve.Failure;
@@ -27,16 +27,19 @@ record UpdateCommands(Connection connection, HeavyWork work) {
     Plan update(Command command) {
         if (command.count() < 3) throw Failure.Kind.INVALID.because("wrong number of arguments: use " + USAGE);
         RowKey key = command.row(0);
-// Spring Data Redis takes nothing but strings in the reply to a command that it does not know.
-boolean asJson = command.keyword(2).equals("JSON");
+        // Spring Data Redis takes nothing but strings in the reply to a command that it does not know.
+        boolean asJson = command.keyword(2).equals("JSON");
         return new Plan(new Footprint(Footprint.Kind.WRITE, List.of(key)), Operation.UPDATE, () -> {
             RespWriter out = connection.reply();
             return connection
                     .seat(Right.UPDATE)
                     .forUpdates()
-                    .thenCompose(open -> parse(open.client(), key, command, asJson ? 3 : 2).thenCompose(open.session()::updateAsync))
+                    .thenCompose(open ->
+                            parse(open.client(), key, command, asJson ? 3 : 2).thenCompose(open.session()::updateAsync))
                     .thenApply(saved -> asJson
-                            ? out.bulk(UpdateJson.describe(saved, new JsonText(96).raw("{")).raw("}").toBytes())
+                            ? out.bulk(UpdateJson.describe(saved, new JsonText(96).raw("{"))
+                                    .raw("}")
+                                    .toBytes())
                             : out.array(2).integer(saved.stamp()).integer(saved.position()));
         });
     }

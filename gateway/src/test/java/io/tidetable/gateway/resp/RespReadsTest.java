@@ -1,18 +1,20 @@
 package io.tidetable.gateway.resp;
 
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import redis.clients.jedis.Jedis;
-import static org.awaitility.Awaitility.await;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tidetable.gateway.TestGateway;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import io.tidetable.gateway.TestGateway;
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import redis.clients.jedis.Jedis;
+
 @Timeout(60)
 class RespReadsTest {
     @AutoClose
@@ -66,10 +68,18 @@ class RespReadsTest {
     @Test
     void theReadsOfATransactionShowOneEpoch() throws IOException {
         gateway.node.interceptor = request -> request instanceof Request.Read read
-                ? new Reply.Row(read.id(), Math.max(read.epoch(), read.key()[0] == 'a' ? 8 : 9), false, 1, read.key()[0] == 'a', new byte[] {14})
+                ? new Reply.Row(
+                        read.id(),
+                        Math.max(read.epoch(), read.key()[0] == 'a' ? 8 : 9),
+                        false,
+                        1,
+                        read.key()[0] == 'a',
+                        new byte[] {14})
                 : null;
 
-        assertThat(talk("MULTI\r\nHMGET viewers:a _epoch views\r\nEXISTS viewers:a viewers:b\r\nHGET viewers:b views\r\nEXEC\r\n"))
+        assertThat(
+                        talk(
+                                "MULTI\r\nHMGET viewers:a _epoch views\r\nEXISTS viewers:a viewers:b\r\nHGET viewers:b views\r\nEXEC\r\n"))
                 .isEqualTo("+OK\r\n" + "+QUEUED\r\n".repeat(3) + "*3\r\n*2\r\n$1\r\n9\r\n$1\r\n7\r\n:1\r\n$-1\r\n");
     }
 
@@ -78,7 +88,8 @@ class RespReadsTest {
         assertThat(talk("MULTI\r\nHGET viewers:a\r\nHLEN viewers:a\r\nEXEC\r\nMULTI\r\nEXEC\r\n"))
                 .contains("-EXECABORT ")
                 .endsWith("+OK\r\n*0\r\n");
-        assertThat(talk("MULTI\r\n" + "HLEN viewers:a\r\n".repeat(1001) + "EXEC\r\n")).contains("-EXECABORT ");
+        assertThat(talk("MULTI\r\n" + "HLEN viewers:a\r\n".repeat(1001) + "EXEC\r\n"))
+                .contains("-EXECABORT ");
         assertThat(gateway.node.received(Request.Read.class)).isEmpty();
     }
 
@@ -92,7 +103,8 @@ class RespReadsTest {
 
         var read = CompletableFuture.supplyAsync(() -> jedis.hget("viewers:a", "_epoch"));
         await().until(() -> !gateway.node.received(Request.AwaitEpoch.class).isEmpty());
-        assertThat(gateway.node.received(Request.AwaitEpoch.class).getFirst().epoch()).isEqualTo(2);
+        assertThat(gateway.node.received(Request.AwaitEpoch.class).getFirst().epoch())
+                .isEqualTo(2);
         assertThat(read).isNotDone();
         spread.complete(null);
         assertThat(read.join()).isEqualTo("2");

@@ -1,11 +1,11 @@
 package io.tidetable.gateway.resp;
 
-import io.lettuce.core.output.ByteArrayOutput;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lettuce.core.codec.StringCodec;
 import io.lettuce.core.output.ArrayOutput;
+import io.lettuce.core.output.ByteArrayOutput;
 import io.lettuce.core.protocol.CommandArgs;
 import io.lettuce.core.protocol.ProtocolKeyword;
 import io.lettuce.core.protocol.ProtocolVersion;
@@ -90,12 +90,17 @@ class StockClientsTest {
     @Test
     void anUpdateCanBeAnsweredInAFormThatSpringTakes() {
         try (var lettuce = io.lettuce.core.RedisClient.create("redis://127.0.0.1:" + gateway.respPort())) {
-            byte[] saved = lettuce.connect().sync().dispatch(
-                    () -> UPDATE,
-                    new ByteArrayOutput<>(StringCodec.UTF8),
-                    new CommandArgs<>(StringCodec.UTF8).addValues("viewers:a", "1", "JSON", "ADD", "views", "5"));
+            byte[] saved = lettuce.connect()
+                    .sync()
+                    .dispatch(
+                            () -> UPDATE,
+                            new ByteArrayOutput<>(StringCodec.UTF8),
+                            new CommandArgs<>(StringCodec.UTF8)
+                                    .addValues("viewers:a", "1", "JSON", "ADD", "views", "5"));
 
-            assertThat(saved).asString(StandardCharsets.UTF_8).isEqualTo("{\"stamp\":2,\"position\":2,\"key_lifetime_s\":700}");
+            assertThat(saved)
+                    .asString(StandardCharsets.UTF_8)
+                    .isEqualTo("{\"stamp\":2,\"position\":2,\"key_lifetime_s\":700}");
         }
     }
 
