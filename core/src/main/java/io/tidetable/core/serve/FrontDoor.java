@@ -89,9 +89,7 @@ public final class FrontDoor {
         return switch (request) {
             case Request.Produce produce -> {
                 check(produce, view.catalog());
-                require(
-                        view.catalog().sources().get(produce.source()).live(),
-                        "the current job does not read this source");
+                checkLive(produce.source(), view.catalog());
                 Optional<String> forbidden = caller.forbids(
                         produce, view.catalog().sources().get(produce.source()).name());
                 if (forbidden.isPresent())
@@ -102,6 +100,7 @@ public final class FrontDoor {
             }
             case Request.Watermark mark -> {
                 checkStream(mark.source(), mark.stream(), view.catalog());
+                checkLive(mark.source(), view.catalog());
                 yield () -> intake.watermark(mark, caller);
             }
             case Request.Leave leave -> () -> intake.leave(leave, caller);
@@ -146,6 +145,10 @@ public final class FrontDoor {
         change.check(view.catalog());
         return new Updates.Checked(
                 update, Partitioning.of(change.table(), change.key(), view.served().length), change.delete(), caller);
+    }
+
+    private static void checkLive(int source, Catalog catalog) {
+        require(catalog.sources().get(source).live(), "the current job does not read this source");
     }
 
     private static void checkStream(int source, String stream, Catalog catalog) {
