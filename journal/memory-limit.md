@@ -11,5 +11,9 @@ At the limit, updates were refused together with events, so a full cluster could
 | Watch the live heap separately. | Request ids end the process at `-Xmx`, however much of the limit is left. |
 | Count the updates' room from where input stopped. | With a second fixed level, the two epochs under way when a node fills can pass both levels. With a small limit they nearly always would. |
 
-These were reasoned out, not built side by side. The old meaning of the setting is `row-memory-limit`, which drills need to fill a node quickly.
+The first version could not get out of the limit. On five nodes with a limit of 1 GiB, deleting 60% of the rows took one node's rows from 160 to 86 MB,
+and its pressure *up* from 1.08 to 1.26. The C library was holding 125 MB that had been freed, so a node near its limit now has it trimmed.
+Epochs also stopped while input was held, and only an epoch frees deleted rows, so they now go on.
+
+The alternatives were reasoned out, not built side by side. The old meaning of the setting is `row-memory-limit`, which drills need to fill a node quickly.
 A recovery is not refused at the limit: that would turn a full node into an outage.

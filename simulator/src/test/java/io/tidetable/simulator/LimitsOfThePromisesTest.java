@@ -103,6 +103,8 @@ class LimitsOfThePromisesTest {
             assertRefused(answer(owner, update(1, false, List.of(add))), Refusal.BUSY);
             var deleted = (Reply.Saved) answer(owner, update(2, true, List.of()));
             assertThat(((Reply.Row) read(ACCOUNT, deleted.stamp())).found()).isFalse();
+            long idleFrom = state.committed();
+            within(3, () -> state.committed() > idleFrom + 2);
             assertThat(held).isEmpty();
 
             owner.handicaps.memoryPressure = 0;

@@ -142,7 +142,9 @@ final class Barrier {
                 .toList();
         manifest = Manifest.of(reports, state, full.isEmpty());
         // A late member may hold updates. Expiry needs batch time to pass, and accepted state a new epoch.
+        // Only an epoch frees the memory of rows that were deleted.
         quiet = manifest.attempts().isEmpty()
+                && full.isEmpty()
                 && reports.size() == state.participants().size()
                 && reports.values().stream().noneMatch(ToController.Report::hasUpdates)
                 && state.acceptedEpoch() <= state.committed()

@@ -8,6 +8,8 @@ import java.lang.management.MemoryType;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import javax.management.JMException;
+import javax.management.ObjectName;
 
 /** What the JVM and the system say of this process's memory. */
 final class JvmMemory {
@@ -29,6 +31,19 @@ final class JvmMemory {
     void aimHeapAt(long bytes) {
         if (bytes < Long.parseLong(options.getVMOption("SoftMaxHeapSize").getValue()))
             options.setVMOption("SoftMaxHeapSize", Long.toString(bytes));
+    }
+
+    void trimNativeHeap() {
+        try {
+            ManagementFactory.getPlatformMBeanServer()
+                    .invoke(
+                            new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                            "systemTrimNativeHeap",
+                            null,
+                            null);
+        } catch (JMException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     MemoryLimits.Use use(long rowBytes, long spareRowBytes) {

@@ -15,7 +15,10 @@ import java.util.function.Supplier;
 public final class MemoryAccount implements AutoCloseable {
     private static final SparseLog LOG = new SparseLog(MemoryAccount.class);
     private static final Duration PERIOD = Duration.ofMillis(100);
-    private static final Duration RECOUNT_PERIOD = Duration.ofSeconds(5);
+    private static final Duration GIVE_BACK_PERIOD = Duration.ofSeconds(5);
+
+    /** The pressure from which a node builds no standbys. Below it, unused memory harms nothing. */
+    private static final double TRIM_FROM = 0.8;
 
     private final MemoryLimits limits;
     private final JvmMemory jvm = new JvmMemory();
@@ -28,7 +31,7 @@ public final class MemoryAccount implements AutoCloseable {
         this.limits = limits;
         jvm.aimHeapAt(limits.heapBytes(use.mostHeap()));
         every(PERIOD, this::measure);
-        every(RECOUNT_PERIOD, this::recountHeap);
+        every(GIVE_BACK_PERIOD, this::giveBack);
         gauge(meters, "pressure.ratio", "How full memory is; input is pushed back on at 1", this::pressure);
         gauge(meters, "limit.bytes", "The limit for the whole process", limits::processBytes);
         gauge(meters, "counted.bytes", "What counts against that limit", () -> limits.countedBytes(use));
@@ -49,10 +52,13 @@ public final class MemoryAccount implements AutoCloseable {
         use = engine.map(rows -> jvm.use(rows.memoryBytes(), rows.spareBytes())).orElseGet(() -> jvm.use(0, 0));
     }
 
-    /** Only a collection shows that the heap has emptied, and a node that takes no input might not have one for minutes. */
-    private void recountHeap() {
-        if (MemoryLimits.heapPressure(use) >= 1 || (pressure() >= 1 && use.heap() > limits.heapBytes(use.mostHeap())))
-            System.gc();
+    /**
+     * Memory that was freed goes on counting until the C library gives it back, or a collection shows that the heap has
+     * emptied. A node that takes no input might wait for either for good.
+     */
+    private void giveBack() {
+        if (pressure() >= 1) System.gc();
+        if (pressure() >= TRIM_FROM) jvm.trimNativeHeap();
     }
 
     private void every(Duration period, Runnable task) {

@@ -44,10 +44,7 @@ public record MemoryLimits(long processBytes, long rowBytes) {
         // The heap's part is left out of both sides, or a small node would look nearly full while it is empty.
         long heap = heapBytes(use.mostHeap);
         double process = (countedBytes(use) - heap) / (SHARE_FOR_INPUT * processBytes - heap);
-        return Math.max(process, Math.max((double) use.rows / rowBytes, heapPressure(use)));
-    }
-
-    static double heapPressure(Use use) {
-        return use.liveHeap / (LIVE_SHARE_OF_HEAP * use.mostHeap);
+        return Math.max(
+                process, Math.max((double) use.rows / rowBytes, use.liveHeap / (LIVE_SHARE_OF_HEAP * use.mostHeap)));
     }
 }

@@ -41,6 +41,8 @@ class MemoryAccountTest {
             arena.allocate(256 << 20).fill((byte) 1);
             assertThat(jvm.use(0, 0).offHeap() - before).isGreaterThan(200 << 20);
         }
+        jvm.trimNativeHeap();
+        assertThat(jvm.use(0, 0).offHeap() - before).isLessThan(200 << 20);
     }
 
     @Test
