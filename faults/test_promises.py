@@ -100,6 +100,7 @@ class PromisesTest(unittest.TestCase):
 
     def test_a_retry_with_another_answer(self):
         self.assertEqual(doctored("ban again", answer={"stamp": 3, "position": 2}), {"P2"})
+        self.assertEqual(doctored("ban again", answer={"stamp": 3, "position": 0, "key_lifetime_s": 700}), set())
 
     def test_a_read_of_part_of_an_epoch(self):
         self.assertEqual(doctored("new", **read(3.2, 4, BEFORE_UPDATES + rows()[1:2])), {"P3"})

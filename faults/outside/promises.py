@@ -29,7 +29,9 @@ def once(history):
     places = {}
     for update in history.updates:
         name = update.content["id"]
-        if any(ack["answer"] != update.acks[0]["answer"] for ack in update.acks):
+        # Only HTTP's answer states the key's lifetime. Each part must be the same in all answers that have it.
+        parts = {part for ack in update.acks for part in ack["answer"].items()}
+        if len(parts) > len(dict(parts)):
             yield f"update {name} got different answers: {[ack['answer'] for ack in update.acks]}"
         if (other := places.setdefault((update.content["key"], update.place), name)) != name:
             yield f"updates {other} and {name} both got stamp and position {update.place}"
