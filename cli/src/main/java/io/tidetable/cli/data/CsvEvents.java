@@ -2,7 +2,6 @@ package io.tidetable.cli.data;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
-import io.tidetable.client.Schema;
 import io.tidetable.client.Values;
 import io.tidetable.client.json.Lines;
 import io.tidetable.wire.Catalog;
@@ -17,7 +16,6 @@ import java.util.regex.Pattern;
 
 /** Packs the rows of a CSV file as events. An empty cell counts as a field left out. */
 final class CsvEvents {
-    private static final int HEADER_SEARCH_BYTES = 1 << 16;
     /** A noncharacter that stands for bytes that are not UTF-8, so that their line can be named. */
     private static final String UNDECODABLE = "\uFFFF";
 
@@ -34,13 +32,7 @@ final class CsvEvents {
     private final boolean spaced;
     private final EventBatch batch;
 
-    /** @param names the source, with the names that its fields have in this file */
-    static void read(Input input, Schema names, CsvOptions options, Spool spool, Remarks remarks) throws IOException {
-        CsvHeader header = CsvHeader.find(input.peek(HEADER_SEARCH_BYTES), names, options.quotes());
-        new CsvEvents(spool, remarks, options, header).read(input);
-    }
-
-    private CsvEvents(Spool spool, Remarks remarks, CsvOptions options, CsvHeader header) {
+    CsvEvents(Spool spool, Remarks remarks, CsvOptions options, CsvHeader header) {
         this.spool = spool;
         this.remarks = remarks;
         this.options = options;
@@ -49,7 +41,7 @@ final class CsvEvents {
         batch = new EventBatch(spool.source());
     }
 
-    private void read(Input input) throws IOException {
+    void read(Input input) throws IOException {
         remarkOnColumns();
         var decoder = StandardCharsets.UTF_8
                 .newDecoder()
@@ -125,12 +117,21 @@ final class CsvEvents {
             throw RefusedException.invalid(
                     "field '" + field.name() + "' is \\N" + nullAdvice(text) + ", and if it is text, any other --null");
         try {
-            batch.set(number, Values.parse(field, text));
+            batch.set(number, Values.parse(field, withPoint(field, text)));
         } catch (RefusedException e) {
-            throw unstated && NULL_MARKERS.contains(text)
-                    ? RefusedException.invalid(e.getMessage() + nullAdvice(text))
-                    : e;
+            if (unstated && NULL_MARKERS.contains(text))
+                throw RefusedException.invalid(e.getMessage() + nullAdvice(text));
+            if (field.type() == FieldType.DOUBLE && !options.decimalComma() && text.matches("-?[0-9]+,[0-9]+"))
+                throw RefusedException.invalid(e.getMessage() + "; if that is a decimal comma, use --decimal-comma");
+            throw e;
         }
+    }
+
+    /** Where the comma is the decimal sign, a point sets off thousands, and must not pass for one. */
+    private String withPoint(Catalog.Field field, String text) {
+        if (!options.decimalComma() || field.type() != FieldType.DOUBLE) return text;
+        if (text.contains(".")) throw Values.wrongType(field, "one with a point, under --decimal-comma");
+        return text.replace(',', '.');
     }
 
     private static String nullAdvice(String text) {

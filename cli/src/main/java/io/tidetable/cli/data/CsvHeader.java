@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -27,24 +27,18 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
     /** The parser needs some quote character, and no text has this one. */
     private static final char NO_QUOTE = '\uFFFE';
 
-    /** @throws RefusedException if the start of the file has none */
-    static CsvHeader find(String start, Schema source, Quotes quotes) {
+    /** @throws RefusedException if it lacks a required field, or names one twice */
+    static Optional<CsvHeader> find(String start, Schema source, Quotes quotes) {
         List<String> lines = start.lines().limit(SEARCHED_LINES).toList();
         List<CsvHeader> candidates = new ArrayList<>();
         for (int i = 0; i < lines.size(); i++)
             for (char separator : SEPARATORS.toCharArray())
                 candidates.add(parse(i + 1, lines.get(i), separator, quotes, source));
         // Of equals, max keeps the first.
-        CsvHeader best = candidates.stream()
+        Optional<CsvHeader> best = candidates.stream()
                 .max(Comparator.comparingLong(CsvHeader::known))
-                .filter(header -> header.known() > 0)
-                .orElseThrow(() -> RefusedException.invalid(
-                        "this is neither JSON Lines nor CSV with a header that names fields of '" + source.name()
-                                + "': "
-                                + source.fields().stream()
-                                        .map(Catalog.Field::name)
-                                        .collect(Collectors.joining(", "))));
-        best.check(source);
+                .filter(header -> header.known() > 0);
+        best.ifPresent(header -> header.check(source));
         return best;
     }
 

@@ -16,6 +16,13 @@ final class CsvOptions {
     @Option(names = "--null", paramLabel = "TEXT", description = "A CSV cell that means no value, such as \\N or NULL.")
     private String nullMarker = "";
 
+    @Option(names = "--decimal-comma", description = "Real numbers in CSV are written as 12,5.")
+    private boolean decimalComma;
+
+    boolean decimalComma() {
+        return decimalComma;
+    }
+
     Quotes quotes() {
         return Objects.requireNonNullElse(quotes, Quotes.DOUBLE);
     }

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.json.EventJson;
 import io.tidetable.wire.Catalog;
@@ -8,13 +9,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Reads a file of events, as JSON Lines or CSV, in the way that the options ask. */
 final class EventFile {
-    private static final int SNIFFED_BYTES = 4096;
+    private static final int SNIFFED_BYTES = 1 << 16;
 
     @Mixin
     private InputOptions options = new InputOptions();
@@ -42,12 +44,27 @@ final class EventFile {
         EventJson json = options.json(remarks);
         JsonLinesReader.LineFormat events = (text, from, to, batch) -> json.add(text, from, to, names, batch);
         return options.readAndHash(file, growing, input -> {
-            String start = input.peek(SNIFFED_BYTES).strip();
-            if (start.isEmpty() || start.startsWith("{") || start.startsWith("["))
+            String start = input.peek(SNIFFED_BYTES);
+            Optional<CsvHeader> header =
+                    startsAsJson(start) ? Optional.empty() : CsvHeader.find(start, names, csv.quotes());
+            if (header.isPresent()) new CsvEvents(spool, remarks, csv, header.get()).read(input);
+            // The first line may be a comment or be cut, and is then a bad line like any other.
+            else if (startsAsJson(start) || start.contains("\n{"))
                 new JsonLinesReader(events, spool, remarks).read(input);
-            else CsvEvents.read(input, names, csv, spool, remarks);
+            else throw unknownFormat(names);
             remarks.absentFields(spool.absentFields());
         });
+    }
+
+    private static boolean startsAsJson(String text) {
+        String start = text.stripLeading();
+        return start.isEmpty() || start.startsWith("{") || start.startsWith("[");
+    }
+
+    private static RefusedException unknownFormat(Schema source) {
+        List<String> fields = source.fields().stream().map(Catalog.Field::name).toList();
+        return RefusedException.invalid("this is neither JSON Lines nor CSV with a header that names fields of '"
+                + source.name() + "': " + String.join(", ", fields) + ". --column reads a field from another name");
     }
 
     private Schema asNamedInFile(Schema source) {

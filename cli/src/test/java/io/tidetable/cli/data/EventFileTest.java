@@ -37,6 +37,7 @@ class EventFileTest {
     @TempDir
     Path folder;
 
+    private Schema source = ORDERS;
     private boolean growing;
 
     @Test
@@ -122,6 +123,27 @@ class EventFileTest {
     }
 
     @Test
+    void aDecimalCommaIsNamedAndRead() throws IOException {
+        source = new Schema(
+                "prices",
+                0,
+                List.of(
+                        ORDERS.fields().getFirst(),
+                        new Catalog.Field("price", FieldType.DOUBLE, 0, List.of(), 0, false)));
+        assertThatThrownBy(() -> read("user;price\na;12,5\n")).hasMessageContaining("use --decimal-comma");
+        assertThat(read("user;price\na;12,5\n", "--decimal-comma")).containsExactly("[a, 12.5]");
+        assertThatThrownBy(() -> read("user;price\na;1.250\n", "--decimal-comma"))
+                .hasMessageContaining("a point");
+    }
+
+    @Test
+    void jsonLinesMayStartWithABadLine() throws IOException {
+        String text = "# orders\n{\"user\":\"a\"}\n";
+        assertThatThrownBy(() -> read(text)).hasMessageContaining("line 1: malformed JSON");
+        assertThat(read(text, "--skip-bad-lines")).containsExactly("[a, 0, ]");
+    }
+
+    @Test
     void aRowOfTotalsGetsARemark() throws IOException {
         assertThat(read("cents,user,note\n10,a,total\n10,Total,\n")).hasSize(2);
         assertThat(said).singleElement().asString().startsWith("line 3 has 'Total'");
@@ -152,12 +174,12 @@ class EventFileTest {
         EventFile file = new EventFile();
         new CommandLine(file).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(options);
         List<String> events = new ArrayList<>();
-        try (Spool spool = new Spool(ORDERS)) {
+        try (Spool spool = new Spool(source)) {
             file.read(
                     Files.write(folder.resolve("input"), content).toString(), growing, spool, file.remarks(said::add));
             spool.forEach(
                     spool.records(),
-                    (bytes, from, length) -> events.add(new Row(ORDERS, Arrays.copyOfRange(bytes, from, from + length))
+                    (bytes, from, length) -> events.add(new Row(source, Arrays.copyOfRange(bytes, from, from + length))
                             .values()
                             .toString()));
         }

@@ -15,6 +15,7 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.core.util.JsonRecyclerPools;
 
 /** What this package's readers share. */
@@ -35,6 +36,8 @@ final class Json {
                 .streamReadConstraints(
                         StreamReadConstraints.builder().maxNestingDepth(nesting).build())
                 .disable(JsonFactory.Feature.CHARSET_DETECTION)
+                // Python writes NaN and Infinity without quotes.
+                .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
                 .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
                 // There is a parser for each record, and threads would fight over a shared pool of buffers.
                 .recyclerPool(JsonRecyclerPools.threadLocalPool())
@@ -58,7 +61,10 @@ final class Json {
     /** Makes one event of one JSON object, whose members the reader takes. A failure leaves the batch as it was. */
     static void addEvent(byte[] json, int from, int to, EventBatch batch, Consumer<JsonParser> reader) {
         try (JsonParser in = parser(json, from, to)) {
-            expectObject(in.nextToken(), "each record, on a line of its own,");
+            if (in.nextToken() == JsonToken.START_ARRAY)
+                throw RefusedException.invalid(
+                        "each record must be a JSON object, not a list; jq -c '.[]' gives each its own line");
+            expectObject(in.currentToken(), "each record, on a line of its own,");
             reader.accept(in);
             expectEnd(in);
             batch.endEvent();
@@ -81,6 +87,7 @@ final class Json {
     /** The number at the parser, which must not be too large for a double. */
     static double finiteDouble(JsonParser in) {
         double value = in.getDoubleValue();
+        if (in.isNaN()) throw RefusedException.invalid(in.getString() + " needs quotes here");
         if (Double.isInfinite(value)) throw RefusedException.invalid("the number " + in.getString() + " is too large");
         return value;
     }

@@ -29,6 +29,7 @@ final class JsonValues {
                 };
             case VALUE_NUMBER_FLOAT -> {
                 if (type == FieldType.INTEGER) yield batch.setLong(number, whole(in, field));
+                if (in.isNaN()) yield batch.setDouble(number, in.getDoubleValue());
                 // As a key, 4711.0 would name another row than 4711 does.
                 if (type == FieldType.STRING && !field.required()) yield batch.setString(number, in.getString());
                 yield batch.setDouble(number, Json.finiteDouble(in));
@@ -62,7 +63,7 @@ final class JsonValues {
         for (JsonToken token; (token = in.nextToken()) != JsonToken.END_ARRAY; count++) {
             if (count == floats.length) throw Values.wrongType(field, "a longer list");
             floats[count] = token.isNumeric() ? in.getFloatValue() : (float) nonFinite(in, field);
-            if (token.isNumeric() && Float.isInfinite(floats[count]))
+            if (token.isNumeric() && !in.isNaN() && Float.isInfinite(floats[count]))
                 throw Values.wrongType(field, "a list with " + in.getString());
         }
         return count == floats.length ? floats : Arrays.copyOf(floats, count);

@@ -46,6 +46,8 @@ class ConversionsTest {
             price     | "2.5"                                | 2.5
             price     | "-inf"                               | -Infinity
             price     | "nan"                                | NaN
+            price     | NaN                                  | NaN
+            price     | -Infinity                            | -Infinity
             paid      | "TRUE"                               | true
             paid      | "t"                                  | true
             paid      | 1                                    | true
@@ -71,6 +73,10 @@ class ConversionsTest {
             {"cents":true}                             | takes a 64-bit integer
             {"price":"1d"}                             | takes a number
             {"price":"1e999"}                          | takes a number
+            {"price":1e999}                            | too large
+            {"cents":NaN}                              | takes a 64-bit integer
+            {"note":NaN}                               | takes a string
+            [{"note":"a"}]                             | not a list; jq
             {"paid":2}                                 | takes true or false
             {"kind":1}                                 | takes one of
             {"cents":"2023-11-14T22:13:20Z"}           | does not say that it is a time

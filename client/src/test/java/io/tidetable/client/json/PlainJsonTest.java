@@ -47,7 +47,7 @@ class PlainJsonTest {
     private static final List<String> STRINGS = words(
             "\"\" \"ann\" \"é😀\" \"a\\n\\\"\" \"\\u00e9\" \"\\ud800\" \"far-too-long\" \"NaN\" \"AQI=\" \"AQI\"");
     private static final List<String> OTHERS = words(
-            "null true false nul truex 01 1. .5 +1 - 1e [] [1] [1,2,3] [0.0,0.0,] [\"NaN\",1] [null,1]",
+            "NaN -Infinity [Infinity,1] null true false nul truex 01 1. .5 +1 - 1e [] [1] [1,2,3] [0.0,0.0,] [\"NaN\",1] [null,1]",
             "{} {\"a\":[1,{\"b\":\"}\"}]} [[1]] \"view\" \"like\" \"\\x\"",
             nested(Json.NESTING - 2),
             nested(Json.NESTING - 1),
