@@ -33,6 +33,7 @@ import time
 
 FORMAT = 1
 OK = 200
+UNCOMPARED = 208
 NOT_SENT = 0
 NO_ANSWER = 1
 
