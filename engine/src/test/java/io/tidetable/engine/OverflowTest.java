@@ -11,6 +11,7 @@ import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Rows;
+import io.tidetable.engine.run.ReleasedLineage;
 import io.tidetable.wire.RowUpdate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -74,7 +75,11 @@ class OverflowTest {
             Rows rows = today.rows[0];
             var task = new Program.Task(rows, List.of(lineage.updates().getFirst(), overflowing));
             assertThat(today.program.replay(
-                            1, Rig.time(1), task, lineage.outcome().inputs()))
+                            1,
+                            Rig.time(1),
+                            task,
+                            ReleasedLineage.of(
+                                    earlier.program, lineage.outcome().inputs())))
                     .isEqualTo(lineage.outcome().digests());
             assertThat(today.read("sums", "a", 1)).containsExactly(0L, Long.MIN_VALUE);
         }

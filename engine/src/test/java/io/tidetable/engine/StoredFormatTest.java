@@ -2,7 +2,9 @@ package io.tidetable.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Rows;
+import io.tidetable.engine.run.ReleasedLineage;
 import io.tidetable.wire.RowUpdate;
 import java.util.List;
 import java.util.Random;
@@ -10,13 +12,14 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
-/** The checksums are those that the first release gave. Data that it stored depends on every one. */
+/** The checksums are those that the first release gave, but for that of lineage in columns. Data that it stored depends on every one. */
 class StoredFormatTest {
     private final Random random = new Random(1);
 
     @Test
     void lineageDigestsAndCheckpointsAreThoseOfTheFirstRelease() {
-        try (Rig rig = new Rig(new ScriptedJob(Rig.time(4)), 2, 1)) {
+        try (Rig rig = new Rig(new ScriptedJob(Rig.time(4)), 2, 1);
+                Rig rebuilt = new Rig(new ScriptedJob(Rig.time(4)), 2, 1)) {
             for (int epoch = 0; epoch < 10; epoch++) {
                 rig.update("items", key(), new RowUpdate.Edit(0, false, Packing.pack(text())));
                 rig.update("items", key(), new RowUpdate.Edit(1, true, Packing.pack(random.nextLong())));
@@ -26,14 +29,25 @@ class StoredFormatTest {
                 rig.send("events", Stream.generate(this::event).limit(300).toArray(byte[][]::new));
                 rig.commit();
             }
-            Stream<byte[]> inputs = rig.lineage.stream().flatMap(entry -> entry.outcome().inputs().stream());
+            Stream<byte[]> inputs = rig.lineage.stream().flatMap(entry -> released(entry).stream());
+            Stream<byte[]> columns = rig.lineage.stream().flatMap(entry -> entry.outcome().inputs().stream());
             Stream<byte[]> digests = rig.lineage.stream()
                     .map(entry -> Packing.pack(entry.outcome().digests().toArray()));
             Stream<byte[]> chunks = Stream.of(rig.rows).flatMap(rows -> chunks(rows, rig.committed));
 
             assertThat(List.of(checksum(inputs), checksum(digests), checksum(chunks)))
                     .containsExactly(2931603736L, 3482113654L, 4120684366L);
+            assertThat(checksum(columns)).isEqualTo(1879404666L);
+            for (Rig.Lineage entry : rig.lineage) {
+                var task = new Program.Task(rebuilt.rows[entry.outcome().partition()], entry.updates());
+                assertThat(rebuilt.program.replay(entry.epoch(), Rig.time(entry.epoch()), task, released(entry)))
+                        .isEqualTo(entry.outcome().digests());
+            }
         }
+    }
+
+    private static List<byte[]> released(Rig.Lineage entry) {
+        return ReleasedLineage.of(entry.program(), entry.outcome().inputs());
     }
 
     /** A row to each, so that they come in the order of their hashes. */

@@ -82,7 +82,7 @@ public final class CompiledProgram implements Program {
 
     private void foldAgain(Lane lane, TaskState state, List<byte[]> inputs) {
         for (int round = 0; round < rounds(); round++)
-            lane.folder.run(state, round, round < inputs.size() ? inputs.get(round) : new byte[0]);
+            lane.folder.runAgain(state, round, round < inputs.size() ? inputs.get(round) : new byte[0]);
     }
 
     @Override

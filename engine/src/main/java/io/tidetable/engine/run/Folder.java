@@ -29,11 +29,11 @@ final class Folder {
     private final RecordBatch batch;
     private final ProbeBatch probes;
     private final StageContext[] contexts;
-    private final Buffer amended = new Buffer();
+    private final Plan.Stage deadLetterStage;
+    private final RecordedInput recorded = new RecordedInput();
+    private final Buffer again = new Buffer();
     private final Buffer key = new Buffer();
     private final Warmer warmer = new Warmer(0);
-    private byte[] input = {};
-    private int amendedUpTo;
     private int untilCheck;
 
     Folder(CompiledProgram program, Shuffle shuffle, DeadLetters letters, HotKeys hotKeys, Activity activity) {
@@ -45,6 +45,7 @@ final class Folder {
         version = plan.version();
         editors = new Editors(plan, program.store, sums);
         failedUpdates = new FailedUpdates(plan, letters);
+        deadLetterStage = plan.stages().get(Plan.DEAD_LETTER_STAGE);
         batch = new RecordBatch(plan, hotKeys);
         probes = batch.probes;
         contexts = plan.stages().stream()
@@ -52,24 +53,36 @@ final class Folder {
                 .toArray(StageContext[]::new);
     }
 
-    /** Returns the input as a replay must get it. */
-    byte[] run(TaskState task, int round, byte[] records) {
+    /** Runs a round for the first time, and returns its input as a replay must get it. */
+    byte[] run(TaskState task, int round, Buffer input) {
+        foldAll(task, round, input);
+        return recorded.take();
+    }
+
+    void runAgain(TaskState task, int round, byte[] input) {
+        again.fill(input, 0, input.length);
+        foldAll(task, round, again);
+    }
+
+    private void foldAll(TaskState task, int round, Buffer input) {
         shuffle.sendFrom(task.partition.partition(), round + 1);
         sums.replaying(task.replaying);
         if (round == 0) {
-            boolean saturating = task.replaying && !failedUpdates.recordedIn(records);
+            // Earlier releases let an update saturate. One that fails now leaves a dead letter, and so a recorded
+            // input.
+            boolean saturating = task.replaying && !RecordedInput.isOne(input);
             for (int from = 0; from < task.updates.size(); from += ProbeBatch.SIZE) update(task, from, saturating);
+            if (failedUpdates.letters.size() > 0) foldRecords(task, round, failedUpdates.letters);
+            failedUpdates.letters.truncate(0);
         }
-        input = failedUpdates.before(records);
-        amended.truncate(0);
-        amendedUpTo = 0;
-        batch.open(input);
+        foldRecords(task, round, input);
+        editors.release(task);
+    }
+
+    private void foldRecords(TaskState task, int round, Buffer records) {
+        batch.open(records);
         while (batch.advance()) runBatch(task, round);
         batch.reportLeader();
-        editors.release(task);
-        if (amendedUpTo == 0) return input;
-        amended.add(input, amendedUpTo, input.length - amendedUpTo);
-        return amended.toArray();
     }
 
     /** Has the next record folded twice, so that even a trickle of input is checked. */
@@ -104,8 +117,13 @@ final class Folder {
         for (int from = 0; from < batch.size; from = batch.runEnd(from)) {
             Plan.Stage stage = batch.stage(from);
             int end = batch.runEnd(from);
-            if (stage.fold() != null && stage.round() == round) fold(task, stage, from, end);
-            else for (int i = from; i < end; i++) applyBuiltIn(task, stage, i);
+            if (stage.fold() != null && stage.round() == round) {
+                fold(task, stage, from, end);
+            } else {
+                // First, since keeping a dead letter changes it.
+                record(task, stage, from, end);
+                for (int i = from; i < end; i++) applyBuiltIn(task, stage, i);
+            }
         }
         if (task.replaying) return;
         batch.vote();
@@ -116,15 +134,26 @@ final class Folder {
         RowEditor row = editors.of(task, stage.table());
         Slots record = batch.view(stage);
         StageContext context = contexts[stage.id()].in(task);
+        int unrecorded = from;
         for (int i = from; i < end; i++) {
             long probe = probes.probe(i);
             activity.at(stage.id(), record.point(batch.slots(i)), stage.key());
             long seed = ProbeBatch.hash(probe) + ++task.records * 0xd1342543de82ef95L;
             if (!task.replaying && untilCheck-- == 0) check(stage, record, row, context, probe, seed);
             Throwable failure = context.attempt(record, row, probe, seed);
-            if (failure == null) row.commit();
-            else reject(task, stage, record, failure, i);
+            if (failure == null) {
+                row.commit();
+            } else {
+                record(task, stage, unrecorded, i);
+                unrecorded = i + 1;
+                reject(task, stage, record, failure);
+            }
         }
+        record(task, stage, unrecorded, end);
+    }
+
+    private void record(TaskState task, Plan.Stage stage, int from, int end) {
+        if (!task.replaying) recorded.add(stage, batch.slots(from), batch.slotBytes, end - from);
     }
 
     /** Folds a record twice, to no effect, and reports it if the two wrote different values (R15). */
@@ -138,13 +167,10 @@ final class Folder {
         if (digests[0] != digests[1]) watchdog.notDeterministic(version, activity.describe(), stage, context.epoch());
     }
 
-    private void reject(TaskState task, Plan.Stage stage, Slots record, Throwable failure, int index) {
+    private void reject(TaskState task, Plan.Stage stage, Slots record, Throwable failure) {
         undo(editors.of(task, stage.table()));
         Slots letter = letters.of(stage, record, failure);
-        amended.add(input, amendedUpTo, batch.start(index) - amendedUpTo);
-        amended.addVarint(Plan.DEAD_LETTER_STAGE);
-        letter.encode(amended);
-        amendedUpTo = batch.start(index + 1);
+        if (!task.replaying) recorded.add(deadLetterStage, letter);
         keep(task, letter);
     }
 

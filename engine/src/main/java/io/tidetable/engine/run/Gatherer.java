@@ -4,7 +4,6 @@ import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Bytes;
 import io.tidetable.engine.memory.Longs;
-import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Varints;
 import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.tuple.RecordStore;
@@ -13,11 +12,9 @@ import java.util.List;
 
 /**
  * Makes a partition's input for one round from its runs: the ordered records (R4), then one merged record for each key
- * of each combining stage. Each is a stage's id as a varint, and all its packed fields. Lineage stores this form.
+ * of each combining stage. Each is a stage's id as a varint, and all its packed fields.
  */
 final class Gatherer {
-    private static final byte[] NOTHING = {};
-
     private final Combiner combiner;
     private final List<Plan.Stage> combining;
     private final Slots[] partials;
@@ -25,7 +22,7 @@ final class Gatherer {
     private final DeadLetters letters;
     private final HotKeys hotKeys;
     private final Buffer received = new Buffer();
-    private final Buffer merged = new Buffer();
+    private final Buffer input = new Buffer();
     private final Longs order = new Longs();
     private final Longs places = new Longs();
 
@@ -39,23 +36,22 @@ final class Gatherer {
         keys = plan.stages().stream().mapToInt(Plan.Stage::key).toArray();
     }
 
-    byte[] gather(Inbox inbox, int round, Inbox.Runs ordered, Inbox.Runs partial) {
-        if (ordered.count() + partial.count() == 0) return NOTHING;
-        merged.truncate(0);
+    /** The result is valid until the next call. */
+    Buffer gather(Inbox inbox, int round, Inbox.Runs ordered, Inbox.Runs partial) {
+        input.truncate(0);
+        if (round == 0) concatenate(inbox, ordered, input);
+        else sortBySender(inbox, ordered);
         if (partial.count() > 0) merge(inbox, partial);
-        byte[] input = round == 0 ? concatenate(inbox, ordered) : sortBySender(inbox, ordered);
-        Memory.read(merged.start(), input, input.length - merged.size(), merged.size());
         return input;
     }
 
-    private byte[] concatenate(Inbox inbox, Inbox.Runs runs) {
-        byte[] input = new byte[runs.bytes() + merged.size()];
-        for (int run = 0, at = 0; run < runs.count(); at += runs.end(run) - runs.from(run), run++)
-            System.arraycopy(inbox.block(runs.block(run)), runs.from(run), input, at, runs.end(run) - runs.from(run));
-        return input;
+    private static void concatenate(Inbox inbox, Inbox.Runs runs, Buffer out) {
+        out.reserve(runs.bytes());
+        for (int run = 0; run < runs.count(); run++)
+            out.add(inbox.block(runs.block(run)), runs.from(run), runs.end(run) - runs.from(run));
     }
 
-    private byte[] sortBySender(Inbox inbox, Inbox.Runs runs) {
+    private void sortBySender(Inbox inbox, Inbox.Runs runs) {
         order.truncate(0);
         places.truncate(0);
         for (int run = 0; run < runs.count(); run++) {
@@ -68,21 +64,16 @@ final class Gatherer {
             }
         }
         order.sort();
-        byte[] input = new byte[runs.bytes() - order.size() * Outbox.SENDER_BYTES + merged.size()];
-        for (int i = 0, to = 0; i < order.size(); i++) {
+        for (int i = 0; i < order.size(); i++) {
             long place = places.get((int) order.get(i));
             byte[] block = inbox.block((int) (place >>> 32));
-            int length = Bytes.getInt(block, (int) place + Integer.BYTES);
-            System.arraycopy(block, (int) place + Outbox.SENDER_BYTES, input, to, length);
-            to += length;
+            input.add(block, (int) place + Outbox.SENDER_BYTES, Bytes.getInt(block, (int) place + Integer.BYTES));
         }
-        return input;
     }
 
     private void merge(Inbox inbox, Inbox.Runs runs) {
         received.truncate(0);
-        for (int run = 0; run < runs.count(); run++)
-            received.add(inbox.block(runs.block(run)), runs.from(run), runs.end(run) - runs.from(run));
+        concatenate(inbox, runs, received);
         for (long at = received.start(); at < received.end(); ) {
             at = stage(at);
             if (combiner.staged.size() == ProbeBatch.SIZE) combiner.mergeStaged();
@@ -131,7 +122,7 @@ final class Gatherer {
     }
 
     private void add(int stage, Slots record) {
-        merged.addSmall(stage);
-        record.encode(merged);
+        input.addSmall(stage);
+        record.encode(input);
     }
 }

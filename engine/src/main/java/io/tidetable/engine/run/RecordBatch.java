@@ -3,8 +3,10 @@ package io.tidetable.engine.run;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Space;
 import io.tidetable.engine.memory.Varints;
 import io.tidetable.engine.table.ProbeBatch;
+import io.tidetable.engine.tuple.Columns;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.MalformedException;
 import java.lang.foreign.MemorySegment;
@@ -12,6 +14,9 @@ import java.lang.foreign.MemorySegment;
 /** The next few dozen records of a partition's input, decoded and hashed, so that their rows can be fetched together. */
 final class RecordBatch {
     final ProbeBatch probes = new ProbeBatch();
+    /** How far apart the records' slots lie. */
+    final int slotBytes;
+
     int size;
 
     /** Whether the records are for more than one table. */
@@ -19,17 +24,20 @@ final class RecordBatch {
 
     private final Plan.Stage[] stages;
     private final Slots[] views;
-    private final int slotBytes;
     private final MemorySegment slots;
     private final long firstSlots;
-    private final int[] starts = new int[ProbeBatch.SIZE + 1];
 
     // For each record that starts a run of one stage's, that stage and where the run ends.
     private final int[] runStages = new int[ProbeBatch.SIZE];
     private final int[] runEnds = new int[ProbeBatch.SIZE];
 
     private final HotKeys hotKeys;
-    private final Buffer input = new Buffer();
+    /** For the runs of bytes that a {@link RecordedInput} holds in two parts. */
+    private final Space joined = new Space();
+
+    private long at;
+    private long end;
+    private boolean inColumns;
 
     // The input's busiest key so far, as far as a vote by batches can tell.
     private long leaderHash;
@@ -50,23 +58,32 @@ final class RecordBatch {
         firstSlots = slots.address();
     }
 
-    void open(byte[] records) {
-        input.fill(records, 0, records.length);
-        starts[0] = 0;
-        size = 0;
+    /** @param records in the {@link Gatherer}'s form or a {@link RecordedInput}; they must stay as they are meanwhile */
+    void open(Buffer records) {
+        inColumns = RecordedInput.isOne(records);
+        at = records.start() + (inColumns ? RecordedInput.MARK_BYTES : 0);
+        end = records.end();
         leaderRecords = 0;
     }
 
     /** Moves on to the next records, and returns whether there are any. */
     boolean advance() {
-        starts[0] = starts[size];
         mixed = false;
-        for (size = 0; size < ProbeBatch.SIZE && starts[size] < input.size(); ) {
+        joined.clear();
+        for (size = 0; at < end && size + recordsAhead() <= ProbeBatch.SIZE; ) {
             int from = size;
-            size = runEnds[from] = decodeRun(from);
+            runStages[from] = (int) Varints.getSmall(at);
+            size = runEnds[from] = inColumns ? readColumns(from) : decodeRun(from);
+            if (at > end) throw new MalformedException("a record of a task's input is cut short");
+            hash(from, size);
             mixed |= stage(from).table() != stage(0).table();
         }
         return size > 0;
+    }
+
+    /** How many records must be taken together next. */
+    private int recordsAhead() {
+        return inColumns ? Memory.getByte(Varints.afterSmall(at)) : 1;
     }
 
     /** The stage of the run that starts at that record. */
@@ -85,11 +102,6 @@ final class RecordBatch {
 
     long slots(int index) {
         return firstSlots + (long) index * slotBytes;
-    }
-
-    /** Where that record starts in the input, or for {@link #size} where the last ends. */
-    int start(int index) {
-        return starts[index];
     }
 
     /** Counts the ordered records. A leader that is rare in this batch makes way for a key that is not. */
@@ -121,22 +133,29 @@ final class RecordBatch {
 
     /** Decodes records for as long as they are of one stage, and returns the index after them. */
     private int decodeRun(int from) {
-        long start = input.start();
-        long end = input.end();
-        long at = start + starts[from];
-        int id = (int) Varints.getSmall(at);
-        runStages[from] = id;
+        int id = runStages[from];
         Slots record = views[id];
-        int key = stages[id].key();
-        int table = stages[id].table();
+        long next = at;
         int index = from;
         do {
-            at = record.point(slots(index)).decode(Varints.afterSmall(at), end);
-            if (at > end) throw new MalformedException("a record of a task's input is cut short");
-            probes.set(index, table, key < 0 ? 0 : record.hash(key));
-            starts[++index] = (int) (at - start);
-        } while (index < ProbeBatch.SIZE && at < end && Varints.getSmall(at) == id);
+            next = record.point(slots(index++)).decode(Varints.afterSmall(next), end);
+        } while (index < ProbeBatch.SIZE && next < end && Varints.getSmall(next) == id);
+        at = next;
         return index;
+    }
+
+    private int readColumns(int from) {
+        int count = recordsAhead();
+        at = Columns.read(stage(from).input(), Varints.afterSmall(at) + 1, slots(from), slotBytes, count, joined);
+        return from + count;
+    }
+
+    private void hash(int from, int to) {
+        Slots record = views[runStages[from]];
+        int key = stage(from).key();
+        int table = stage(from).table();
+        for (int i = from; i < to; i++)
+            probes.set(i, table, key < 0 ? 0 : record.point(slots(i)).hash(key));
     }
 
     private int matches(long hash) {

@@ -3,6 +3,7 @@ package io.tidetable.engine.run;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Routing;
 import io.tidetable.core.port.Workers;
+import io.tidetable.engine.memory.Buffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -116,7 +117,7 @@ final class RunningEpoch implements EpochRun {
 
     private void run(Lane lane, TaskState task, int round, Inbox inbox, int place) {
         lane.activity.progress();
-        byte[] input = lane.gatherer.gather(inbox, round, lane.runs[2 * place], lane.runs[2 * place + 1]);
+        Buffer input = lane.gatherer.gather(inbox, round, lane.runs[2 * place], lane.runs[2 * place + 1]);
         long start = System.nanoTime();
         task.partition.write(() -> {
             if (round == 0) task.partition.prepareFor(epoch, task.timeMillis);

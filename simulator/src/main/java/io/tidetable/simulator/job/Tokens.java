@@ -13,13 +13,19 @@ public final class Tokens {
 
     private Tokens() {}
 
+    /** Lineage keeps only once the start that neighbouring strings share. Two of these differ before their tokens begin. */
     public static String text(int token) {
-        return "@@" + Integer.toString(1_000_000 + token).substring(1);
+        return digits(token) + "@@" + digits(token);
+    }
+
+    private static String digits(int token) {
+        return Integer.toString(1_000_000 + token).substring(1);
     }
 
     /** As a request id, which is stored big-endian. */
     public static long number(int token) {
-        return ByteBuffer.wrap(text(token).getBytes(StandardCharsets.US_ASCII)).getLong();
+        return ByteBuffer.wrap(("@@" + digits(token)).getBytes(StandardCharsets.US_ASCII))
+                .getLong();
     }
 
     public static void find(byte[] bytes, IntConsumer found) {

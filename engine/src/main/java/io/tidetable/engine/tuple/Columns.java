@@ -1,0 +1,137 @@
+package io.tidetable.engine.tuple;
+
+import io.tidetable.engine.memory.Buffer;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Space;
+import io.tidetable.engine.memory.Varints;
+import io.tidetable.wire.Packed;
+
+/**
+ * A few dozen records of one shape, packed field by field. Neighbours mostly have similar numbers and keys that start
+ * alike, so this takes under half the bytes of their {@link Packed} form. Each loop does one thing, without a branch.
+ *
+ * <pre>
+ * numbers:        least: zigzag varint | width: byte | for each record, its excess over the least, in that many bits
+ * runs of bytes:  their lengths, as numbers | length of the start that all share: varint | that start | the rest of each
+ * </pre>
+ *
+ * A lone record has no width. Bits are filled from the low end of each byte.
+ */
+public final class Columns {
+    /** A wider value could span nine bytes, so it takes a whole word. */
+    private static final int MOST_BITS = Long.SIZE - Byte.SIZE;
+
+    private static final long LENGTH = 0xffffffffL;
+
+    private Columns() {}
+
+    /** Adds {@code count} records, whose {@link Slots} lie {@code stride} bytes apart. */
+    public static void write(Shape shape, long slots, int stride, int count, Buffer out) {
+        for (int field = 0; field < shape.width(); field++) {
+            long first = slots + shape.slot(field);
+            long end = first + (long) count * stride;
+            if (shape.isRun(field)) writeRuns(first, end, stride, count, out);
+            else writeNumbers(first, end, stride, count, -1, out);
+        }
+    }
+
+    /** Fills slots from what {@link #write} made, and returns the address after it. Runs lie there, or in the space. */
+    public static long read(Shape shape, long from, long slots, int stride, int count, Space space) {
+        long at = from;
+        for (int field = 0; field < shape.width(); field++) {
+            long first = slots + shape.slot(field);
+            long end = first + (long) count * stride;
+            at = readNumbers(at, first, end, stride, count);
+            if (shape.isRun(field)) at = readRuns(at, first, end, stride, space);
+        }
+        return at;
+    }
+
+    /** Returns the least. */
+    private static long writeNumbers(long first, long end, int stride, int count, long mask, Buffer out) {
+        long least = Long.MAX_VALUE;
+        long most = Long.MIN_VALUE;
+        for (long slot = first; slot != end; slot += stride) {
+            long value = Memory.getLong(slot) & mask;
+            least = Math.min(least, value);
+            most = Math.max(most, value);
+        }
+        out.addVarint(Packed.zigzag(least));
+        if (count == 1) return least;
+        int width = Long.SIZE - Long.numberOfLeadingZeros(most - least);
+        if (width > MOST_BITS) width = Long.SIZE;
+        out.addSmall(width);
+        long to = out.reserve((count + 1) * Long.BYTES);
+        if (width == Long.SIZE) {
+            for (long slot = first; slot != end; slot += stride, to += Long.BYTES)
+                Memory.putLong(to, Memory.getLong(slot) - least);
+        } else if (width > 0) {
+            long bits = 0;
+            int filled = 0;
+            for (long slot = first; slot != end; slot += stride) {
+                bits |= ((Memory.getLong(slot) & mask) - least) << filled;
+                Memory.putLong(to, bits);
+                filled += width;
+                to += filled >>> 3;
+                bits >>>= filled & -Byte.SIZE;
+                filled &= Byte.SIZE - 1;
+            }
+            if (filled > 0) to++;
+        }
+        out.endAt(to);
+        return least;
+    }
+
+    private static long readNumbers(long from, long first, long end, int stride, int count) {
+        long least = Packed.unzigzag(Varints.get(from));
+        long at = Varints.after(from);
+        int width = count == 1 ? 0 : Memory.getByte(at++);
+        long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
+        long bit = 0;
+        for (long slot = first; slot != end; slot += stride, bit += width)
+            Memory.putLong(slot, least + (Memory.getLong(at + (bit >>> 3)) >>> (bit & 7) & mask));
+        return at + ((bit + 7) >>> 3);
+    }
+
+    private static void writeRuns(long first, long end, int stride, int count, Buffer out) {
+        int shortest = (int) writeNumbers(first, end, stride, count, LENGTH, out);
+        int shared = sharedBytes(first, end, stride, shortest);
+        out.addSized(address(first), shared);
+        for (long slot = first; slot != end; slot += stride)
+            out.add(address(slot) + shared, Memory.getInt(slot) - shared);
+    }
+
+    private static int sharedBytes(long first, long end, int stride, int shortest) {
+        for (int word = 0; word < shortest; word += Long.BYTES) {
+            long model = Memory.getLong(address(first) + word);
+            long differing = 0;
+            for (long slot = first; slot != end; slot += stride)
+                differing |= Memory.getLong(address(slot) + word) ^ model;
+            if (differing != 0) return Math.min(shortest, word + (Long.numberOfTrailingZeros(differing) >>> 3));
+        }
+        return shortest;
+    }
+
+    private static long readRuns(long from, long first, long end, int stride, Space space) {
+        int shared = (int) Varints.getSmall(from);
+        long start = Varints.afterSmall(from);
+        long rest = start + shared;
+        for (long slot = first; slot != end; slot += stride) {
+            int length = Memory.getInt(slot);
+            long whole = rest;
+            if (shared > 0) {
+                whole = space.reserve(length);
+                Memory.spill(start, whole, shared);
+                Memory.spill(rest, whole + shared, length - shared);
+                space.endAt(whole + length);
+            }
+            Memory.putLong(slot + Slots.ADDRESS, whole);
+            rest += length - shared;
+        }
+        return rest;
+    }
+
+    private static long address(long slot) {
+        return Memory.getLong(slot + Slots.ADDRESS);
+    }
+}
