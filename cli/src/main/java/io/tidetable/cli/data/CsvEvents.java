@@ -12,7 +12,6 @@ import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /** Packs the rows of a CSV file as events. An empty cell counts as a field left out. */
 final class CsvEvents {
@@ -22,8 +21,7 @@ final class CsvEvents {
     private static final String POSTGRES_NULL = "\\N";
     private static final Set<String> NULL_MARKERS =
             Set.of(POSTGRES_NULL, "NULL", "null", "NA", "N/A", "n/a", "#N/A", "None", "<NA>", "NaN", "nan", "-");
-    private static final Pattern TOTAL =
-            Pattern.compile("\\s*((grand |sub-?)?totals?|sum):?\\s*", Pattern.CASE_INSENSITIVE);
+    private static final List<String> TOTALS = List.of("total", "totals", "total:", "grand total", "subtotal", "sum");
 
     private final Spool spool;
     private final Remarks remarks;
@@ -94,11 +92,16 @@ final class CsvEvents {
             boolean label = column == 0
                     || (field >= 0 && spool.source().fields().get(field).required());
             String cell = cells.get(column);
-            if (label && TOTAL.matcher(cell).matches())
+            if (label && isTotal(cell.strip()))
                 remarks.sayOnce(
                         "total " + cell,
                         "line " + line + " has '" + cell + "', as a row of totals does. It is taken as an event.");
         }
+    }
+
+    private static boolean isTotal(String label) {
+        for (String total : TOTALS) if (total.equalsIgnoreCase(label)) return true;
+        return false;
     }
 
     private void set(int number, String cell) {

@@ -77,20 +77,21 @@ final class CsvLines extends Reader {
 
     /** Of a line that is too long, only enough is kept to tell that it is. */
     private @Nullable String nextLine() throws IOException {
-        StringBuilder line = new StringBuilder();
+        String line = "";
         while (fill()) {
-            int from = at;
-            while (at < end && buffer[at] != '\n' && buffer[at] != '\r') at++;
-            if (line.length() <= Input.LINE_BYTES) line.append(buffer, from, at - from);
-            if (at == end) continue;
-            char ending = buffer[at++];
-            line.append(ending);
-            if (ending == '\r' && fill() && buffer[at] == '\n') line.append(buffer[at++]);
-            return line.toString();
+            int to = at;
+            while (to < end && buffer[to] != '\n' && buffer[to] != '\r') to++;
+            boolean ends = to < end;
+            String part = new String(buffer, at, (ends ? ++to : to) - at);
+            at = to;
+            if (line.isEmpty()) line = part;
+            else if (ends || line.length() <= Input.LINE_BYTES) line += part;
+            if (!ends) continue;
+            return buffer[at - 1] == '\r' && fill() && buffer[at] == '\n' ? line + buffer[at++] : line;
         }
         if (line.isEmpty()) return null;
         heldBack = growing;
-        return growing ? null : line.append("\r\n").toString();
+        return growing ? null : line + "\r\n";
     }
 
     private boolean fill() throws IOException {
