@@ -82,6 +82,11 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
     }
 
     @Override
+    public void gone(String node) {
+        host.gone(node);
+    }
+
+    @Override
     public void candidates(List<Peer> nodes) {
         seats.candidates(nodes);
     }

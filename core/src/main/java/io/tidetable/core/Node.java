@@ -51,7 +51,14 @@ public final class Node {
     /** On the protocol thread. */
     public void start() {
         context.ports().controlLog().listen(leadership, context.host()::execute);
+        context.ports().links().onGone(this::gone);
         membership.start();
+    }
+
+    private void gone(Peer peer) {
+        if (peer.equals(context.state().controller()) && context.state().isMember(peer))
+            context.ports().controlLog().gone(peer.name());
+        leadership.reviewMembers();
     }
 
     /** On the protocol thread. */

@@ -49,7 +49,7 @@ final class OpeningEntry {
         method(state, "updateConfiguration", List.class).invoke(state, List.of(entry));
     }
 
-    private static Method method(Object owner, String name, Class<?>... parameters) throws NoSuchMethodException {
+    static Method method(Object owner, String name, Class<?>... parameters) throws NoSuchMethodException {
         Method method = owner.getClass().getDeclaredMethod(name, parameters);
         method.setAccessible(true);
         return method;

@@ -19,6 +19,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -87,6 +88,12 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
         return within(answeredNanos.get(Members.id(seat)), time);
     }
 
+    /** When a leader was last heard, if ever. */
+    @Nullable
+    Long ledNanos() {
+        return ledNanos;
+    }
+
     boolean ledWithin(Duration time) {
         return within(ledNanos, time);
     }
@@ -99,7 +106,10 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
         MessageLite reply = switch (kind) {
             case VOTE -> {
                 var request = RequestVoteRequestProto.parseFrom(body);
-                yield addressee(request.getServerRequest()).requestVote(request);
+                RaftServer addressee = addressee(request.getServerRequest());
+                yield request.getPreVote() && ledWithin(Elections.LOYALTY)
+                        ? refusal(request)
+                        : addressee.requestVote(request);
             }
             case TAKE_OVER -> {
                 var request = StartLeaderElectionRequestProto.parseFrom(body);
@@ -112,6 +122,18 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
         // The log may be read for a regroup from the moment of closing, so no later promise may leave.
         requireOpen();
         return reply.toByteArray();
+    }
+
+    private static RequestVoteReplyProto refusal(RequestVoteRequestProto request) {
+        RaftRpcRequestProto header = request.getServerRequest();
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder()
+                        .setRequestorId(header.getRequestorId())
+                        .setReplyId(header.getReplyId())
+                        .setRaftGroupId(header.getRaftGroupId())
+                        .setSuccess(false))
+                .setTerm(request.getCandidateTerm())
+                .build();
     }
 
     private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {

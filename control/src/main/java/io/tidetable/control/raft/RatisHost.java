@@ -175,6 +175,11 @@ public final class RatisHost implements SeatHost {
         running().ifPresent(Voter::resign);
     }
 
+    /** A hint that the node's process has ended. */
+    public void gone(String node) {
+        running().ifPresent(voter -> voter.gone(node));
+    }
+
     private static Optional<Holding> holding(Path seat, long id) throws IOException {
         Optional<View> promise = CheckedFile.read(seat.resolve("promise"), PROMISE);
         StoredLog log = new StoredLog(seat);

@@ -57,6 +57,7 @@ final class Voter {
     private final AppliedLog applied;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final Elections elections;
     private final ClientId clientId = ClientId.randomId();
     private final Semaphore roleChanged = new Semaphore(0);
     /** Ratis's asynchronous calls block until the request is appended, so they get a thread. */
@@ -106,6 +107,7 @@ final class Voter {
             stop();
             throw new IOException("cannot start a voter in " + folder + ": " + e, e);
         }
+        this.elections = new Elections(self, division, links);
         links.onSeats(() -> OpeningEntry.keepBothSides(division));
         Thread.ofPlatform().daemon().name("control-watch").start(this::watch);
     }
@@ -161,6 +163,11 @@ final class Voter {
         var _ = handover.thenRun(this::nudge);
     }
 
+    void gone(String node) {
+        elections.gone(node);
+        nudge();
+    }
+
     /** Looks at once whether the listener should be told that this node leads. */
     void nudge() {
         roleChanged.release();
@@ -208,8 +215,8 @@ final class Voter {
                 else if (System.nanoTime() - progressNanos > STALL.toNanos()) resign();
                 lastApplied = index;
 
-                Duration pause = info.isLeader() ? WATCH_INTERVAL : SILENCE;
-                if (roleChanged.tryAcquire(pause.toMillis(), TimeUnit.MILLISECONDS)) roleChanged.drainPermits();
+                Duration pause = info.isLeader() ? WATCH_INTERVAL : elections.look();
+                if (roleChanged.tryAcquire(pause.toNanos(), TimeUnit.NANOSECONDS)) roleChanged.drainPermits();
             }
         } catch (InterruptedException | RuntimeException e) {
             if (!applied.stopped()) LOG.warn("{} cannot go on voting", server.getId(), e);

@@ -142,10 +142,14 @@ final class Controller {
     private void poll() {
         roster.age(pauses.look(office.now()));
         admissions.invite();
-        admissions.review();
-        step();
+        reviewMembers();
         if (inFlight == null) resignation.consider(barrier.betweenEpochs());
         office.after(POLL.toNanos(), this::poll);
+    }
+
+    void reviewMembers() {
+        admissions.review();
+        step();
     }
 
     void receive(Peer from, ToController message) {

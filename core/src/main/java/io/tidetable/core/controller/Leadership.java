@@ -49,6 +49,11 @@ public final class Leadership implements ControlLog.Listener {
         controller = null;
     }
 
+    /** If this node is the controller, has it look at once for members that are gone. */
+    public void reviewMembers() {
+        if (controller != null) controller.reviewMembers();
+    }
+
     /** Returns whether this node is the controller. */
     public boolean receive(Peer from, ToController message) {
         if (controller != null) controller.receive(from, message);

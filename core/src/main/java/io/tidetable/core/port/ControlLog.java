@@ -34,6 +34,9 @@ public interface ControlLog {
     /** Hands leadership to another voter, if there is one. */
     void resign();
 
+    /** A hint that the node's process has ended. If it led, an election need not wait for its silence. Never blocks. */
+    void gone(String node);
+
     /** The nodes from which a dead voter's seat may be filled. A voter that is not among them gives up its seat when one can take it. */
     void candidates(List<Peer> nodes);
 

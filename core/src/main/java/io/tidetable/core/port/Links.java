@@ -1,6 +1,7 @@
 package io.tidetable.core.port;
 
 import io.tidetable.core.message.Envelope;
+import java.util.function.Consumer;
 
 /** Messages between nodes. They arrive at {@code Node.receive}. A sent message must not be changed afterwards. */
 public interface Links {
@@ -21,6 +22,9 @@ public interface Links {
 
     /** Whether the peer's address has refused a connection or answered as another incarnation. A hint only. */
     boolean gone(Peer peer);
+
+    /** Has the listener told, on the protocol thread, as soon as a peer is found {@link #gone}. It may be told again, or never. */
+    void onGone(Consumer<Peer> listener);
 
     /** Drops what is queued for the peer, and all later sends to it. */
     void forget(Peer peer);

@@ -29,7 +29,7 @@ final class Outbound implements Redialler.Owner {
     private final EventLoop loop;
     private final Dial.Route route;
     private final Host host;
-    private final AtomicBoolean gone;
+    private final Death gone;
     private final Redialler redialler;
     private final Queue<Envelope> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger queued = new AtomicInteger();
@@ -44,7 +44,7 @@ final class Outbound implements Redialler.Owner {
     private long silentMillis;
 
     /** @param gone shared by the peer's lanes */
-    Outbound(EventLoop loop, Dial.Route route, Host host, AtomicBoolean gone) {
+    Outbound(EventLoop loop, Dial.Route route, Host host, Death gone) {
         this.loop = loop;
         this.route = route;
         this.host = host;
@@ -85,7 +85,7 @@ final class Outbound implements Redialler.Owner {
 
     @Override
     public void connected(Channel connection, long received) {
-        gone.set(false);
+        gone.disprove();
         silentMillis = 0;
         replace(connection);
         connection.pipeline().addLast(new Acknowledgements(count -> {
@@ -104,13 +104,13 @@ final class Outbound implements Redialler.Owner {
 
     @Override
     public void foundGone() {
-        gone.set(true);
+        gone.note();
     }
 
     /** The prompt lane stays connected even when idle, since that is how a peer's death is noticed. */
     @Override
     public boolean wantsConnection() {
-        return !closed && (isWaiting() || (route.lane() == Lane.PROMPT && !gone.get()));
+        return !closed && (isWaiting() || (route.lane() == Lane.PROMPT && !gone.noted()));
     }
 
     private void pump() {

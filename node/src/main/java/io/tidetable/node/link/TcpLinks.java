@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -28,7 +28,7 @@ public final class TcpLinks implements Links, AutoCloseable {
 
     private record Source(long incarnation, Lane lane) {}
 
-    private record Target(Map<Lane, Outbound> lanes, AtomicBoolean gone) {}
+    private record Target(Map<Lane, Outbound> lanes, Death gone) {}
 
     private final Peer self;
     private final PeerTrust trust;
@@ -42,6 +42,8 @@ public final class TcpLinks implements Links, AutoCloseable {
     private final Set<Long> forgotten = ConcurrentHashMap.newKeySet();
     /** Never removed: an entry is small, and without it a peer that dials again would be heard twice. */
     private final Map<Source, Inbound> sources = new ConcurrentHashMap<>();
+
+    private Consumer<Peer> onGone = _ -> {};
 
     /** @param receiver called on the protocol thread */
     public TcpLinks(Peer self, PeerTrust trust, Threads threads, BiConsumer<Peer, Envelope> receiver) {
@@ -87,7 +89,12 @@ public final class TcpLinks implements Links, AutoCloseable {
     public boolean gone(Peer peer) {
         prepare(peer);
         Target target = targets.get(peer.incarnation());
-        return target != null && target.gone.get();
+        return target != null && target.gone.noted();
+    }
+
+    @Override
+    public void onGone(Consumer<Peer> listener) {
+        onGone = listener;
     }
 
     @Override
@@ -134,7 +141,8 @@ public final class TcpLinks implements Links, AutoCloseable {
 
     private Target target(Peer peer) {
         return targets.computeIfAbsent(
-                peer.incarnation(), _ -> new Target(new ConcurrentHashMap<>(), new AtomicBoolean()));
+                peer.incarnation(),
+                _ -> new Target(new ConcurrentHashMap<>(), new Death(() -> host.execute(() -> onGone.accept(peer)))));
     }
 
     private Outbound outbound(Peer to, Lane lane) {

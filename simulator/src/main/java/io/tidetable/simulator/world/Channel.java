@@ -56,6 +56,7 @@ final class Channel {
         Incarnation receiver = target.incarnation();
         if (receiver == null || !receiver.peer.equals(to)) {
             flying.clear();
+            sender.undelivered(to);
             return;
         }
         if (!target.awake() || !world.network.open(sender.server, target)) {

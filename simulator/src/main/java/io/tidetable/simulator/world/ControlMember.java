@@ -38,6 +38,14 @@ final class ControlMember implements ControlLog {
         if (group().leads(this)) group().depose();
     }
 
+    /** A leader whose node has only begun a new incarnation is deposed too. */
+    @Override
+    public void gone(String node) {
+        boolean led =
+                group().leader().filter(leader -> leader.name.equals(node)).isPresent();
+        if (led && group().voters().contains(server)) group().depose();
+    }
+
     @Override
     public void candidates(List<Peer> nodes) {
         if (group().leads(this))

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** One incarnation's {@link Links}. */
 final class PeerLinks implements Links {
@@ -20,6 +21,7 @@ final class PeerLinks implements Links {
     private final ProtocolThread protocol;
     private final Map<Peer, Channel[]> channels = new HashMap<>();
     private final Set<Peer> forgotten = new HashSet<>();
+    private Consumer<Peer> onGone = _ -> {};
 
     PeerLinks(Server server, Peer self, ProtocolThread protocol) {
         this.server = server;
@@ -70,6 +72,16 @@ final class PeerLinks implements Links {
                 && target.powered()
                 && !target.handicaps.firewalled
                 && world.network.connected(server, target);
+    }
+
+    @Override
+    public void onGone(Consumer<Peer> listener) {
+        onGone = listener;
+    }
+
+    /** A message has found nobody at the peer's address. */
+    void undelivered(Peer peer) {
+        if (gone(peer)) protocol.execute(() -> onGone.accept(peer));
     }
 
     @Override
