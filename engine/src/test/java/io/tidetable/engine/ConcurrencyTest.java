@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -74,6 +75,39 @@ class ConcurrencyTest {
             for (Future<?> reader : List.of(reads, pinnedReads, scans)) reader.get();
             assertThat(checked.sum()).isPositive();
         }
+    }
+
+    @Test
+    void severalThreadsRestoreOneCheckpoint() throws Exception {
+        try (Rig rig = new Rig(STAMPING, 1, 1);
+                ExecutorService threads = Executors.newFixedThreadPool(4)) {
+            Rows rebuilt = rig.engine.create(0);
+            long since = 0;
+            for (int checkpoint = 0; checkpoint < 2; checkpoint++) {
+                long epoch = 0;
+                for (int i = 0; i < 100; i++)
+                    epoch = stamp(rig, 100 * checkpoint + i).commit();
+                long at = epoch;
+                List<Callable<Object>> chunks = new ArrayList<>();
+                for (Rows.Cursor cursor = rig.rows[0].checkpoint(since, at); !cursor.done(); ) {
+                    byte[] chunk = cursor.next(4096);
+                    chunks.add(Executors.callable(() -> rebuilt.restore(rig.catalog, at, chunk)));
+                }
+                assertThat(chunks).hasSizeGreaterThan(4);
+                for (Future<Object> chunk : threads.invokeAll(chunks)) chunk.get();
+                since = at;
+            }
+
+            assertThat(rebuilt.rowCount()).isEqualTo(rig.rowCount());
+            assertThat(all(rig, rebuilt, since)).isEqualTo(all(rig, rig.rows[0], since));
+        }
+    }
+
+    private static Map<String, List<Object>> all(Rig rig, Rows rows, long epoch) {
+        Map<String, List<Object>> seen = new HashMap<>();
+        for (Rows.Cursor cursor = rows.scan(1, epoch, 0); !cursor.done(); )
+            rig.addPage("rows", cursor.next(4096), seen);
+        return seen;
     }
 
     @Test

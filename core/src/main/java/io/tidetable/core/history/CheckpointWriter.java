@@ -47,8 +47,11 @@ final class CheckpointWriter {
         }
     }
 
-    static void restore(Piece piece, Replica replica, Catalog catalog) {
+    static void restoreRequestIds(Piece piece, Replica replica) {
         replica.ledger.restore(piece.sections().get(0));
+    }
+
+    static void restoreRows(Piece piece, Replica replica, Catalog catalog) {
         byte[] chunk = piece.sections().get(1);
         if (chunk.length > 0) replica.rows.restore(catalog, piece.id().to(), chunk);
     }

@@ -3,7 +3,6 @@ package io.tidetable.core.history;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Piece;
-import io.tidetable.core.port.PieceId;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.Checkpoints;
 import java.util.ArrayDeque;
@@ -14,7 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * One try at bringing a replica to its partition's head: from this disk if that is enough, else with what any member
@@ -46,40 +45,32 @@ final class Load {
         }
     }
 
-    /** @param differing the first epoch whose digests differ */
-    private record Outcome(Cost cost, Optional<Replay.Folded> differing) {}
-
     private final Context context;
     private final Keeper keeper;
-    private final Replay replay;
+    private final LoadTasks tasks;
+    private final int width;
     private final Replica replica;
 
     private final long head;
     private final Checkpoints recorded;
     private final List<History.Copy> copies;
-    /** A replica that goes on from its head may have readers. */
-    private final boolean continues;
-
-    /** The parts of an epoch's lineage that have come so far. */
-    private final List<Piece> parts = new ArrayList<>();
-
     private final boolean local;
     private final long heldBytes;
     private final Deque<List<History.Copy>> unread = new ArrayDeque<>();
-    private @Nullable List<Piece> ready;
+    private final Deque<Piece> ready = new ArrayDeque<>();
     private Cost cost = Cost.NONE;
     private Consumer<Result> done = _ -> {};
     private boolean reading;
-    private boolean applying;
+    private int applying;
     private boolean broken;
 
-    Load(Context context, Keeper keeper, Replica replica, Replay replay) {
+    /** @param width the most workers to use */
+    Load(Context context, Keeper keeper, Replica replica, Replay replay, int width) {
         this.context = context;
         this.keeper = keeper;
-        this.replay = replay;
-
+        this.width = width;
+        tasks = new LoadTasks(replica, replay, width);
         this.replica = replica;
-        continues = replica.head > 0;
         head = context.state().head(replica.partition());
         recorded = context.state().checkpoints(replica.partition());
         copies = new ArrayList<>(keeper.own(replica.partition()));
@@ -109,7 +100,7 @@ final class Load {
     }
 
     private long batchBytes() {
-        return 4L * context.tuning().chunkBytes();
+        return 4L * width * context.tuning().chunkBytes();
     }
 
     /** Goes on as soon as the answers so far are enough, so that a silent member costs nothing. */
@@ -150,12 +141,9 @@ final class Load {
 
     private void advance() {
         broken |= replica.spoiled;
-        if (ready != null && !applying && !broken) {
-            apply(ready);
-            ready = null;
-        }
-        if (ready == null && !reading && !broken && !unread.isEmpty()) read(unread.removeFirst());
-        if (reading || applying) return;
+        if (!ready.isEmpty() && applying == 0 && !broken) tasks.next(ready).forEach(this::run);
+        if (ready.isEmpty() && !reading && !broken && !unread.isEmpty()) read(unread.removeFirst());
+        if (reading || applying > 0) return;
         if (!broken) replica.head = head;
         done.accept(broken ? Result.BROKEN : Result.DONE);
     }
@@ -168,49 +156,27 @@ final class Load {
                 pieces -> context.host().execute(() -> {
                     reading = false;
                     broken |= pieces.size() != batch.size();
-                    ready = pieces;
+                    ready.addAll(pieces);
                     advance();
                 }));
     }
 
-    private void apply(List<Piece> pieces) {
-        applying = true;
+    private void run(Supplier<LoadTasks.Outcome> task) {
+        applying++;
         boolean owned = Duty.of(context, replica.partition()) == Duty.OWNER;
-        context.workers()
-                .run(owned ? Workers.Urgency.BARRIER : Workers.Urgency.BACKGROUND, () -> work(pieces), outcome -> {
-                    applying = false;
-                    cost = cost.plus(outcome.cost);
-                    replica.debt.follow(recorded.newest());
-                    replica.debt.add(outcome.cost.lineageNanos, outcome.cost.lineageBytes, context.now());
-                    if (!replica.diverged)
-                        outcome.differing.ifPresent(folded -> {
-                            replica.diverged = true;
-                            replica.differedAt = folded.epoch();
-                            replica.problem = folded.divergence();
-                        });
-                    advance();
-                });
+        context.workers().run(owned ? Workers.Urgency.BARRIER : Workers.Urgency.BACKGROUND, task, this::applied);
     }
 
-    /** On a worker. */
-    private Outcome work(List<Piece> pieces) {
-        Cost spent = Cost.NONE;
-        Optional<Replay.Folded> differing = Optional.empty();
-        for (Piece piece : pieces) {
-            if (piece.id().kind() == PieceId.Kind.CHECKPOINT) {
-                long start = context.now();
-                CheckpointWriter.restore(piece, replica, replay.catalog());
-                spent = spent.plus(new Cost(piece.bytes(), context.now() - start, 0, 0));
-                continue;
-            }
-            parts.add(piece);
-            if (!piece.id().last()) continue;
-            Replay.Folded folded = replay.fold(replica, parts, continues);
-            parts.clear();
-            replica.ledger.add(folded.requestIds());
-            spent = spent.plus(new Cost(0, 0, folded.bytes(), folded.nanos()));
-            if (differing.isEmpty() && !folded.divergence().isEmpty()) differing = Optional.of(folded);
+    private void applied(LoadTasks.Outcome outcome) {
+        applying--;
+        cost = cost.plus(outcome.cost());
+        replica.debt.follow(recorded.newest());
+        replica.debt.add(outcome.cost().lineageNanos, outcome.cost().lineageBytes, context.now());
+        if (!replica.diverged && outcome.differing().isPresent()) {
+            replica.diverged = true;
+            replica.differedAt = outcome.differing().get().epoch();
+            replica.problem = outcome.differing().get().divergence();
         }
-        return new Outcome(spent, differing);
+        advance();
     }
 }

@@ -103,8 +103,12 @@ final class Loads {
             replica.differedAt = 0;
             replica.problem = "";
         }
-        Load load =
-                new Load(context, keeper, replica, new Replay(state.job().catalog(), programs.all(), context.host()));
+        Load load = new Load(
+                context,
+                keeper,
+                replica,
+                new Replay(state.job().catalog(), programs.all(), context.host()),
+                width(replica));
         if (running++ == 0) report.began(context.now());
         heldBytes += load.heldBytes();
         load.start(result -> {
@@ -117,6 +121,12 @@ final class Loads {
             then.accept(load.cost());
             start();
         });
+    }
+
+    /** Workers that no other load needs help with a partition that epochs wait for. */
+    private int width(Replica replica) {
+        if (Duty.of(context, replica.partition()) != Duty.OWNER) return 1;
+        return Math.ceilDiv(context.workers().count(), running + awaited.size() + 1);
     }
 
     private void loaded(Replica replica, Load.Result result, boolean owned) {

@@ -38,7 +38,7 @@ public interface Rows {
     /** All tables' changes after epoch {@code since}, deletions too, up to {@code epoch}. Since 0, it gives every row. */
     Cursor checkpoint(long since, long epoch);
 
-    /** Applies one chunk of a checkpoint made at that epoch: the base's chunks first, then each delta's. */
+    /** Applies one chunk of a checkpoint made at that epoch: the base's chunks first, then each delta's. Those of one checkpoint may be applied on several threads at once. */
     void restore(Catalog catalog, long epoch, byte[] chunk);
 
     /**

@@ -49,14 +49,7 @@ public final class BlockPool {
     }
 
     /** A block of any content, aligned to {@link #LEAST_BYTES}. */
-    public long allocate(int bytes) {
-        long block = take(bytes);
-        // One call costs less than the page faults that it saves.
-        if (recovering && bytes >= LEAST_POPULATED_BYTES) Libc.advise(block, bytes, Libc.POPULATE);
-        return block;
-    }
-
-    private synchronized long take(int bytes) {
+    public synchronized long allocate(int bytes) {
         int size = bytes;
         while (size <= SLAB_BYTES && freeOf(size).isEmpty()) size *= 2;
         long block = size > SLAB_BYTES ? newSlab() : freeOf(size).removeFirst();
@@ -64,6 +57,11 @@ public final class BlockPool {
             freeOf(size).add(block + size);
         usedBytes.addAndGet(bytes);
         return block;
+    }
+
+    /** Faults in a block that is about to be filled, during a recovery. One call costs less than the page faults that it saves. */
+    public void populate(long block, int bytes) {
+        if (recovering && bytes >= LEAST_POPULATED_BYTES) Libc.advise(block, bytes, Libc.POPULATE);
     }
 
     public synchronized void free(long block, int bytes) {

@@ -206,6 +206,7 @@ final class KeyIndex {
     private Segment segment(Longs entries, int depth) {
         int slots = Math.max(LEAST_SLOTS, Integer.highestOneBit(entries.size() * 3));
         Segment segment = new Segment(pool.allocate(slots * Long.BYTES), slots, depth);
+        pool.populate(slot(segment.place, 0), slots * Long.BYTES);
         Memory.zero(slot(segment.place, 0), slots * Long.BYTES);
         for (int i = 0; i < entries.size(); i++) place(segment, entries.get(i));
         return segment;

@@ -66,7 +66,13 @@ public final class Partition implements Rows {
     @Override
     public void restore(Catalog catalog, long epoch, byte[] chunk) {
         store.learn(catalog);
-        overwrite(epoch, () -> new ChunkLoader(this, epoch).load(chunk));
+        long ticket = gate.enterToWrite();
+        if (ticket == Gate.REFUSED) throw new GoneException();
+        try {
+            new ChunkLoader(this, epoch).load(chunk);
+        } finally {
+            gate.leave(ticket);
+        }
     }
 
     @Override
@@ -117,6 +123,11 @@ public final class Partition implements Rows {
             work.run();
         });
         if (!open) throw new GoneException();
+    }
+
+    /** The same, for one of several threads that restore a checkpoint. */
+    synchronized void overwriteInTurn(long epoch, Runnable work) {
+        overwrite(epoch, work);
     }
 
     /** The writer's first step in an epoch: frees what is no longer retained, and sweeps a little. */

@@ -78,7 +78,7 @@ public class RowDraft {
     /** The deadline of the rows written from now on; {@link Long#MAX_VALUE} for none. Call it after {@link #bind}. */
     void expireAt(long deadline) {
         this.deadline = deadline;
-        newForm = layout.count << Version.FIELDS_SHIFT | (deadline == Long.MAX_VALUE ? 0 : Version.MARKED);
+        newForm = layout.form(deadline);
     }
 
     /** The probes of a batch say where its rows are, until one of those moves. */
@@ -231,8 +231,7 @@ public class RowDraft {
 
     private void startBlank(int tailRoom) {
         int form = newForm | keyLength;
-        copy = heap.allocate(
-                Version.fieldsOffset(form) + layout.fixedBytes + Math.max(tailRoom, layout.leastTailBytes));
+        copy = heap.allocate(layout.slotBytes(form, tailRoom));
         mode = WRITING;
         show(heap.address(copy), heap.capacity(copy), form);
         Version.setForm(row, form);

@@ -56,7 +56,7 @@ final class RowHeap {
 
     private final Longs spareNumbers = new Longs();
     private SizeClass recent = new SizeClass(0);
-    private Page[] pages = new Page[4];
+    private volatile Page[] pages = new Page[4];
 
     /** For each page its slots in use, plus {@link #DRAINING}. Not in the page, which would cost a cache miss a row. */
     private int[] used = new int[4];
@@ -108,9 +108,23 @@ final class RowHeap {
     }
 
     int allocate(int bytes) {
+        return allocate(bytes, true);
+    }
+
+    /** Leaves the faulting in of a fresh page to {@link #touch}, so that other threads need not wait for it. */
+    int allocateUntouched(int bytes) {
+        return allocate(bytes, false);
+    }
+
+    /** Any thread, before it writes a slot from {@link #allocateUntouched}. A page's first slot is the first to be used. */
+    void touch(int reference) {
+        if ((reference & MOST_SLOTS - 1) == 0) pool.populate(address(reference), pages[reference >>> SLOT_BITS].bytes);
+    }
+
+    private int allocate(int bytes, boolean populate) {
         int slotBytes = bytes + step(bytes) - 1 & -step(bytes);
         SizeClass size = recent.slotBytes == slotBytes ? recent : switchTo(slotBytes);
-        if (size.free.isEmpty()) addPage(size);
+        if (size.free.isEmpty()) addPage(size, populate);
         int reference = (int) size.free.removeLast();
         size.takenThisEpoch++;
         settled = false;
@@ -210,11 +224,12 @@ final class RowHeap {
         if (frames > 0) useStack(frames - 1);
     }
 
-    private void addPage(SizeClass size) {
+    private void addPage(SizeClass size, boolean populate) {
         useStack();
         int least = Math.max(BlockPool.LEAST_BYTES, Integer.highestOneBit(size.slotBytes) * 8);
         long wanted = Long.highestOneBit((long) size.slots * size.slotBytes / 8);
         Page page = newPage(Math.clamp(wanted, least, Math.max(least, FULL_PAGE_BYTES)), size);
+        if (populate) pool.populate(address(page.number << SLOT_BITS), page.bytes);
         size.slots += page.slots();
         for (int slot = page.slots() - 1; slot >= 0; slot--) size.free.add(page.number << SLOT_BITS | slot);
     }

@@ -104,4 +104,14 @@ final class RowLayout {
             case FLOATS -> field.size() * Float.BYTES;
         };
     }
+
+    /** The form of a version with all these fields and that deadline, but for its key's length. */
+    int form(long deadline) {
+        return count << Version.FIELDS_SHIFT | (deadline == Long.MAX_VALUE ? 0 : Version.MARKED);
+    }
+
+    /** What a new version of that form needs, with room for at least that long a tail. */
+    int slotBytes(int form, int tailRoom) {
+        return Version.fieldsOffset(form) + fixedBytes + Math.max(tailRoom, leastTailBytes);
+    }
 }

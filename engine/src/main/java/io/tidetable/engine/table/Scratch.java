@@ -10,8 +10,6 @@ final class Scratch {
     final Buffer out = new Buffer();
     final Buffer row = new Buffer();
     final Warmer warmer = new Warmer(ProbeBatch.SIZE);
-    final ProbeBatch probes = new ProbeBatch();
-    final RowDraft draft = new RowDraft();
     final Buffer packed = new Buffer();
 
     /** Keeps loads that only warm the cache from being optimised away. */

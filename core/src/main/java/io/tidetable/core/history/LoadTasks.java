@@ -1,0 +1,79 @@
+package io.tidetable.core.history;
+
+import io.tidetable.core.port.Piece;
+import io.tidetable.core.port.PieceId;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Cuts one load's pieces into tasks for the workers. The chunks of one checkpoint share no key, so several workers apply
+ * them at once. Lineage is one worker's, since a digest depends on the order of the records.
+ */
+final class LoadTasks {
+
+    /** @param differing the first epoch whose digests differ */
+    record Outcome(Load.Cost cost, Optional<Replay.Folded> differing) {}
+
+    private final Replica replica;
+    private final Replay replay;
+    private final int width;
+
+    /** A replica that goes on from its head may have readers. */
+    private final boolean continues;
+
+    /** The parts of an epoch's lineage that have come so far. */
+    private final List<Piece> parts = new ArrayList<>();
+
+    /** @param width the most workers to use */
+    LoadTasks(Replica replica, Replay replay, int width) {
+        this.replica = replica;
+        this.replay = replay;
+        this.width = width;
+        continues = replica.head > 0;
+    }
+
+    /** Takes the first pieces. Their tasks may run side by side, once all earlier ones have ended. */
+    List<Supplier<Outcome>> next(Deque<Piece> pieces) {
+        PieceId first = pieces.getFirst().id();
+        boolean shared = width > 1 && first.kind() == PieceId.Kind.CHECKPOINT;
+        List<Piece> taken = new ArrayList<>();
+        while (!pieces.isEmpty() && (!shared || pieces.getFirst().id().to() == first.to()))
+            taken.add(pieces.removeFirst());
+        int count = shared ? Math.min(width, taken.size()) : 1;
+        List<Supplier<Outcome>> tasks = new ArrayList<>(count);
+        for (int i = 0; i < count; i++) {
+            List<Piece> share = taken.subList(i * taken.size() / count, (i + 1) * taken.size() / count);
+            // The ledger has one writer, and takes request ids in their order.
+            List<Piece> withIds = i == 0 ? taken : List.of();
+            tasks.add(() -> apply(share, withIds));
+        }
+        return tasks;
+    }
+
+    private Outcome apply(List<Piece> pieces, List<Piece> withIds) {
+        for (Piece piece : withIds) {
+            if (piece.id().kind() == PieceId.Kind.CHECKPOINT) CheckpointWriter.restoreRequestIds(piece, replica);
+        }
+        Load.Cost spent = Load.Cost.NONE;
+        Optional<Replay.Folded> differing = Optional.empty();
+        for (Piece piece : pieces) {
+            if (piece.id().kind() == PieceId.Kind.CHECKPOINT) {
+                long start = replay.host().nanos();
+                CheckpointWriter.restoreRows(piece, replica, replay.catalog());
+                spent = spent.plus(new Load.Cost(piece.bytes(), replay.host().nanos() - start, 0, 0));
+                continue;
+            }
+            parts.add(piece);
+            if (!piece.id().last()) continue;
+            Replay.Folded folded = replay.fold(replica, parts, continues);
+            parts.clear();
+            replica.ledger.add(folded.requestIds());
+            spent = spent.plus(new Load.Cost(0, 0, folded.bytes(), folded.nanos()));
+            if (differing.isEmpty() && !folded.divergence().isEmpty()) differing = Optional.of(folded);
+        }
+        return new Outcome(spent, differing);
+    }
+}
