@@ -76,10 +76,17 @@ public final class Admission {
             return;
         }
         admitted.run();
-        Inbound inbound = links.inbound(hello.from(), knock.lane(), knock.to() == Handshake.ANYONE);
+        Link link = knock.to() == Handshake.ANYONE
+                ? links.hailed(hello.from(), knock.lane())
+                : links.link(hello.from(), knock.lane());
+        if (link.prefersOwnDial()) {
+            var _ = channel.close();
+            return;
+        }
         byte[] proof = trust.secret().prove(Handshake.statement(false, knock, answer, self));
-        exchange.handOver(inbound.attach(channel));
-        var _ = exchange.send(Handshake.WELCOME, new Welcome(inbound.received(), proof));
+        var _ = exchange.send(Handshake.WELCOME, new Welcome(link.received(), proof));
+        link.connected(channel, hello.received());
+        channel.pipeline().remove(exchange);
     }
 
     /** Netty closes a connection that it cannot register, as when the incarnation has just ended. */

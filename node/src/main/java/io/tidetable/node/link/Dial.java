@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Dial {
     /** Told of one outcome, unless the try is cancelled first. */
     interface Listener {
+        /** How many of the other node's bytes have arrived. */
+        long received();
+
         /** @param received where in the lane's bytes to go on */
         void connected(Channel channel, long received);
 
@@ -127,7 +130,7 @@ final class Dial {
                 .ifPresent(tls -> connection.pipeline().addFirst(tls.client().newHandler(connection.alloc())));
         exchange.expect(Handshake.WELCOME, welcome -> finish(connection, exchange, answer, welcome));
         byte[] proof = route.trust.secret().prove(Handshake.statement(true, knock, answer, route.address));
-        var _ = exchange.send(Handshake.HELLO, new Hello(route.self, proof));
+        var _ = exchange.send(Handshake.HELLO, new Hello(route.self, listener.received(), proof));
     }
 
     private void finish(Channel connection, Exchange exchange, Answer answer, Welcome welcome) {

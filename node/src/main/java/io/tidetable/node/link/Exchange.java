@@ -3,7 +3,6 @@ package io.tidetable.node.link;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.tidetable.wire.Codec;
@@ -33,11 +32,6 @@ final class Exchange extends ByteToMessageDecoder {
 
     <T> void expect(Codec<T> codec, Consumer<T> then) {
         expected = frame -> then.accept(codec.read(frame));
-    }
-
-    /** Ends the handshake. What arrives from now on goes to the handler. */
-    void handOver(ChannelHandler handler) {
-        channel.pipeline().addLast(handler).remove(this);
     }
 
     @Override

@@ -15,7 +15,7 @@ final class Frames {
 
     private Frames() {}
 
-    /** Takes messages until there are no more or enough, and encodes them into one buffer of the exact size. */
+    /** Takes messages until there are no more or enough, and encodes them into one buffer, after room for a segment's header. */
     static @Nullable ByteBuf encode(Supplier<@Nullable Envelope> source) {
         List<Envelope> batch = new ArrayList<>();
         int bytes = 0;
@@ -26,7 +26,8 @@ final class Frames {
             batch.add(message);
         }
         if (batch.isEmpty()) return null;
-        ByteBuf out = LinkSockets.BUFFERS.directBuffer(bytes, bytes);
+        ByteBuf out =
+                LinkSockets.BUFFERS.directBuffer(Segments.HEADER_BYTES + bytes).writerIndex(Segments.HEADER_BYTES);
         for (Envelope message : batch) {
             int start = out.writerIndex();
             Envelope.CODEC.write(out.writeInt(0), message);

@@ -9,7 +9,6 @@ import io.tidetable.node.net.Transport;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,7 @@ final class HailLine implements Redialler.Owner {
     /** Older hails give way to newer ones. */
     private static final int WAITING = 8;
 
-    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(Inbound.ACK_MILLIS + 400);
+    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(Link.ACK_MILLIS + 400);
     private static final long IDLE_SECONDS = 3;
 
     private final EventLoop loop;
@@ -28,7 +27,8 @@ final class HailLine implements Redialler.Owner {
     private final Deque<Envelope> waiting = new ArrayDeque<>();
     private @Nullable Channel channel;
     private @Nullable Future<?> hangUp;
-    private long unacknowledged;
+    private long sent;
+    private long acknowledged;
     private long progressNanos;
 
     HailLine(EventLoop loop, Dial.Route route) {
@@ -40,7 +40,7 @@ final class HailLine implements Redialler.Owner {
         Transport.submit(loop, () -> {
             if (waiting.size() == WAITING) waiting.removeFirst();
             waiting.addLast(message);
-            if (unacknowledged > 0 && System.nanoTime() - progressNanos > SILENCE_NANOS) disconnect();
+            if (sent > acknowledged && System.nanoTime() - progressNanos > SILENCE_NANOS) disconnect();
             if (channel != null && channel.isActive()) write(channel);
             else redialler.start();
             if (hangUp != null) hangUp.cancel(false);
@@ -49,14 +49,24 @@ final class HailLine implements Redialler.Owner {
     }
 
     @Override
+    public long received() {
+        return 0;
+    }
+
+    @Override
     public void connected(Channel connection, long received) {
         disconnect();
         channel = connection;
-        AtomicLong acknowledged = new AtomicLong();
-        connection.pipeline().addLast(new Acknowledgements(count -> {
-            if (!connection.equals(channel)) return;
-            unacknowledged -= count - acknowledged.getAndSet(count);
-            progressNanos = System.nanoTime();
+        connection.pipeline().addLast(new Segments(new Segments.Listener() {
+            @Override
+            public void acknowledged(long count) {
+                if (!connection.equals(channel)) return;
+                acknowledged = count;
+                progressNanos = System.nanoTime();
+            }
+
+            @Override
+            public void arrived(long position, ByteBuf bytes) {}
         }));
         write(connection);
     }
@@ -72,10 +82,11 @@ final class HailLine implements Redialler.Owner {
     }
 
     private void write(Channel connection) {
-        if (unacknowledged == 0) progressNanos = System.nanoTime();
+        if (sent == acknowledged) progressNanos = System.nanoTime();
         for (ByteBuf bytes = Frames.encode(waiting::poll); bytes != null; bytes = Frames.encode(waiting::poll)) {
-            unacknowledged += bytes.readableBytes();
-            var _ = connection.writeAndFlush(bytes);
+            int length = bytes.readableBytes() - Segments.HEADER_BYTES;
+            var _ = connection.writeAndFlush(Segments.stamp(bytes, 0, sent, length));
+            sent += length;
         }
     }
 
@@ -89,6 +100,6 @@ final class HailLine implements Redialler.Owner {
             var _ = channel.close();
         }
         channel = null;
-        unacknowledged = 0;
+        sent = acknowledged = 0;
     }
 }

@@ -17,8 +17,7 @@ import java.util.Optional;
  *          TLS, if it is on
  * Hello               -->
  *                     <--     Welcome
- * the lane's bytes    -->
- *                     <--     how many have arrived, as eight bytes, now and then
+ * {@link Segments}    <->     Segments
  * </pre>
  *
  * The first two messages are in the clear, so that the listener can pick the connection's thread before TLS starts, and
@@ -26,7 +25,7 @@ import java.util.Optional;
  */
 final class Handshake {
     /** Of the messages between nodes. Those of clients have a version of their own. */
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
     static final int MAGIC = 0x54545031;
     /** In place of the listener's incarnation, for a hail. */
@@ -46,9 +45,10 @@ final class Handshake {
     /** @param incarnation the listener's, or {@link #ANYONE} while it is between two */
     record Answer(int wireVersion, boolean tls, long incarnation, byte[] nonce) {}
 
-    record Hello(Peer from, byte[] proof) {}
+    /** @param received where in its bytes the listener is to go on */
+    record Hello(Peer from, long received, byte[] proof) {}
 
-    /** @param received where in the lane's bytes to go on */
+    /** @param received where in its bytes the dialler is to go on */
     record Welcome(long received, byte[] proof) {}
 
     /** The port keeps whoever took over a dead node's address from passing a hail's proof on to a live node. */

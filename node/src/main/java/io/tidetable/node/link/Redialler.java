@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Redialler implements Dial.Listener {
     interface Owner {
+        /** How many of the other node's bytes have arrived. */
+        long received();
+
         void connected(Channel channel, long received);
 
         /** The address refused the connection, or answered as another incarnation. */
@@ -54,6 +57,16 @@ final class Redialler implements Dial.Listener {
         pauseMillis = FIRST_PAUSE_MILLIS;
     }
 
+    /** Whether the other machine has taken a connection whose handshake is under way. */
+    boolean accepted() {
+        return !dials.isEmpty() && dials.getLast().accepted();
+    }
+
+    @Override
+    public long received() {
+        return owner.received();
+    }
+
     @Override
     public void connected(Channel channel, long received) {
         stop();
@@ -83,7 +96,7 @@ final class Redialler implements Dial.Listener {
 
     private void again() {
         if (!owner.wantsConnection()) stop();
-        else if (!dials.isEmpty() && dials.getLast().accepted() && ++pauses < PAUSES_ONCE_ACCEPTED) later(PAUSE_MILLIS);
+        else if (accepted() && ++pauses < PAUSES_ONCE_ACCEPTED) later(PAUSE_MILLIS);
         else dial();
     }
 }

@@ -11,24 +11,28 @@ import io.tidetable.node.net.Address;
 import io.tidetable.node.net.Transport;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * One incarnation's links. Each peer and lane has a connection each way, opened on first use. The prompt lane runs on
+ * One incarnation's links. Each peer and lane has one connection, opened on first use. The prompt lane runs on
  * the protocol thread itself; the others are encoded and decoded on loops of their own.
  */
 public final class TcpLinks implements Links, AutoCloseable {
     /** @param bulk the number of threads for the lanes other than the prompt one */
     public record Threads(Host host, EventLoop protocol, int bulk) {}
 
-    private record Source(long incarnation, Lane lane) {}
+    private static final class Target {
+        final Map<Lane, Link> lanes = new ConcurrentHashMap<>();
+        final Death death;
+        volatile boolean forgotten;
 
-    private record Target(Map<Lane, Outbound> lanes, Death gone) {}
+        Target(Death death) {
+            this.death = death;
+        }
+    }
 
     private final Peer self;
     private final PeerTrust trust;
@@ -38,10 +42,8 @@ public final class TcpLinks implements Links, AutoCloseable {
     private final EventLoopGroup bulk;
     private final List<EventLoop> bulkLoops;
     private final Map<String, HailLine> hails = new ConcurrentHashMap<>();
-    private final Map<Long, Target> targets = new ConcurrentHashMap<>();
-    private final Set<Long> forgotten = ConcurrentHashMap.newKeySet();
     /** Never removed: an entry is small, and without it a peer that dials again would be heard twice. */
-    private final Map<Source, Inbound> sources = new ConcurrentHashMap<>();
+    private final Map<Long, Target> targets = new ConcurrentHashMap<>();
 
     private Consumer<Peer> onGone = _ -> {};
 
@@ -58,9 +60,10 @@ public final class TcpLinks implements Links, AutoCloseable {
 
     @Override
     public void send(Peer to, Lane lane, Envelope message) {
-        if (forgotten.contains(to.incarnation())) return;
+        Target target = target(to);
+        if (target.forgotten) return;
         if (to.incarnation() == self.incarnation()) host.execute(() -> receiver.accept(self, message));
-        else outbound(to, lane).send(message);
+        else link(target, to, lane).send(message);
     }
 
     @Override
@@ -72,24 +75,23 @@ public final class TcpLinks implements Links, AutoCloseable {
     @Override
     public long stalledNanos(Peer peer) {
         Target target = targets.get(peer.incarnation());
-        if (target == null) return 0;
+        if (target == null || target.forgotten) return 0;
         long longest = 0;
-        for (Outbound lane : target.lanes.values()) longest = Math.max(longest, lane.stalledNanos());
+        for (Link lane : target.lanes.values()) longest = Math.max(longest, lane.stalledNanos());
         return longest;
     }
 
     @Override
     public void prepare(Peer peer) {
-        if (peer.incarnation() == self.incarnation() || forgotten.contains(peer.incarnation())) return;
-        if (!target(peer).lanes.containsKey(Lane.PROMPT))
-            outbound(peer, Lane.PROMPT).open();
+        if (peer.incarnation() != self.incarnation() && !target(peer).forgotten)
+            link(peer, Lane.PROMPT).keepOpen();
     }
 
     @Override
     public boolean gone(Peer peer) {
         prepare(peer);
-        Target target = targets.get(peer.incarnation());
-        return target != null && target.gone.noted();
+        Target target = target(peer);
+        return !target.forgotten && target.death.noted();
     }
 
     @Override
@@ -99,24 +101,22 @@ public final class TcpLinks implements Links, AutoCloseable {
 
     @Override
     public void forget(Peer peer) {
-        if (!forgotten.add(peer.incarnation())) return;
-        Target target = targets.remove(peer.incarnation());
-        if (target != null) close(target);
-        for (Lane lane : Lane.values()) {
-            Inbound inbound = sources.get(new Source(peer.incarnation(), lane));
-            if (inbound != null) Transport.submit(inbound.loop(), inbound::disconnect);
-        }
+        Target target = target(peer);
+        if (target.forgotten) return;
+        target.forgotten = true;
+        for (Link lane : target.lanes.values()) Transport.submit(lane.loop(), lane::close);
     }
 
     /** Call it before the protocol thread's loop is stopped, which has buffers to free too. */
     @Override
     public void close() {
-        targets.values().forEach(TcpLinks::close);
-        for (Inbound inbound : sources.values())
-            Transport.submit(inbound.loop(), () -> {
-                inbound.disconnect();
-                inbound.dropUnfinished();
-            });
+        for (Target target : targets.values()) {
+            for (Link lane : target.lanes.values())
+                Transport.submit(lane.loop(), () -> {
+                    lane.close();
+                    lane.dropUnfinished();
+                });
+        }
         Transport.stop(bulk);
     }
 
@@ -129,10 +129,13 @@ public final class TcpLinks implements Links, AutoCloseable {
         return bulkLoops.get(Math.floorMod(incarnation + lane.ordinal(), bulkLoops.size()));
     }
 
-    /** A hail's bytes are counted by themselves. */
-    Inbound inbound(Peer from, Lane lane, boolean hail) {
-        Supplier<Inbound> fresh = () -> new Inbound(loop(from.incarnation(), lane), from, host, receiver);
-        return hail ? fresh.get() : sources.computeIfAbsent(new Source(from.incarnation(), lane), _ -> fresh.get());
+    Link link(Peer peer, Lane lane) {
+        return link(target(peer), peer, lane);
+    }
+
+    /** The receiving end of one connection of hails, whose bytes are counted by themselves. */
+    Link hailed(Peer from, Lane lane) {
+        return newLink(from, lane, new Death(() -> {}));
     }
 
     private HailLine hailLine(String address) {
@@ -140,24 +143,23 @@ public final class TcpLinks implements Links, AutoCloseable {
     }
 
     private Target target(Peer peer) {
-        return targets.computeIfAbsent(
-                peer.incarnation(),
-                _ -> new Target(new ConcurrentHashMap<>(), new Death(() -> host.execute(() -> onGone.accept(peer)))));
+        Target known = targets.get(peer.incarnation());
+        if (known != null) return known;
+        Death death = new Death(() -> host.execute(() -> onGone.accept(peer)));
+        return targets.computeIfAbsent(peer.incarnation(), _ -> new Target(death));
     }
 
-    private Outbound outbound(Peer to, Lane lane) {
-        Target target = target(to);
-        return target.lanes.computeIfAbsent(
-                lane,
-                _ -> new Outbound(
-                        loop(to.incarnation(), lane), route(to.address(), to.incarnation(), lane), host, target.gone));
+    private Link link(Target target, Peer peer, Lane lane) {
+        Link known = target.lanes.get(lane);
+        return known != null ? known : target.lanes.computeIfAbsent(lane, _ -> newLink(peer, lane, target.death));
+    }
+
+    private Link newLink(Peer peer, Lane lane, Death death) {
+        Dial.Route route = route(peer.address(), peer.incarnation(), lane);
+        return new Link(loop(peer.incarnation(), lane), route, peer, host, receiver, death);
     }
 
     private Dial.Route route(String address, long incarnation, Lane lane) {
         return new Dial.Route(self, trust, Address.parse(address), incarnation, lane);
-    }
-
-    private static void close(Target target) {
-        for (Outbound lane : target.lanes.values()) Transport.submit(lane.loop(), lane::close);
     }
 }

@@ -72,6 +72,40 @@ class TcpLinksTest {
         assertThat(sender.links.gone(receiver.self)).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bothDirectionsSurviveBreaksThatBothEndsRushToMend(boolean tls) throws Exception {
+        Station.Setup setup = tls ? withTls("cluster") : new Station.Setup();
+        List<Station> ends = List.of(station(setup), station(setup));
+        for (int end = 0; end < 2; end++) {
+            SplittableRandom lives = new SplittableRandom(end);
+            inFrontOf(ends.get(end)).breakAfter(() -> lives.nextLong(1L << lives.nextInt(6, 22)) + 1);
+        }
+        for (int i = 0; i < 400; i++)
+            for (int end = 0; end < 2; end++)
+                ends.get(end).links.send(ends.get(1 - end).self, Lane.EPOCH, message(Lane.EPOCH, i, size(i)));
+
+        for (int end = 0; end < 2; end++) {
+            for (int i = 0; i < 400; i++)
+                assertThat(Arrays.equals(take(ends.get(end)).records(), payload(i, size(i))))
+                        .isTrue();
+        }
+        assertThat(ends).allSatisfy(end -> assertThat(end.received).isEmpty());
+    }
+
+    @Test
+    void answersGoBackOverTheSameConnection() throws Exception {
+        Station asker = station(new Station.Setup());
+        Station answerer = station(new Station.Setup());
+        FaultyProxy toAsker = inFrontOf(asker);
+        for (int i = 0; i < 20; i++) {
+            asker.links.send(answerer.self, Lane.PROMPT, message(Lane.PROMPT, i, 10));
+            answerer.links.send(answerer.received.take().from(), Lane.PROMPT, message(Lane.PROMPT, i, 10));
+            assertThat(take(asker).epoch()).isEqualTo(i);
+        }
+        assertThat(toAsker.connections()).isZero();
+    }
+
     @Test
     void carriesAMessageOf256Megabytes() throws Exception {
         Station sender = station(new Station.Setup());
