@@ -29,6 +29,12 @@ owner's batch. Serving the previous epoch until the new one is everywhere only m
 owner says that it has it (`EpochSpread`). It asks about the next epoch ahead of time, so the answers arrive with the first reads, and the wait is the true skew between nodes.
 The same test then went back 0 times in 121 epochs (59,744 reads).
 
+The `redis-reads` scenario (100,000 reads/s beside 20,000 events/s, no updates, eight cores of a busy machine, one run of 20 s each) shows no cost above its noise. With both this wait and the filter,
+p50 was 5.3 ms, p99 12.9 ms, and the gateways took 1.95 cores. With neither, they were 5.7 ms, 15.9 ms and 2.02 cores. The two were not measured apart.
+
+The price is paid in a fault: an owner that falls silent between preparing an epoch and hearing of its commit holds up all Redis reads once, for two intervals.
+Passing over an owner as soon as it seems slow would let it wake and serve the older epoch unmarked.
+
 An owner gets two intervals, after which its reads are marked stale. Waiting until it is expelled would close the last gap, for callers that take stale reads, but would stop all
 reads for as long as a quorum is lost.
 
