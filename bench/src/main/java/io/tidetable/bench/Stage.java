@@ -3,6 +3,7 @@ package io.tidetable.bench;
 import io.tidetable.bench.drive.Run;
 import io.tidetable.bench.load.Target;
 import io.tidetable.bench.load.Workload;
+import io.tidetable.bench.measure.Meter;
 import io.tidetable.bench.measure.Report;
 import io.tidetable.client.Row;
 import io.tidetable.client.Tidetable;
@@ -37,6 +38,15 @@ public final class Stage {
 
     public Workload workload() {
         return run.workload();
+    }
+
+    public Meter meter() {
+        return run.meter();
+    }
+
+    /** How many events of each stream have committed so far. */
+    public long[] committedByStream() {
+        return run.committedByStream();
     }
 
     public double second() {

@@ -219,7 +219,7 @@ class ProducerTest {
         long ahead = Duration.ofDays(1).toNanos();
         List<Long> marks = new ArrayList<>();
         for (long offset : List.of(1L, 2L, 4L)) {
-            question.reply(id -> new Reply.WantWatermark(id, System.nanoTime() + ahead, offset));
+            question.reply(id -> new Reply.WantWatermark(id, System.nanoTime() + ahead, offset, Long.MAX_VALUE));
             question = cluster.nextWatermark();
             marks.add(((Request.Watermark) question.request()).nanos() - ahead);
         }
@@ -229,16 +229,32 @@ class ProducerTest {
     }
 
     @Test
+    void aBulkProducerSendsOnlyAsMuchAsItsNodeAllows() throws Exception {
+        Producer producer = cluster.connect().producer(options.asBulk());
+        var question = cluster.nextWatermark();
+        var unused = List.of(send(producer), send(producer), send(producer));
+        var first = cluster.next();
+        assertThat(first.produce().bulk()).isTrue();
+        question.reply(
+                id -> new Reply.WantWatermark(id, 0, 0, 2L * first.produce().events().length));
+        assertThat(cluster.next().produce().from()).isEqualTo(2);
+
+        producer.close();
+        assertThatThrownBy(() -> await(unused.get(1))).isInstanceOf(OutcomeUnknownException.class);
+        assertThatThrownBy(() -> await(unused.get(2))).as("never sent").isInstanceOf(RefusedException.class);
+    }
+
+    @Test
     void aProducerLeavesItsOldNodeOnceTheNewOneHasAnswered() throws Exception {
         Producer producer = cluster.connect().producer(options);
-        cluster.nextWatermark().reply(id -> new Reply.WantWatermark(id, 0, 0));
+        cluster.nextWatermark().reply(id -> new Reply.WantWatermark(id, 0, 0, Long.MAX_VALUE));
         var unused = send(producer);
         var old = cluster.nextWatermark();
         old.refuse(Refusal.UNAVAILABLE);
 
         var next = cluster.nextWatermark();
         assertThat(next.node()).isNotEqualTo(old.node());
-        next.reply(id -> new Reply.WantWatermark(id, 0, 0));
+        next.reply(id -> new Reply.WantWatermark(id, 0, 0, Long.MAX_VALUE));
         assertThat(List.of(cluster.nextWatermark(), cluster.nextWatermark()))
                 .filteredOn(got -> got.node() == old.node())
                 .singleElement()

@@ -116,7 +116,7 @@ class StaleReadsTest extends Script {
 
     @Test
     void aProducerThatHasHungUpDoesNotCount() {
-        ask(taker, new Request.Watermark(0, 0, 1, move(0).source(), "s", 0), true);
+        ask(taker, new Request.Watermark(0, 0, 1, move(0).source(), "s", false, 0), true);
         assertThat(staleShare()).isZero();
     }
 
@@ -146,7 +146,7 @@ class StaleReadsTest extends Script {
         }
 
         private List<Reply> send(long nanos) {
-            return ask(taker, new Request.Watermark(0, 0, 1, move(0).source(), "s", nanos));
+            return ask(taker, new Request.Watermark(0, 0, 1, move(0).source(), "s", false, nanos));
         }
 
         private long clock() {

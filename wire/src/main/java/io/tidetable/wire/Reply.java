@@ -74,8 +74,13 @@ public sealed interface Reply {
     /** That epoch took the stream from one offset up to another. */
     record Mark(long epoch, long from, long to) {}
 
-    /** Asks when the producer was given its first event at or after that offset. The clock is the node's monotonic one. */
-    record WantWatermark(long id, long clockNanos, long offset) implements Reply {}
+    /**
+     * Asks when the producer was given its first event at or after that offset.
+     *
+     * @param clockNanos the node's monotonic clock
+     * @param windowBytes the producer should send no further batch while this much is unanswered
+     */
+    record WantWatermark(long id, long clockNanos, long offset, long windowBytes) implements Reply {}
 
     /** The batch leaves a gap or, if {@code differs}, is not what was committed there. Nothing of it was applied. */
     record Conflict(long id, long nextOffset, boolean differs, String message) implements Reply {}

@@ -85,7 +85,7 @@ public sealed interface Request {
      * A batch that covers no offsets asks for the stream's position. One that covers more offsets than it has events
      * cannot be trimmed, so an overlap is a conflict.
      *
-     * @param queuedMillis for how long its producer has had the batch, which makes reads stale as a backlog does
+     * @param queuedMillis for how long its producer has had the batch, which makes reads stale as a backlog does; or {@link #BULK}
      */
     record Produce(
             long id,
@@ -106,8 +106,15 @@ public sealed interface Request {
 
         public static final String ANY_ENDING = "*";
 
+        /** The batch takes only what live input leaves of an epoch, and its wait makes no read stale. */
+        public static final int BULK = -1;
+
         public Produce(long id, long cluster, int source, String stream, long from, long to, int count, byte[] events) {
             this(id, cluster, source, stream, from, to, count, events, 0);
+        }
+
+        public boolean bulk() {
+            return queuedMillis == BULK;
         }
 
         public boolean closes() {
@@ -120,10 +127,12 @@ public sealed interface Request {
      * {@link Reply.WantWatermark}. Reads are stale while an answer is overdue.
      *
      * @param producer a random number, new for each node that the producer turns to
+     * @param bulk whether it sends bulk input. Its answers then do not count, and it only learns how much to send.
      * @param nanos all events that it was given before this moment, by the node's clock, lie below the offset that it was
      *     last asked about. In the first request it means nothing.
      */
-    record Watermark(long id, long cluster, long producer, int source, String stream, long nanos) implements Request {}
+    record Watermark(long id, long cluster, long producer, int source, String stream, boolean bulk, long nanos)
+            implements Request {}
 
     /** The producer sends this node no more watermarks, and no other node speaks for its events below that offset. Answered by {@link Reply.Done}. */
     record Leave(long id, long producer, long offset) implements Request {}

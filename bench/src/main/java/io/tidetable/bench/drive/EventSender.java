@@ -106,7 +106,7 @@ final class EventSender implements Callable<Evidence.StreamLog> {
     }
 
     private void committed(Reply.Mark mark) {
-        run.committedEvents.addAndGet(mark.to() - mark.from());
+        run.committedEvents.addAndGet(stream, mark.to() - mark.from());
         if (mark.epoch() == Producer.FORGOTTEN_EPOCH) return;
         marks.add(mark);
         run.watch.committed(mark.epoch(), run.clock.millis());

@@ -55,7 +55,8 @@ public final class Rows {
     @SuppressWarnings("FutureReturnValueIgnored") // A failed batch fails the flush.
     private static long preload(Tidetable client, Workload workload, Side side, int first, int step) {
         ProducerOptions options = ProducerOptions.of(Catalog.IMPORT_PREFIX + side.table());
-        try (Producer producer = client.producer(options.withPendingBytes(PENDING_BYTES))) {
+        try (Producer producer =
+                client.producer(options.withPendingBytes(PENDING_BYTES).asBulk())) {
             EventBatch batch = producer.newBatch();
             float[] model = new float[modelSize(client)];
             int keys = workload.plan().keys().of(side);

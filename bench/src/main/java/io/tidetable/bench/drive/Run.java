@@ -15,7 +15,9 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What all clients of one share have in common during a run: what to send, and where to record what they get. */
@@ -29,7 +31,7 @@ public final class Run {
     final EpochWatch watch = new EpochWatch();
     final Findings brokenPromises = new Findings();
     final Collection<Evidence.Sample> samples = new ConcurrentLinkedQueue<>();
-    final AtomicLong committedEvents = new AtomicLong();
+    final AtomicLongArray committedEvents;
     final long[] stamps;
     final long[] positions;
     private final int partitions;
@@ -43,6 +45,7 @@ public final class Run {
         this.intervalMillis = map.intervalMillis();
         this.partitions = map.owners().size();
         this.clock = clock;
+        committedEvents = new AtomicLongArray(workload.plan().clients().streams());
         meter = new Meter(workload.plan().totalSeconds());
         stamps = new long[(int) workload.plan().updateSchedule().total()];
         positions = new long[stamps.length];
@@ -69,7 +72,13 @@ public final class Run {
     }
 
     public long committedEvents() {
-        return committedEvents.get();
+        return LongStream.of(committedByStream()).sum();
+    }
+
+    public long[] committedByStream() {
+        return IntStream.range(0, committedEvents.length())
+                .mapToLong(committedEvents::get)
+                .toArray();
     }
 
     /** From now on, requests for all other partitions are also timed apart, to show that a fault stays in its place. */

@@ -50,6 +50,9 @@ final class Scenarios {
                     status -> Faults.ordinaryNodes(status, 2)),
             WideNode.withHeirs("dead-wide-node", 8),
             WideNode.withHeirs("dead-wide-16", 16),
+            SlackScenarios.PAUSES,
+            SlackScenarios.OVERLOAD,
+            BulkScenario.BULK,
             GatewayScenario.RESP,
             GatewayScenario.HTTP,
             Scenario.of("busy", "Beside the checkpoints: an export, then table growth, then three times the events.")

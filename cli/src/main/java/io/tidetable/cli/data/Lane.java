@@ -16,7 +16,7 @@ final class Lane implements AutoCloseable {
 
     Lane(Tidetable client, ProducerOptions options, int batchBytes) {
         this.batchBytes = batchBytes;
-        producer = client.producer(options);
+        producer = client.producer(options.asBulk());
         batch = producer.newBatch();
         toSkip = options.firstOffset();
     }

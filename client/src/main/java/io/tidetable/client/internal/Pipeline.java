@@ -42,6 +42,7 @@ final class Pipeline implements WatermarkSender.Stream {
     private @Nullable String node;
     private long sentBytes;
     private long windowBytes;
+    private long allowedBytes;
     private long sentTo;
     private long end;
     private long progressNanos;
@@ -59,12 +60,13 @@ final class Pipeline implements WatermarkSender.Stream {
         this.options = options;
         marks = new MarkReporter(options.firstOffset(), options.onCommit());
         hedge = new Hedge(dispatcher);
-        watermarks = new WatermarkSender(dispatcher, source, options.stream(), this);
+        watermarks = new WatermarkSender(dispatcher, source, options, this);
         HomeNode home = dispatcher.options().home();
         turn = home == null
                 ? NEXT_TURN.getAndIncrement()
                 : dispatcher.view().members().indexOf(home.address());
         windowBytes = options.pendingBytes();
+        allowedBytes = options.bulk() ? 0 : Long.MAX_VALUE;
         committedOffset = options.firstOffset();
     }
 
@@ -116,6 +118,12 @@ final class Pipeline implements WatermarkSender.Stream {
         return end;
     }
 
+    @Override
+    public void limit(long bytes) {
+        allowedBytes = bytes;
+        pump();
+    }
+
     private boolean idle() {
         return sent.isEmpty() && unsent.isEmpty();
     }
@@ -128,7 +136,7 @@ final class Pipeline implements WatermarkSender.Stream {
             node = dispatcher.links().choose(dispatcher.view().members(), turn, now);
             watermarks.turnTo(node);
         }
-        while (!unsent.isEmpty() && (sent.isEmpty() || sentBytes < windowBytes)) {
+        while (!unsent.isEmpty() && (sent.isEmpty() || sentBytes < Math.min(windowBytes, allowedBytes))) {
             Slot slot = unsent.removeFirst();
             if (slot.batch.to() <= sentTo) resends.increment();
             sentTo = Math.max(sentTo, slot.batch.to());
@@ -288,7 +296,11 @@ final class Pipeline implements WatermarkSender.Stream {
 
         @Override
         public Request request(long id) {
-            return slot.batch.request(id, dispatcher.view().topology().cluster(), System.nanoTime() - slot.givenNanos);
+            long queuedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - slot.givenNanos);
+            return slot.batch.request(
+                    id,
+                    dispatcher.view().topology().cluster(),
+                    options.bulk() ? Request.Produce.BULK : (int) Math.min(Integer.MAX_VALUE, queuedMillis));
         }
 
         @Override

@@ -5,7 +5,6 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Request;
 import java.nio.charset.StandardCharsets;
-import java.util.concurrent.TimeUnit;
 
 /** Packed events at their place in a stream. */
 record StreamBatch(int source, String stream, long from, long to, int count, byte[] events) {
@@ -32,8 +31,7 @@ record StreamBatch(int source, String stream, long from, long to, int count, byt
         return request(id, cluster, 0);
     }
 
-    Request request(long id, long cluster, long queuedNanos) {
-        int queuedMillis = (int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(queuedNanos));
+    Request request(long id, long cluster, int queuedMillis) {
         return new Request.Produce(id, cluster, source, stream, from, to, count, events, queuedMillis);
     }
 }

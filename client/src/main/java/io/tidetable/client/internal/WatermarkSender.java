@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import io.tidetable.client.ProducerOptions;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -23,6 +24,9 @@ final class WatermarkSender {
         /** The offset after the last event that it was given. */
         long end();
 
+        /** The node wants no more than this unanswered. */
+        void limit(long windowBytes);
+
         /** The node has gone, or takes no input. */
         void moveOn(String why);
     }
@@ -34,7 +38,7 @@ final class WatermarkSender {
 
     private final Dispatcher dispatcher;
     private final int source;
-    private final String name;
+    private final ProducerOptions options;
     private final Stream stream;
 
     /** Nodes that it has turned from. They keep reads stale until they hear that another node speaks for the producer. */
@@ -42,10 +46,10 @@ final class WatermarkSender {
 
     private @Nullable Contact current;
 
-    WatermarkSender(Dispatcher dispatcher, int source, String name, Stream stream) {
+    WatermarkSender(Dispatcher dispatcher, int source, ProducerOptions options, Stream stream) {
         this.dispatcher = dispatcher;
         this.source = source;
-        this.name = name;
+        this.options = options;
         this.stream = stream;
     }
 
@@ -92,7 +96,9 @@ final class WatermarkSender {
 
         void send(long nanos) {
             long cluster = dispatcher.view().topology().cluster();
-            send(id -> new Request.Watermark(id, cluster, producer, source, name, nanos), true);
+            send(
+                    id -> new Request.Watermark(id, cluster, producer, source, options.stream(), options.bulk(), nanos),
+                    true);
         }
 
         void send(LongFunction<Request> request, boolean steers) {
@@ -110,6 +116,7 @@ final class WatermarkSender {
                 if (current != this) return;
                 leaveFormer(stream.end());
                 send(stream.givenNanos(question.offset(), now) + clockOffsetNanos);
+                stream.limit(question.windowBytes());
             });
         }
     }
@@ -142,7 +149,10 @@ final class WatermarkSender {
             // same.
             if (reply instanceof Reply.Refused refused && refused.reason() == Refusal.UNAVAILABLE)
                 stream.moveOn(refused.message());
-            else leaveFormer(stream.end());
+            else {
+                leaveFormer(stream.end());
+                stream.limit(Long.MAX_VALUE);
+            }
         }
 
         @Override

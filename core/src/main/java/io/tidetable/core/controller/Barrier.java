@@ -47,6 +47,7 @@ final class Barrier {
     private final TaskTimes tasks;
     private final PartitionCosts costs;
     private final Runnable wake;
+    private final EpochSizer sizer;
     private final BatchClock clock;
     private final Map<Peer, ToController.Report> reports = new LinkedHashMap<>();
     private final Map<Peer, ToController.Prepared> prepared = new LinkedHashMap<>();
@@ -71,6 +72,7 @@ final class Barrier {
         this.tasks = tasks;
         this.costs = costs;
         this.wake = wake;
+        sizer = new EpochSizer(office.tuning().rangeBytes(), state.committed() == 0);
         clock = new BatchClock(committedMillis(), office.now());
         manifest = Manifest.of(Map.of(), state, false);
         tick = office.ports().host().randomLong();
@@ -88,12 +90,14 @@ final class Barrier {
     }
 
     /**
-     * A late member is left to the next epoch, but not twice in a row: its input would never get in, and every read
-     * would be stale anyway. Nor is it left behind for an epoch that has nothing else to do.
+     * A late owner is waited for: the epoch cannot end without it, and without its report would make no read fresh.
+     * Another late member is left to the next epoch, but not twice in a row, or its input would never get in. Nor is
+     * it left behind for an epoch that has nothing else to do.
      */
     private boolean gathered(long now) {
         if (reports.size() == state.participants().size() || now >= Math.max(closingNanos, dueNanos)) return true;
         return now >= closingNanos
+                && state.layout().owners().stream().allMatch(reports::containsKey)
                 && leftOut.stream().allMatch(peer -> reports.containsKey(peer) || !state.isMember(peer))
                 && reports.values().stream()
                         .anyMatch(report ->
@@ -110,7 +114,7 @@ final class Barrier {
         reports.clear();
         tasks.ticked();
         freshness.ticked(now);
-        var message = new ToRunner.Tick(++tick, state.version());
+        var message = new ToRunner.Tick(++tick, state.version(), sizer.shares());
         state.participants().forEach(member -> office.send(member.peer(), message));
         closingNanos = now + 2 * state.intervalNanos();
         office.after(dueNanos - now, wake);
@@ -242,11 +246,19 @@ final class Barrier {
     private void finish() {
         phase = Phase.WAITING;
         freshness.ended(reports, manifest);
+        if (full.isEmpty())
+            sizer.ended(
+                    reports.values().stream()
+                            .flatMap(report -> report.demands().stream())
+                            .toList(),
+                    office.now() - tickNanos,
+                    state.intervalNanos());
         leases.renewAll();
     }
 
     /** Gives up the tick or epoch under way, and tries again as soon as it can. Returns whether an epoch was open. */
     boolean interrupt() {
+        if (state.committed() > 0) sizer.interrupted();
         boolean wasOpen = phase == Phase.OPEN;
         if (wasOpen) office.tally().abortedEpochs++;
         if (phase != Phase.WAITING) dueNanos = office.now();

@@ -19,6 +19,7 @@ final class Attempt {
 
     final StreamId stream;
     final long from;
+    final boolean bulk;
 
     private final List<byte[]> batches = new ArrayList<>();
     private final List<Submission> sources = new ArrayList<>();
@@ -34,10 +35,14 @@ final class Attempt {
     @Nullable
     Span sent;
 
+    /** Whether it was in the latest report. */
+    boolean offered;
+
     /** Committed, or overtaken by another attempt. */
     boolean over;
 
-    Attempt(StreamId stream, long from, long arrivalNanos) {
+    Attempt(StreamId stream, long from, boolean bulk, long arrivalNanos) {
+        this.bulk = bulk;
         this.stream = stream;
         this.from = from;
         this.to = from;

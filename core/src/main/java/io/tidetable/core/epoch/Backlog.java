@@ -1,5 +1,6 @@
 package io.tidetable.core.epoch;
 
+import io.tidetable.core.message.ToController;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
 import io.tidetable.wire.Reply;
@@ -9,18 +10,24 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One stream's unanswered batches on this node, and the attempts made of them (R1). */
 final class Backlog {
+    /** How much of a stream may be routed for one epoch. */
+    interface Share {
+        long bytes(boolean bulk);
+    }
+
     private final StreamId id;
     private final List<Submission> waiting = new ArrayList<>();
     private final Deque<Attempt> attempts = new ArrayDeque<>();
     private final Deque<Attempt> unrouted = new ArrayDeque<>();
     private final int rangeBytes;
-    private final LongSupplier windowBytes;
+    private final Share share;
+    private boolean bulk;
     private long committed;
 
     /** The offset that this node's attempts reach. */
@@ -32,9 +39,8 @@ final class Backlog {
     private long heldBytes;
     private long queuedNanos;
 
-    /** @param windowBytes no further batch is taken while the attempts hold this much */
-    Backlog(StreamPosition position, int rangeBytes, LongSupplier windowBytes) {
-        this.windowBytes = windowBytes;
+    Backlog(StreamPosition position, int rangeBytes, Share share) {
+        this.share = share;
         this.rangeBytes = rangeBytes;
         id = position.stream();
         committed = position.next();
@@ -47,6 +53,7 @@ final class Backlog {
 
     void add(Submission submission) {
         waiting.add(submission);
+        if (submission.request().count() > 0) bulk = submission.request().bulk();
         heldBytes += submission.request().events().length;
         furthest = Math.max(furthest, submission.to());
         if (take(submission)) takeAll();
@@ -60,12 +67,12 @@ final class Backlog {
 
     /** An overlap is trimmed only against what is committed and checked, so that a resend that differs is found before any of it is used. */
     private boolean take(Submission submission) {
-        if (!continuedBy(submission.request()) || windowFull()) return false;
+        if (!continuedBy(submission.request()) || hasShare()) return false;
         if (submission.from() < taken
                 && (taken != committed || !submission.dense() || submission.differs() || submission.inDoubt(committed)))
             return false;
-        if (unrouted.isEmpty() || unrouted.getLast().bytes >= rangeBytes) {
-            Attempt attempt = new Attempt(id, taken, submission.arrivalNanos());
+        if (unrouted.isEmpty() || unrouted.getLast().bytes >= rangeBytes || unrouted.getLast().bulk != bulk) {
+            Attempt attempt = new Attempt(id, taken, bulk, submission.arrivalNanos());
             unrouted.add(attempt);
             attempts.add(attempt);
         }
@@ -75,21 +82,41 @@ final class Backlog {
         return true;
     }
 
-    private boolean windowFull() {
+    /**
+     * Whether it has taken all that the next epoch may have. Live input is routed while the epoch before runs. Bulk input
+     * waits for that epoch's commit, so as not to slow it down.
+     */
+    boolean hasShare() {
         long bytes = 0;
-        for (Attempt attempt : attempts) bytes += attempt.bytes;
-        return bytes >= windowBytes.getAsLong();
+        for (Attempt attempt : attempts) if (bulk || !attempt.offered) bytes += attempt.bytes;
+        return bytes >= share.bytes(bulk);
     }
 
-    /** Whether enough has gathered to pay for a block to every owner. */
+    /** What it has in the report that has just been made. */
+    Optional<ToController.Demand> demand() {
+        if (attempts.isEmpty()) return Optional.empty();
+        long all = 0;
+        long offered = 0;
+        boolean capped = false;
+        for (Attempt attempt : attempts) {
+            all += attempt.bytes;
+            if (attempt.offered) offered += attempt.bytes;
+            else capped |= attempt.sent != null;
+        }
+        return Optional.of(new ToController.Demand(offered, bulk, capped || all >= share.bytes(bulk)));
+    }
+
+    /** Whether enough has gathered to pay for a block to every owner. A tick does not wait for bulk input, so any of that is. */
     boolean worthRouting() {
-        return !unrouted.isEmpty() && unrouted.getFirst().bytes >= rangeBytes / 4;
+        return !unrouted.isEmpty() && (bulk || unrouted.getFirst().bytes >= rangeBytes / 4);
     }
 
-    /** The next attempt to route: a full one, or any if {@code all}. */
+    /** The next attempt to route: one that can grow no more, or any if {@code all}. */
     @Nullable
     Attempt seal(boolean all) {
-        return unrouted.isEmpty() || (!all && unrouted.getFirst().bytes < rangeBytes) ? null : unrouted.removeFirst();
+        return unrouted.isEmpty() || (!all && unrouted.getFirst().bytes < rangeBytes && !hasShare())
+                ? null
+                : unrouted.removeFirst();
     }
 
     /**
@@ -175,12 +202,12 @@ final class Backlog {
         return true;
     }
 
-    /** When the oldest input arrived that could be committed, but is in no sent attempt. */
-    long unsentSinceNanos(long now) {
+    /** When the oldest input arrived that could be committed, but is in no offered attempt. */
+    long unofferedSinceNanos(long now) {
         dateAttempts();
         long oldest = now;
         for (Attempt attempt : attempts) {
-            if (attempt.sent == null) oldest = Math.min(oldest, attempt.arrivalNanos);
+            if (!attempt.offered) oldest = Math.min(oldest, attempt.arrivalNanos);
         }
         long reached = taken;
         for (Submission submission : waiting) {
@@ -207,14 +234,14 @@ final class Backlog {
         return attempts.isEmpty();
     }
 
-    /** R11: when a producer was given the oldest input from that offset on that could be committed, if there is any. */
+    /** R11: when a producer was given the oldest input from that offset on that could be committed, if there is any. Bulk input is no lag. */
     long givenNanos(long offset) {
         waiting.sort(Comparator.comparingLong(Submission::from));
         long oldest = Long.MAX_VALUE;
         long reached = Math.max(offset, taken);
         for (Submission submission : waiting) {
             if (submission.from() > reached || submission.to() <= Math.max(offset, submission.from())) continue;
-            oldest = Math.min(oldest, submission.givenNanos());
+            if (!submission.request().bulk()) oldest = Math.min(oldest, submission.givenNanos());
             reached = Math.max(reached, submission.to());
         }
         return oldest;

@@ -38,10 +38,10 @@ final class InputLag {
     private long readByNanos;
     private boolean owed;
 
-    InputLag(Context context, Map<StreamId, Backlog> streams) {
+    InputLag(Context context, Map<StreamId, Backlog> streams, Backlog.Share share) {
         this.context = context;
         this.streams = streams;
-        watermarks = new Watermarks(context, this::covered);
+        watermarks = new Watermarks(context, this::covered, share);
     }
 
     /**

@@ -45,7 +45,7 @@ final class Submission {
 
     /** For how long its producer had held it when it was sent. */
     long queuedNanos() {
-        return TimeUnit.MILLISECONDS.toNanos(request.queuedMillis());
+        return TimeUnit.MILLISECONDS.toNanos(Math.max(0, request.queuedMillis()));
     }
 
     /** R11: when its producer was given it, as far as this node can tell. */

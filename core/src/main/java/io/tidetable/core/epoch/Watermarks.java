@@ -26,8 +26,12 @@ final class Watermarks {
     private static final long DEAD_AFTER_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int MOST_PRODUCERS = 100_000;
 
+    /** A producer may have one share in the open epoch, one ready for the next, and one on its way. */
+    private static final int SHARES_UNDER_WAY = 3;
+
     private static final class Producer {
         final StreamId stream;
+        final boolean bulk;
         Caller caller;
 
         /** The request whose reply will be the next question. Null while the producer owes an answer. */
@@ -39,7 +43,8 @@ final class Watermarks {
         /** Set once it sends through another node, which speaks only for the events from this offset on. */
         OptionalLong leftAt = OptionalLong.empty();
 
-        Producer(StreamId stream, Caller caller) {
+        Producer(StreamId stream, boolean bulk, Caller caller) {
+            this.bulk = bulk;
             this.stream = stream;
             this.caller = caller;
         }
@@ -47,6 +52,7 @@ final class Watermarks {
 
     private final Context context;
     private final ToLongFunction<StreamId> covered;
+    private final Backlog.Share share;
     private final Map<Long, Producer> producers = new LinkedHashMap<>();
 
     /** Those that have yet to answer in this round. */
@@ -56,7 +62,8 @@ final class Watermarks {
     private long earliestNanos = Long.MAX_VALUE;
 
     /** @param covered the offset that a stream will have reached when the epoch under way has committed */
-    Watermarks(Context context, ToLongFunction<StreamId> covered) {
+    Watermarks(Context context, ToLongFunction<StreamId> covered, Backlog.Share share) {
+        this.share = share;
         this.context = context;
         this.covered = covered;
     }
@@ -66,6 +73,7 @@ final class Watermarks {
         earliestNanos = Long.MAX_VALUE;
         dropDeparted();
         awaited.putAll(producers);
+        awaited.values().removeIf(producer -> producer.bulk);
         producers.values().forEach(this::ask);
     }
 
@@ -76,7 +84,7 @@ final class Watermarks {
             return;
         }
         boolean answers = producer != null && producer.askedRound == round;
-        if (producer == null) producer = new Producer(new StreamId(mark.source(), mark.stream()), caller);
+        if (producer == null) producer = new Producer(new StreamId(mark.source(), mark.stream()), mark.bulk(), caller);
         else ask(producer); // A second request under one id must not leave the first unanswered.
         producers.put(mark.producer(), producer);
         producer.held = mark;
@@ -134,7 +142,11 @@ final class Watermarks {
         producer.askedRound = round;
         reply(
                 producer,
-                new Reply.WantWatermark(producer.held.id(), context.now(), covered.applyAsLong(producer.stream)));
+                new Reply.WantWatermark(
+                        producer.held.id(),
+                        context.now(),
+                        covered.applyAsLong(producer.stream),
+                        SHARES_UNDER_WAY * share.bytes(producer.bulk)));
     }
 
     private void reply(Producer producer, Reply reply) {

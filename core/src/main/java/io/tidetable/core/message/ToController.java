@@ -74,6 +74,7 @@ public sealed interface ToController extends Message {
     record Report(
             long tick,
             List<Range> ranges,
+            List<Demand> demands,
             long backlogNanos,
             long lagNanos,
             Outside outside,
@@ -81,6 +82,13 @@ public sealed interface ToController extends Message {
             boolean full,
             long wallMillis)
             implements ToController {}
+
+    /**
+     * What one stream has in a report's ranges.
+     *
+     * @param more whether it had more than it was allowed
+     */
+    record Demand(long bytes, boolean bulk, boolean more) {}
 
     /**
      * Follows a {@link Report} that lacks it, once the member's producers have said how far they have sent.

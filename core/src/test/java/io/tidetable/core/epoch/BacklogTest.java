@@ -24,7 +24,7 @@ class BacklogTest {
     @Test
     void inputKeepsItsAgeWhenALaterResendTakesItsPlace() {
         var position = new StreamPosition(new StreamId(0, "s"), 31, List.of(), List.of());
-        Backlog backlog = new Backlog(position, 1 << 20, () -> Long.MAX_VALUE);
+        Backlog backlog = new Backlog(position, 1 << 20, _ -> Long.MAX_VALUE);
         Submission resend = batch(30, 36, 600);
         resend.overlap.exhausted(31);
         backlog.add(batch(31, 34, 100));
@@ -32,21 +32,21 @@ class BacklogTest {
 
         backlog.follow(position, true, _ -> {});
 
-        assertThat(backlog.unsentSinceNanos(700)).isEqualTo(100);
+        assertThat(backlog.unofferedSinceNanos(700)).isEqualTo(100);
         assertThat(backlog.seal(true).arrivalNanos).isEqualTo(100);
     }
 
     @Test
     void batchesBeyondTheWindowWaitAndKeepTheirAge() {
         var position = new StreamPosition(new StreamId(0, "s"), 0, List.of(), List.of());
-        Backlog backlog = new Backlog(position, 1 << 20, () -> 4);
+        Backlog backlog = new Backlog(position, 1 << 20, _ -> 4);
         backlog.add(batch(10, 15, 100));
         backlog.add(batch(0, 5, 200));
         backlog.add(batch(5, 10, 300));
 
         assertThat(backlog.seal(true).to).isEqualTo(5);
         assertThat(backlog.seal(true)).isNull();
-        assertThat(backlog.unsentSinceNanos(700)).isEqualTo(100);
+        assertThat(backlog.unofferedSinceNanos(700)).isEqualTo(100);
     }
 
     /** Each event is empty: a length of zero. */

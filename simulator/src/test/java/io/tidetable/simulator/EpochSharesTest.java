@@ -8,13 +8,14 @@ import io.tidetable.core.state.Member;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Two streams have a backlog on one node when epochs resume. */
-class SlowStartTest extends Script {
+/** What epochs take of streams that have a backlog on one node. */
+class EpochSharesTest extends Script {
     private static final List<String> STREAMS = List.of("first", "second");
     private static final int BATCHES = 100;
 
@@ -41,28 +42,37 @@ class SlowStartTest extends Script {
     }
 
     @Test
-    void afterAnOrdinaryFailoverItTakesAll() {
+    void afterAFailoverTheFirstEpochTakesWhatEarlierOnesHaveShownToFit() {
         commitOnce();
+        offer("earlier", 0);
+        within(10, () -> next("earlier") == BATCHES);
+        world.timeline.runFor(SECOND);
         Server victim = follower();
         victim.kill();
-        within(5, () -> state.member(victim.name) == null);
+        within(5, () -> state.member(victim.name) == null || state.spares(victim.name));
 
         assertThat(firstEpochWithBacklog()).containsOnly((long) BATCHES);
     }
 
     @Test
-    void oneCommitBetweenEachTwoFaultsIsNoLongOutage() {
+    void bulkInputWaitsForItsShareAndMakesNoReadStale() {
         commitOnce();
-        for (int round = 1; round <= 20; round++) {
-            answer(leader(), move(round));
-            long generation = state.generation();
-            Server victim = follower();
-            victim.kill();
-            victim.start();
-            within(5, () -> state.generation() > generation);
-        }
+        world.timeline.runFor(5 * SECOND);
+        offer("bulk", Request.Produce.BULK);
+        offer("live", 0);
+        within(10, () -> next("live") > 0);
+        assertThat(next("live")).isEqualTo(BATCHES);
+        assertThat(next("bulk")).isLessThan(BATCHES / 4);
 
-        assertThat(firstEpochWithBacklog()).containsOnly((long) BATCHES);
+        long began = world.now();
+        within(10, () -> {
+            var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
+            assertThat(ask(owner(partition(ACCOUNT)), read))
+                    .singleElement()
+                    .matches(reply -> reply instanceof Reply.Row row && !row.stale());
+            return next("bulk") == BATCHES;
+        });
+        assertThat(world.now() - began).as("it waited for over two intervals").isGreaterThan(SECOND);
     }
 
     private void commitOnce() {
@@ -72,19 +82,24 @@ class SlowStartTest extends Script {
     }
 
     private List<Long> firstEpochWithBacklog() {
-        for (String stream : STREAMS)
-            for (long offset = 0; offset < BATCHES; offset++) {
-                byte[] event = Ledger.event(stream + offset, ACCOUNT, new Ledger.Key(Ledger.TARGETS, "t"), 2);
-                ask(leader(), new Request.Produce(0, 0, source(), stream, offset, offset + 1, 1, event));
-            }
+        STREAMS.forEach(stream -> offer(stream, 0));
         within(10, () -> taken().stream().anyMatch(taken -> taken > 0));
         return taken();
     }
 
+    private void offer(String stream, int queuedMillis) {
+        for (long offset = 0; offset < BATCHES; offset++) {
+            byte[] event = Ledger.event(stream + offset, ACCOUNT, new Ledger.Key(Ledger.TARGETS, "t"), 2);
+            ask(leader(), new Request.Produce(0, 0, source(), stream, offset, offset + 1, 1, event, queuedMillis));
+        }
+    }
+
     private List<Long> taken() {
-        return STREAMS.stream()
-                .map(stream -> state.stream(new StreamId(source(), stream)).next())
-                .toList();
+        return STREAMS.stream().map(this::next).toList();
+    }
+
+    private long next(String stream) {
+        return state.stream(new StreamId(source(), stream)).next();
     }
 
     private int source() {

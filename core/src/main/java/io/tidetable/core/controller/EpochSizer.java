@@ -1,0 +1,98 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.message.Shares;
+import io.tidetable.core.message.ToController.Demand;
+import java.util.List;
+
+/**
+ * Sizes epochs by what the cluster has lately managed. Live streams share alike what ends within an interval. Bulk streams
+ * share what is left of an epoch that ends early enough to keep reads fresh. See journal/sizing-epochs.md.
+ */
+final class EpochSizer {
+    /** Reads turn stale when a commit comes 0.95 of an interval after its tick. The rest is for hiccups. */
+    private static final double BULK_TARGET = 0.6;
+
+    /** However late epochs are, bulk input gets this part of what live input takes, so that it ends some day. */
+    private static final int BULK_FLOOR_DIVISOR = 16;
+
+    private final long leastLiveBytes;
+    private final long firstBulkBytes;
+    private final LiveBudget live = new LiveBudget();
+    private long liveShare;
+    private long bulkShare;
+    private long lastSpareBytes = Long.MAX_VALUE;
+    private int calmTicks;
+
+    /** @param fresh whether the cluster is new, so that no producer can have a backlog for it */
+    EpochSizer(int rangeBytes, boolean fresh) {
+        leastLiveBytes = Shares.first(rangeBytes).liveBytes();
+        firstBulkBytes = Shares.first(rangeBytes).bulkBytes();
+        calmTicks = fresh ? Shares.MOST_CALM_TICKS : 0;
+    }
+
+    Shares shares() {
+        return new Shares(liveShare, calmTicks, bulkShare);
+    }
+
+    /** An epoch with all of an outage's backlog would take long, in cold code, and the next fault would abort it. */
+    void interrupted() {
+        calmTicks = 0;
+    }
+
+    /**
+     * Call when an epoch has committed, or a tick has needed none.
+     *
+     * @param nanos since the tick
+     */
+    void ended(List<Demand> demands, long nanos, long intervalNanos) {
+        List<Demand> liveStreams =
+                demands.stream().filter(demand -> !demand.bulk()).toList();
+        List<Demand> bulkStreams = demands.stream().filter(Demand::bulk).toList();
+        boolean limited = liveStreams.stream().anyMatch(Demand::more);
+        calmTicks = limited || nanos > intervalNanos ? 0 : Math.min(calmTicks + 1, Shares.MOST_CALM_TICKS);
+        long liveBytes = total(liveStreams);
+        if (liveBytes > 0) {
+            live.committed(liveBytes, nanos, limited);
+            liveShare = Math.max(leastLiveBytes, level(liveStreams, live.bytes(intervalNanos)));
+        }
+        long bulkBytes = total(bulkStreams);
+        long spareBytes =
+                (long) ((liveBytes + bulkBytes) * BULK_TARGET * intervalNanos / Math.max(1, nanos)) - liveBytes;
+        if (bulkStreams.isEmpty()) bulkShare = firstBulkBytes;
+        else if (bulkBytes > 0)
+            bulkShare = Math.max(1, level(bulkStreams, bulkBudget(liveBytes, bulkBytes, spareBytes)));
+        lastSpareBytes = bulkBytes > 0 ? spareBytes : Long.MAX_VALUE;
+    }
+
+    private long bulkBudget(long liveBytes, long bulkBytes, long spareBytes) {
+        if (liveBytes == 0) return Math.max(spareBytes, 4 * firstBulkBytes);
+        // A bulk byte may cost far more than a live one, so the budget must be felt for, and one quick epoch proves
+        // little.
+        return Math.max(liveBytes / BULK_FLOOR_DIVISOR, Math.min(2 * bulkBytes, Math.min(spareBytes, lastSpareBytes)));
+    }
+
+    /** The share at which the streams together take the budget, if those that had no more to give stay as they were. */
+    private static long level(List<Demand> streams, long budget) {
+        long[] sated = streams.stream()
+                .filter(demand -> !demand.more())
+                .mapToLong(Demand::bytes)
+                .sorted()
+                .toArray();
+        long total = total(streams);
+        // With no backlog in sight, the next one will be in proportion to the streams' rates.
+        if (sated.length == streams.size() && budget >= total)
+            return (long) ((double) sated[sated.length - 1] * budget / total);
+        long left = budget;
+        int sharing = streams.size();
+        for (long bytes : sated) {
+            if (sharing == 1 || bytes >= left / sharing) break;
+            left -= bytes;
+            sharing--;
+        }
+        return left / sharing;
+    }
+
+    private static long total(List<Demand> streams) {
+        return streams.stream().mapToLong(Demand::bytes).sum();
+    }
+}

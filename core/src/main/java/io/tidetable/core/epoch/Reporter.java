@@ -1,0 +1,149 @@
+package io.tidetable.core.epoch;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Programs;
+import io.tidetable.core.message.Shares;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.StreamId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Has each stream's share routed in time for the tick, and answers the tick with the ranges that have been sent. */
+final class Reporter {
+    /** How long the answer to a tick waits for live read tasks. Later ones go into the next epoch. */
+    private static final Duration ROUTING_GRACE = Duration.ofMillis(60);
+
+    /** The point of the interval at which busy streams are routed ahead of the tick. */
+    private static final double ROUTING_AHEAD = 0.8;
+
+    private final Context context;
+    private final ClusterState state;
+    private final Collection<Backlog> streams;
+    private final BooleanSupplier hasUpdates;
+    private final ReadTasks tasks;
+    private final InputLag lag;
+    private Shares shares;
+    private ToRunner.@Nullable Tick tick;
+    private long tickNanos;
+    private long startedByTick;
+
+    Reporter(
+            Context context, Programs programs, Collection<Backlog> streams, InputLag lag, BooleanSupplier hasUpdates) {
+        this.context = context;
+        this.streams = streams;
+        this.lag = lag;
+        this.hasUpdates = hasUpdates;
+        state = context.state();
+        tasks = new ReadTasks(context, programs, this::reportIfRouted);
+        shares = Shares.first(context.tuning().rangeBytes());
+    }
+
+    Shares shares() {
+        return shares;
+    }
+
+    /** R2: call before the streams follow a new generation. */
+    void rewind() {
+        tick = null;
+        shares = shares.afterOutage();
+    }
+
+    void reconcile() {
+        tasks.reconcile();
+        streams.forEach(this::route);
+    }
+
+    void route(Backlog stream) {
+        tasks.start(stream, false);
+    }
+
+    void tick(ToRunner.Tick tick) {
+        if (tick.version() > state.version()) return;
+        this.tick = tick;
+        tickNanos = context.now();
+        streams.forEach(stream -> tasks.start(stream, true));
+        startedByTick = tasks.nextNumber();
+        context.host().after((long) (state.intervalNanos() * ROUTING_AHEAD), this::routeAhead);
+        reportIfRouted();
+        if (this.tick == null) return;
+        context.host().after(ROUTING_GRACE.toNanos(), () -> {
+            // Under overload, epochs that took no input would only keep the workers from routing it.
+            if (tick.equals(this.tick)
+                    && tasks.started().stream().anyMatch(attempt -> attempt.sent != null && !attempt.bulk))
+                report(tick);
+        });
+        context.host().after(state.intervalNanos() / 2, () -> {
+            if (tick.equals(this.tick)) report(tick);
+        });
+    }
+
+    /** The last epoch has mostly ended by now, and the next must wait for whatever is left to route at its tick. */
+    private void routeAhead() {
+        streams.stream().filter(Backlog::worthRouting).forEach(stream -> tasks.start(stream, true));
+    }
+
+    private void reportIfRouted() {
+        if (tick != null && !tasks.liveRunningBefore(startedByTick)) report(tick);
+    }
+
+    private void report(ToRunner.Tick answered) {
+        tick = null;
+        long now = context.now();
+        List<ToController.Range> ranges = new ArrayList<>();
+        offer(false, ranges, now);
+        offer(true, ranges, now);
+        long oldest = now;
+        List<ToController.Demand> demands = new ArrayList<>();
+        for (Backlog stream : streams) {
+            oldest = Math.min(oldest, stream.unofferedSinceNanos(now));
+            stream.demand().ifPresent(demands::add);
+        }
+        shares = answered.shares().or(shares);
+        context.tellController(new ToController.Report(
+                answered.tick(),
+                ranges,
+                demands,
+                now - oldest,
+                lag.report(answered.tick(), tickNanos, ranges),
+                OutsideLag.of(context),
+                hasUpdates.getAsBoolean(),
+                context.memoryFull(),
+                context.host().wallMillis()));
+        for (Backlog stream : streams) {
+            stream.takeAll();
+            route(stream);
+        }
+    }
+
+    /** Offers the attempts of one kind that have been sent, as far as they continue their streams. */
+    private void offer(boolean bulk, List<ToController.Range> ranges, long now) {
+        long bytes = 0;
+        Set<StreamId> broken = new HashSet<>();
+        for (Attempt attempt : tasks.started()) {
+            if (attempt.bulk != bulk) continue;
+            attempt.offered = false;
+            if (attempt.sent == null) broken.add(attempt.stream);
+            if (attempt.sent == null
+                    || broken.contains(attempt.stream)
+                    || bytes >= context.tuning().epochBytes()) continue;
+            attempt.offered = true;
+            bytes += attempt.bytes;
+            ranges.add(new ToController.Range(
+                    attempt.stream,
+                    attempt.sent,
+                    attempt.parts(tasks.started().size()),
+                    attempt.number,
+                    attempt.events,
+                    attempt.bytes,
+                    now - attempt.arrivalNanos));
+        }
+    }
+}

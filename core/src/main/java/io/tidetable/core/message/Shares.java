@@ -1,0 +1,33 @@
+package io.tidetable.core.message;
+
+/**
+ * How much of one stream a node may route for one epoch. Zero leaves a share as it was, which a new controller needs.
+ *
+ * @param liveBytes a live stream's share while the cluster is behind, or has just had an outage
+ * @param calmTicks for how many ticks in a row it has kept up. Each doubles the live share, so that it soon limits nothing.
+ * @param bulkBytes a bulk stream's share
+ */
+public record Shares(long liveBytes, int calmTicks, long bulkBytes) {
+    /** After this many doublings even a share of one byte holds a gigabyte. */
+    public static final int MOST_CALM_TICKS = 30;
+
+    /** What a stream gets while nothing is known of what the cluster can manage. */
+    public static Shares first(int rangeBytes) {
+        return new Shares(Math.ceilDiv(rangeBytes, 16), 0, Math.ceilDiv(rangeBytes, 4));
+    }
+
+    public Shares or(Shares earlier) {
+        return new Shares(
+                liveBytes > 0 ? liveBytes : earlier.liveBytes,
+                calmTicks,
+                bulkBytes > 0 ? bulkBytes : earlier.bulkBytes);
+    }
+
+    public Shares afterOutage() {
+        return new Shares(liveBytes, 0, bulkBytes);
+    }
+
+    public long bytes(boolean bulk) {
+        return bulk ? bulkBytes : Math.min(liveBytes, Integer.MAX_VALUE) << calmTicks;
+    }
+}
