@@ -1,5 +1,8 @@
 package io.tidetable.simulator;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Map;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,6 +43,29 @@ class BalancingTest extends Script {
 
         assertThat(owned(heavy)).isBetween(56L, 62L);
         assertStill(20);
+    }
+
+    @Test
+    void everyNodeStandsByForAShareOfEachOwnerAlsoAfterOneHasReturnedEmpty() {
+        serve();
+        assertStandbysSpread();
+
+        Server returning = follower();
+        returning.kill();
+        world.timeline.runFor(30 * SECOND);
+        returning.start();
+        world.timeline.runFor(150 * SECOND);
+
+        assertStandbysSpread();
+        assertStill(20);
+    }
+
+    /** Each node owns about 20 partitions, and has four others to stand by for them. */
+    private void assertStandbysSpread() {
+        Map<List<String>, Long> byPair = IntStream.range(0, state.partitions())
+                .mapToObj(partition -> state.placement(partition).assigned().names().subList(0, 2))
+                .collect(Collectors.groupingBy(pair -> pair, Collectors.counting()));
+        assertThat(byPair).hasSize(20).allSatisfy((_, count) -> assertThat(count).isBetween(2L, 8L));
     }
 
     @Test

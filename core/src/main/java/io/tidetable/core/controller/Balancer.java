@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves partitions while they serve, between epochs. A seat moves by replacing an heir, which a base checkpoint then
- * fills. Ownership moves only to a whole heir that has warmed up.
+ * fills. Ownership moves only to a whole heir that is named successor: it becomes a standby, if it is not one,
+ * and once it is level the two swap.
  */
 final class Balancer {
     /** Ownership starts to move when two nodes' loads are this far apart, and goes on until they are level. */
@@ -64,7 +65,7 @@ final class Balancer {
         List<Member> fit = state.fitMembers();
         if (!fit.stream().map(Member::peer).allMatch(heartbeats::containsKey)) return List.of();
         Map<Integer, Decision> moves = new TreeMap<>();
-        // A warm-up holds back checkpoints, so it is ended even where no new move is possible.
+        // A successor holds back checkpoints, so its move is ended even where no new move is possible.
         promote(heartbeats, fit, moves);
         if (fit.size() >= Trio.SIZE) {
             boolean room = !tasks.late() || now - roomNanos > PATIENCE_INTERVALS * state.intervalNanos();
@@ -83,7 +84,7 @@ final class Balancer {
         // Looking at every seat holds up this node's updates, so it is not done again while the answer stands.
         var seats = new SeatsSeen(state.generation(), fit, forLoad);
         if (seats.equals(level)) return;
-        new SeatMoves(state, new Seating(state, office.tuning().heirSpread()), fit, forLoad).plan(moves);
+        new SeatMoves(state, new Seating(state, office.tuning().heirSpread()), fit, forLoad, office.tuning().standbys()).plan(moves);
         boolean still = IntStream.range(0, state.partitions())
                 .mapToObj(state::placement)
                 .allMatch(p -> p.fullyCopied() && !p.hasSuccessor());
@@ -91,7 +92,7 @@ final class Balancer {
     }
 
     private void groom(List<Member> fit, boolean forLoad, Map<Integer, Decision> moves) {
-        List<Decision.Groom> grooms = new OwnerMoves(state, fit, costs.costs())
+        List<Decision.Groom> grooms = new OwnerMoves(state, fit, costs.costs(), office.tuning().standbys())
                 .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? 1.05 : TOLERANCE);
         // Each round of moves holds up updates, however few it has, so the last thousandth is not worth chasing.
         int few = state.partitions() / 1024;
@@ -126,7 +127,7 @@ final class Balancer {
                 moves.put(partition, new Decision.Assign(partition, trio));
             } else if (ready == null
                     || office.now() - since > office.tuning().stallAfter().toNanos() * 20) {
-                // A warm-up holds back checkpoints, so it may not go on for ever.
+                // A successor holds back checkpoints, so it is not waited for for ever.
                 moves.put(partition, new Decision.Groom(partition, ""));
             }
         }

@@ -13,14 +13,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Chooses heirs to warm up: a few at a time, to drain a node or to level the rest. */
+/** Chooses successors: a few at a time, to drain a node or to level the rest. */
 final class OwnerMoves {
     private final ClusterState state;
     private final double[] costs;
+    private final boolean standbys;
     private final Map<String, Double> weights = new HashMap<>();
     private final Map<String, Double> loads = new HashMap<>();
 
-    OwnerMoves(ClusterState state, List<Member> fit, double[] costs) {
+    OwnerMoves(ClusterState state, List<Member> fit, double[] costs, boolean standbys) {
+        this.standbys = standbys;
         this.state = state;
         this.costs = costs;
         fit.forEach(member -> weights.put(member.name(), member.weight()));
@@ -53,9 +55,12 @@ final class OwnerMoves {
             if (busy.contains(partition) || placement.hasSuccessor()) continue;
             String owner = placement.assigned().owner().name();
             double cost = costs[partition];
+            // A node that is leaving swaps with its standbys, which have nothing to load.
+            boolean hurried = standbys && !weights.containsKey(owner);
             Optional<String> heir = placement.whole().stream()
                     .filter(node -> !node.equals(owner) && weights.containsKey(node))
-                    .min(Comparator.comparingDouble(node -> load(node, cost)));
+                    .min(Comparator.comparing((String node) -> hurried && !node.equals(placement.standby().name()))
+                            .thenComparingDouble(node -> load(node, cost)));
             if (heir.isEmpty()) continue;
             if (weights.containsKey(owner)) {
                 if (budget <= 0 || load(owner, 0) <= tolerance * load(heir.get(), cost)) continue;

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Chooses heirs' seats to move: off nodes that are unfit, and from nodes with more than their share to those with less. */
-record SeatMoves(ClusterState state, Seating seating, List<Member> fit, boolean forLoad) {
+record SeatMoves(ClusterState state, Seating seating, List<Member> fit, boolean forLoad, boolean standbys) {
     /** Adds to the moves, leaving alone the partitions that have one. */
     void plan(Map<Integer, Decision> moves) {
         Map<String, Double> share = shares();
@@ -32,11 +32,27 @@ record SeatMoves(ClusterState state, Seating seating, List<Member> fit, boolean 
                 Optional<List<String>> better = improve(placement.assigned().names(), takers, share, nearOnly);
                 if (better.isEmpty()) continue;
                 seating.count(placement.assigned().names(), -1);
-                seating.count(better.get(), 1);
-                moves.put(partition, new Decision.Assign(partition, better.get()));
+                // If the standby leaves, either heir has to load the rows.
+                boolean keepsStandby = better.get().get(1).equals(placement.standby().name());
+                List<String> trio = keepsStandby || !standbys ? better.get() : seating.withBetterStandby(better.get());
+                seating.count(trio, 1);
+                moves.put(partition, new Decision.Assign(partition, trio));
                 takers = fit.stream().sorted(neediest).toList();
                 budget--;
             }
+        }
+        if (standbys && forLoad && repairing == 0 && moves.isEmpty()) spreadStandbys(moves, budget);
+    }
+
+    /** Heirs that only change places copy nothing. It comes last, since every other move changes the counts. */
+    private void spreadStandbys(Map<Integer, Decision> moves, int budget) {
+        if (IntStream.range(0, state.partitions()).anyMatch(p -> state.placement(p).hasSuccessor())) return;
+        for (int partition = 0; partition < state.partitions() && moves.size() < budget; partition++) {
+            List<String> before = state.placement(partition).assigned().names();
+            seating.count(before, -1);
+            List<String> after = seating.withBetterStandby(before);
+            seating.count(after, 1);
+            if (!after.equals(before)) moves.put(partition, new Decision.Assign(partition, after));
         }
     }
 

@@ -15,12 +15,15 @@ import java.util.Objects;
 
 /** A working count of who sits where, for choosing owners and heirs. */
 final class Seating {
+
+    private static final double STANDBY_TOLERANCE = 1.25;
     private final Map<String, Member> members = new LinkedHashMap<>();
     private final List<Member> ring;
     private final Map<String, Integer> ringIndex = new HashMap<>();
     private final Map<String, Integer> owned = new HashMap<>();
     private final Map<String, Integer> seats = new HashMap<>();
     private final Map<List<String>, Integer> shared = new HashMap<>();
+    private final Map<List<String>, Integer> standbys = new HashMap<>();
     private final ClusterState state;
     private final int spread;
 
@@ -46,6 +49,7 @@ final class Seating {
     void count(List<String> trio, int change) {
         if (trio.isEmpty()) return;
         owned.merge(trio.getFirst(), change, Integer::sum);
+        standbys.merge(List.of(trio.getFirst(), trio.get(1)), change, Integer::sum);
         for (String node : trio) {
             seats.merge(node, change, Integer::sum);
             shared.merge(List.of(trio.getFirst(), node), change, Integer::sum);
@@ -82,6 +86,7 @@ final class Seating {
         Comparator<Member> best = Comparator.comparing((Member member) -> !state.fit(member))
                 .thenComparing(member -> sharesDomain(member, trio))
                 .thenComparing(member -> !near(owner, member.name()))
+                .thenComparingDouble(member -> trio.size() > 1 ? 0 : standbyLoad(owner, member.name(), 1))
                 .thenComparingDouble(member ->
                         (shared.getOrDefault(List.of(owner, member.name()), 0) + 1) / member.weight())
                 .thenComparingDouble(member -> seats(member.name()) / member.weight());
@@ -90,6 +95,20 @@ final class Seating {
                 .min(best)
                 .orElseThrow()
                 .name();
+    }
+
+    /**
+     * The trio with its heirs swapped, if that spreads the owner's standbys clearly better. They take over when it dies, so
+     * a node with too many would then be overloaded. The trio must not be counted.
+     */
+    List<String> withBetterStandby(List<String> trio) {
+        String owner = trio.getFirst();
+        boolean swap = standbyLoad(owner, trio.get(1), 0) >= STANDBY_TOLERANCE * standbyLoad(owner, trio.get(2), 1);
+        return swap ? List.of(owner, trio.get(2), trio.get(1)) : trio;
+    }
+
+    private double standbyLoad(String owner, String heir, int more) {
+        return (standbys.getOrDefault(List.of(owner, heir), 0) + more) / member(heir).weight();
     }
 
     boolean near(String owner, String heir) {

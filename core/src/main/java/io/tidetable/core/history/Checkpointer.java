@@ -30,7 +30,6 @@ public final class Checkpointer {
         final CheckpointWriter writer;
         final ReplayDebt.Amount covered;
         long bytes;
-        boolean urgent;
         boolean written;
 
         Job(Replica replica, Decision.Checkpoint checkpoint, long since) {
@@ -133,7 +132,7 @@ public final class Checkpointer {
             long newest = state.checkpoints(partition).newest();
             if (replica.head == newest) continue;
             if (placement.hasSuccessor()) {
-                // A warm-up needs the lineage that a checkpoint would cover, unless that may replay to other rows.
+                // A successor that is loading needs the lineage that a checkpoint would cover, unless that may replay to other rows.
                 if (newest < state.acceptedEpoch()) return Optional.of(replica);
                 continue;
             }
@@ -166,7 +165,6 @@ public final class Checkpointer {
                 replica,
                 new Decision.Checkpoint(partition, placement.assigned().term(), epoch, base),
                 base ? 0 : replica.deltaFrom);
-        job.urgent = replica.diverged || state.needsRepair(partition);
         jobs.put(partition, job);
         if (base) replica.deltaFrom = replica.head;
         writeNext(job);
@@ -174,7 +172,7 @@ public final class Checkpointer {
 
     private void writeNext(Job job) {
         if (!current(job)) return;
-        CheckpointPace.Pace speed = job.replica.diverged ? pace.full() : pace.next(job.urgent);
+        CheckpointPace.Pace speed = job.replica.diverged ? pace.full() : pace.next();
         context.workers().run(Workers.Urgency.BACKGROUND, () -> job.writer.next(speed.chunkBytes()), next -> {
             if (!current(job)) return;
             Piece piece = next.orElseThrow(() -> new IllegalStateException("a pinned epoch was freed"));
@@ -189,7 +187,7 @@ public final class Checkpointer {
     }
 
     private boolean waitsForEpoch(Job job) {
-        return job.replica.inEpoch && !job.urgent && pace.patient();
+        return job.replica.inEpoch && pace.patient();
     }
 
     private void stored(Job job, boolean last) {

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
  * room. The time lost is made up for afterwards, at a bounded speed, so the mean pace stays.
  */
 final class Pacer {
-    private static final int CATCH_UP_SPEED = 3;
+    static final int CATCH_UP_SPEED = 3;
 
     /** @param nanos what it takes at its pace */
     private record Part(long nanos, BooleanSupplier waits, Runnable send) {}
