@@ -1,8 +1,5 @@
 package io.tidetable.simulator;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Map;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +10,10 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -63,9 +63,12 @@ class BalancingTest extends Script {
     /** Each node owns about 20 partitions, and has four others to stand by for them. */
     private void assertStandbysSpread() {
         Map<List<String>, Long> byPair = IntStream.range(0, state.partitions())
-                .mapToObj(partition -> state.placement(partition).assigned().names().subList(0, 2))
+                .mapToObj(partition ->
+                        state.placement(partition).assigned().names().subList(0, 2))
                 .collect(Collectors.groupingBy(pair -> pair, Collectors.counting()));
-        assertThat(byPair).hasSize(20).allSatisfy((_, count) -> assertThat(count).isBetween(2L, 8L));
+        assertThat(byPair)
+                .hasSize(20)
+                .allSatisfy((_, count) -> assertThat(count).isBetween(2L, 8L));
     }
 
     @Test

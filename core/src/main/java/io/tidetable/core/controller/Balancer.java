@@ -84,7 +84,13 @@ final class Balancer {
         // Looking at every seat holds up this node's updates, so it is not done again while the answer stands.
         var seats = new SeatsSeen(state.generation(), fit, forLoad);
         if (seats.equals(level)) return;
-        new SeatMoves(state, new Seating(state, office.tuning().heirSpread()), fit, forLoad, office.tuning().standbys()).plan(moves);
+        new SeatMoves(
+                        state,
+                        new Seating(state, office.tuning().heirSpread()),
+                        fit,
+                        forLoad,
+                        office.tuning().standbys())
+                .plan(moves);
         boolean still = IntStream.range(0, state.partitions())
                 .mapToObj(state::placement)
                 .allMatch(p -> p.fullyCopied() && !p.hasSuccessor());
@@ -92,7 +98,8 @@ final class Balancer {
     }
 
     private void groom(List<Member> fit, boolean forLoad, Map<Integer, Decision> moves) {
-        List<Decision.Groom> grooms = new OwnerMoves(state, fit, costs.costs(), office.tuning().standbys())
+        List<Decision.Groom> grooms = new OwnerMoves(
+                        state, fit, costs.costs(), office.tuning().standbys())
                 .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? 1.05 : TOLERANCE);
         // Each round of moves holds up updates, however few it has, so the last thousandth is not worth chasing.
         int few = state.partitions() / 1024;

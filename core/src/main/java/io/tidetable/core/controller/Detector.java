@@ -127,6 +127,10 @@ final class Detector {
         int budget = Math.max(2, watches.size() / 3) - (watches.size() - worst.length);
         double doubt = (double) sign.margin() * worst[Math.clamp(worst.length - 1 - budget, 0, worst.length - 1)];
         double median = (double) sign.margin() * worst[worst.length / 2];
+        // A disk's margin is wide enough for single syncs, which would let one that hangs among slow ones go on for
+        // minutes.
+        if (sign == Sign.DISK)
+            median = Math.min(median, 2 * Math.max(MOST_DOUBT * allowed, (double) worst[worst.length / 2]));
         return Math.max(Math.max(allowed, median), sign.stops ? Math.min(doubt, MOST_DOUBT * allowed) : doubt);
     }
 

@@ -59,7 +59,8 @@ final class OwnerMoves {
             boolean hurried = standbys && !weights.containsKey(owner);
             Optional<String> heir = placement.whole().stream()
                     .filter(node -> !node.equals(owner) && weights.containsKey(node))
-                    .min(Comparator.comparing((String node) -> hurried && !node.equals(placement.standby().name()))
+                    .min(Comparator.comparing((String node) ->
+                                    hurried && !node.equals(placement.standby().name()))
                             .thenComparingDouble(node -> load(node, cost)));
             if (heir.isEmpty()) continue;
             if (weights.containsKey(owner)) {

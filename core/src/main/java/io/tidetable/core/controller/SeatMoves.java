@@ -33,7 +33,8 @@ record SeatMoves(ClusterState state, Seating seating, List<Member> fit, boolean 
                 if (better.isEmpty()) continue;
                 seating.count(placement.assigned().names(), -1);
                 // If the standby leaves, either heir has to load the rows.
-                boolean keepsStandby = better.get().get(1).equals(placement.standby().name());
+                boolean keepsStandby =
+                        better.get().get(1).equals(placement.standby().name());
                 List<String> trio = keepsStandby || !standbys ? better.get() : seating.withBetterStandby(better.get());
                 seating.count(trio, 1);
                 moves.put(partition, new Decision.Assign(partition, trio));
@@ -46,7 +47,8 @@ record SeatMoves(ClusterState state, Seating seating, List<Member> fit, boolean 
 
     /** Heirs that only change places copy nothing. It comes last, since every other move changes the counts. */
     private void spreadStandbys(Map<Integer, Decision> moves, int budget) {
-        if (IntStream.range(0, state.partitions()).anyMatch(p -> state.placement(p).hasSuccessor())) return;
+        if (IntStream.range(0, state.partitions())
+                .anyMatch(p -> state.placement(p).hasSuccessor())) return;
         for (int partition = 0; partition < state.partitions() && moves.size() < budget; partition++) {
             List<String> before = state.placement(partition).assigned().names();
             seating.count(before, -1);

@@ -108,7 +108,8 @@ final class Seating {
     }
 
     private double standbyLoad(String owner, String heir, int more) {
-        return (standbys.getOrDefault(List.of(owner, heir), 0) + more) / member(heir).weight();
+        return (standbys.getOrDefault(List.of(owner, heir), 0) + more)
+                / member(heir).weight();
     }
 
     boolean near(String owner, String heir) {

@@ -59,15 +59,19 @@ final class CheckpointPace {
         if (now - seenNanos < state.intervalNanos() || givesWay()) return;
         seenNanos = now;
         List<Replica> serving = replicas.serving();
-        double haste = Math.clamp((ReplayDebt.total(serving, now).pressure(tuning) - 1) / (FULL_PACE_PRESSURE - 1), 0, 1);
+        double haste =
+                Math.clamp((ReplayDebt.total(serving, now).pressure(tuning) - 1) / (FULL_PACE_PRESSURE - 1), 0, 1);
         forDebt = Math.max(LEAST_PACE, haste * haste);
 
-        long unrepaired = serving.stream().filter(replica -> state.needsRepair(replica.partition())).count();
+        long unrepaired = serving.stream()
+                .filter(replica -> state.needsRepair(replica.partition()))
+                .count();
         if (unrepaired == 0) {
             forRepair = 0;
             return;
         }
-        long meanBytes = context.ports().engine().memoryBytes() / (serving.size() + replicas.standbys().size());
+        long meanBytes = context.ports().engine().memoryBytes()
+                / (serving.size() + replicas.standbys().size());
         double needed = unrepaired * meanBytes / REPAIR_SECONDS / tuning.bulkBytesPerSecond();
         forRepair = Math.clamp(Math.max(forRepair, needed), LEAST_REPAIR_PACE, 1);
     }
@@ -83,7 +87,9 @@ final class CheckpointPace {
     }
 
     boolean givesWay() {
-        return !calm() && context.now() - calmNanos < GIVE_WAY_STALLS * tuning.stallAfter().toNanos();
+        return !calm()
+                && context.now() - calmNanos
+                        < GIVE_WAY_STALLS * tuning.stallAfter().toNanos();
     }
 
     /** Whether parts can wait for the end of an epoch, since the {@link Pacer} can make up for it within the bulk rate. */
@@ -106,6 +112,6 @@ final class CheckpointPace {
 
     /** A part is sent in one burst, which requests wait behind. So a slower pace has smaller parts as well as fewer. */
     private Pace atShare(double share) {
-        return new Pace((int) Math.ceil(tuning.chunkBytes() * Math.sqrt(share) ), share * tuning.bulkBytesPerSecond());
+        return new Pace((int) Math.ceil(tuning.chunkBytes() * Math.sqrt(share)), share * tuning.bulkBytesPerSecond());
     }
 }

@@ -132,7 +132,8 @@ public final class Checkpointer {
             long newest = state.checkpoints(partition).newest();
             if (replica.head == newest) continue;
             if (placement.hasSuccessor()) {
-                // A successor that is loading needs the lineage that a checkpoint would cover, unless that may replay to other rows.
+                // A successor that is loading needs the lineage that a checkpoint would cover, unless that may replay
+                // to other rows.
                 if (newest < state.acceptedEpoch()) return Optional.of(replica);
                 continue;
             }
