@@ -12,6 +12,8 @@ import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Proposal;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,9 +70,8 @@ class PassingOverTest extends Script {
             return state.sidelined().isEmpty() || partitions().anyMatch(state::needsRepair);
         });
         assertThat(state.sidelined()).isEmpty();
-        within(1, () -> state.layout().settled());
+        within(5, () -> places() == places && state.layout().settled());
         assertThat(partitions()).allMatch(p -> state.placement(p).fullyCopied());
-        assertThat(places()).isEqualTo(places);
         assertThat(state.members()).containsExactlyElementsOf(members);
     }
 
@@ -93,6 +94,30 @@ class PassingOverTest extends Script {
         two.forEach(server -> server.setPaused(true));
         within(1, () -> state.sidelined().size() == 2 && state.layout().settled());
         two.forEach(server -> server.setPaused(false));
+    }
+
+    @Test
+    void aNodeThatIsBusyWithAFailoverIsNotTheNextToBePassedOver() {
+        node.kill();
+        within(1, () -> state.member(node.name) == null);
+        followers(2).getLast().incarnation().holdUp(1500 * MILLI);
+        world.timeline.runFor(10 * SECOND);
+        assertThat(decisions).noneMatch(Decision.PassOver.class::isInstance);
+        node.start();
+    }
+
+    @Test
+    void clientsAreNotToldOfANodeThatIsPassedOver() {
+        node.setPaused(true);
+        within(1, () -> places() == 0 && state.layout().settled());
+        var map = (Reply.ClusterMap) answer(leader(), new Request.GetMap(0));
+        node.setPaused(false);
+
+        assertThat(map.nodes())
+                .hasSize(6)
+                .noneMatch(endpoint -> endpoint.address().equals(node.name));
+        assertThat(partitions())
+                .allMatch(p -> map.nodes().get(map.owners().get(p)).address().equals(owner(p).name));
     }
 
     @Test

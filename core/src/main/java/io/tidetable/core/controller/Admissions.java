@@ -99,7 +99,7 @@ final class Admissions {
     }
 
     /** What it returns must be proposed at once. */
-    List<Decision> changes(boolean betweenEpochs) {
+    List<Decision> changes() {
         List<Decision> decisions = new ArrayList<>(0);
         for (ToController.Join join : joining.values()) {
             Member member = join.member();
@@ -116,7 +116,7 @@ final class Admissions {
             office.ports().controlLog().retire(node);
         }
         retiring.clear();
-        if (reviewDue) decisions.addAll(sidelines.review(expel(decisions), betweenEpochs));
+        if (reviewDue) decisions.addAll(sidelines.review(expel(decisions)));
         reviewDue = false;
         return decisions;
     }

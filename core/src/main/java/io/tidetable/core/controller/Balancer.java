@@ -59,7 +59,9 @@ final class Balancer {
     /** Call only between epochs. What it returns must be proposed at once. */
     List<Decision> moves() {
         long now = office.now();
-        if (!state.layout().settled() || now - lookedNanos < 2 * state.intervalNanos() * 9 / 10) return List.of();
+        // The epoch that a recovery has held up goes first.
+        if (!state.layout().settled()) lookedNanos = now;
+        if (now - lookedNanos < 2 * state.intervalNanos() * 9 / 10) return List.of();
         lookedNanos = now;
         Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
         List<Member> fit = state.fitMembers();
@@ -70,14 +72,28 @@ final class Balancer {
         if (fit.size() >= Trio.SIZE) {
             boolean room = !tasks.late() || now - roomNanos > PATIENCE_INTERVALS * state.intervalNanos();
             if (room) roomNanos = now;
+            boolean returning = givePlacesBack(room, moves);
             // A node that is only passed over is expected back, and would undo whatever was levelled without it.
-            boolean forLoad =
-                    office.tuning().balance() && state.sidelined().stream().noneMatch(state::passedOver);
+            boolean forLoad = office.tuning().balance()
+                    && !returning
+                    && state.sidelined().stream().noneMatch(state::passedOver);
             if (room) moveSeats(fit, forLoad, moves);
             groom(fit, room && forLoad, moves);
         }
         moves.values().forEach(this::note);
         return List.copyOf(moves.values());
+    }
+
+    /** A few at a time, since each new term holds up its partition's updates. Returns whether any were owed. */
+    private boolean givePlacesBack(boolean room, Map<Integer, Decision> moves) {
+        var succession = new Succession(
+                state, office.tuning().heirSpread(), office.tuning().standbys(), StalledLinks.NONE);
+        List<Integer> owed = state.withStandIns().stream()
+                .filter(succession::owesPlace)
+                .limit(SeatMoves.mostAtOnce(state))
+                .toList();
+        if (room) owed.forEach(p -> moves.computeIfAbsent(p, _ -> new Decision.Assign(p, succession.trio(p))));
+        return !owed.isEmpty();
     }
 
     private void moveSeats(List<Member> fit, boolean forLoad, Map<Integer, Decision> moves) {

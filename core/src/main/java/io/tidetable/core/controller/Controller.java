@@ -24,7 +24,7 @@ final class Controller {
     private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
     private static final Duration POLL = Duration.ofMillis(25);
 
-    /** Each record of new segments costs every node a pass over all partitions, so those of a recovery are gathered. */
+    /** Each record of new segments costs every node a pass over all partitions, so they are gathered for this long, or until the last has come. */
     private static final Duration ACTIVATION_PERIOD = Duration.ofMillis(50);
 
     private final Office office;
@@ -53,7 +53,6 @@ final class Controller {
     Controller(Office office) {
         this.office = office;
         state = office.state();
-        activationsDueNanos = office.now();
         pauses = new OwnPauses(office.now());
         var detector = new Detector(state, office.tuning());
         roster = new Roster(office, detector);
@@ -174,7 +173,10 @@ final class Controller {
             case ToController.Lag lag -> barrier.lagged(from, lag);
             case ToController.Ran ran -> barrier.ran(from, ran.epoch());
             case ToController.Prepared prepared -> barrier.prepared(from, prepared);
-            case ToController.Activated activated -> activations.addAll(activated.segments());
+            case ToController.Activated activated -> {
+                if (activations.isEmpty()) activationsDueNanos = office.now() + ACTIVATION_PERIOD.toNanos();
+                activations.addAll(activated.segments());
+            }
             case ToController.CopiesDamaged report -> damaged.reported(report);
             case ToController.Checkpointed done -> checkpoints.add(done.checkpoint());
             case ToController.Forward forward
@@ -229,9 +231,8 @@ final class Controller {
                 && (activations.size() >= state.layout().unsettled() || office.now() >= activationsDueNanos)) {
             decisions.addAll(activations);
             activations.clear();
-            activationsDueNanos = office.now() + ACTIVATION_PERIOD.toNanos();
         }
-        List<Decision> aboutMembers = admissions.changes(barrier.betweenEpochs());
+        List<Decision> aboutMembers = admissions.changes();
         decisions.addAll(aboutMembers);
         ClusterState next = state.after(aboutMembers);
         // After a restart of all, the last node to be found gone would pass for a survivor, and inherit all its trios.

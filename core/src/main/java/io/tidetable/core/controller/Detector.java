@@ -7,6 +7,7 @@ import io.tidetable.core.state.Member;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Gives each member one score for how much it holds up the others. At 1 it is suspect, and {@link Sidelines} acts.
@@ -48,7 +49,7 @@ final class Detector {
 
         Sign lateSign = Sign.TASKS;
 
-        /** A process that has just started runs much code for the first time. While this lasts, it may be silent for longer. */
+        /** A process runs much code for the first time after its start, and in a failover. While this lasts, it may be silent for longer. */
         long coldNanos;
 
         /** Since its last long silence. Its links and its disk stall while it is paused, which the silence has paid for. */
@@ -70,20 +71,33 @@ final class Detector {
     private final Tuning tuning;
     private final Map<Peer, Watch> watches = new LinkedHashMap<>();
     private final double[] limitNanos = new double[SIGNS.length];
+    private Set<String> out;
     private long roundLeftNanos;
 
     Detector(ClusterState state, Tuning tuning) {
         this.state = state;
         this.tuning = tuning;
+        out = Set.copyOf(state.sidelined());
         state.members().forEach(this::watch);
     }
 
     /** Call after each decision. */
     void follow() {
+        int before = watches.size();
         watches.keySet().removeIf(peer -> !state.isMember(peer));
+        if (watches.size() < before || !out.containsAll(state.sidelined())) beginFailover();
+        out = Set.copyOf(state.sidelined());
         for (Member member : state.members()) {
             if (!watches.containsKey(member.peer()))
                 watch(member).coldNanos = 2 * tuning.stallAfter().toNanos();
+        }
+    }
+
+    /** The work of one failover must not set off the next. A node that had already fallen silent has no such excuse. */
+    private void beginFailover() {
+        for (Watch watch : watches.values()) {
+            if (watch.measure(Sign.SILENCE) < tuning.suspectAfter().toNanos() / 2)
+                watch.coldNanos = Math.max(watch.coldNanos, tuning.stallAfter().toNanos());
         }
     }
 

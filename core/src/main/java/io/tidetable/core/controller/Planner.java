@@ -13,8 +13,8 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the partitions that need a new term at once: those of a new cluster, those whose trio has a member that is lost or
- * spared, and those whose stand-in can give its place back. {@link Succession} chooses their trios.
+ * Finds the partitions that need a new term at once: those of a new cluster, and those whose trio has a member that is
+ * lost or spared. {@link Succession} chooses their trios.
  */
 final class Planner {
     static final int LEAST_NODES = 5;
@@ -63,7 +63,9 @@ final class Planner {
     }
 
     private static List<String> absent(ClusterState state, Placement placement) {
-        return state.neededForTail(placement).stream()
+        List<String> needed = state.neededForTail(placement);
+        if (needed.isEmpty()) return needed;
+        return needed.stream()
                 .filter(name -> state.member(name) == null && !state.retired().contains(name))
                 .toList();
     }

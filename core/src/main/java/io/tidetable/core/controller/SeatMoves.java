@@ -15,13 +15,17 @@ import java.util.stream.IntStream;
 
 /** Chooses heirs' seats to move: off nodes that are unfit, and from nodes with more than their share to those with less. */
 record SeatMoves(ClusterState state, Seating seating, List<Member> fit, boolean forLoad, boolean standbys) {
+    static int mostAtOnce(ClusterState state) {
+        return Math.max(4, state.partitions() / 16);
+    }
+
     /** Adds to the moves, leaving alone the partitions that have one. */
     void plan(Map<Integer, Decision> moves) {
         Map<String, Double> share = shares();
         int repairing = (int) IntStream.range(0, state.partitions())
                 .filter(p -> !state.placement(p).fullyCopied())
                 .count();
-        int budget = Math.max(4, state.partitions() / 16) - repairing;
+        int budget = mostAtOnce(state) - repairing;
         Comparator<Member> neediest = Comparator.comparingDouble(member -> surplus(member.name(), share));
         // The first pass keeps each owner's heirs among its neighbours.
         for (boolean nearOnly : new boolean[] {true, false}) {

@@ -1,43 +1,59 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
 import io.tidetable.wire.Partitioning;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** A working count of who sits where, for choosing owners and heirs. */
+/**
+ * A working count of which member is in how many trios, for choosing owners and heirs. A failover waits for thousands of
+ * these choices, in code that may never have run, so they are plain loops over arrays.
+ */
 final class Seating {
-
     private static final double STANDBY_TOLERANCE = 1.25;
-    private final Map<String, Member> members = new LinkedHashMap<>();
-    private final List<Member> ring;
-    private final Map<String, Integer> ringIndex = new HashMap<>();
-    private final Map<String, Integer> owned = new HashMap<>();
-    private final Map<String, Integer> seats = new HashMap<>();
-    private final Map<List<String>, Integer> shared = new HashMap<>();
-    private final Map<List<String>, Integer> standbys = new HashMap<>();
-    private final ClusterState state;
+
+    /** The members in a fixed order, which the arrays below share. Hashing mixes the failure domains, which often follow the names. */
+    private final Member[] ring;
+
+    private final Map<String, Integer> indexes = new HashMap<>();
+    private final boolean[] fit;
+    private final int[] owned;
+    private final int[] seats;
+
+    /** By owner and then by node: in how many of that owner's trios the node is. */
+    private final int[][] shared;
+
+    /** The same, for the trios in which the node is the standby. */
+    private final int[][] standbys;
+
     private final int spread;
 
     Seating(ClusterState state, int spread) {
-        this.state = state;
         this.spread = spread;
-        state.members().forEach(member -> members.put(member.name(), member));
-        // Hashing mixes the failure domains, which often follow the names.
-        ring = members.values().stream()
+        ring = state.members().stream()
                 .sorted(Comparator.comparingLong(member -> hash(member.name())))
-                .toList();
-        for (int i = 0; i < ring.size(); i++) ringIndex.put(ring.get(i).name(), i);
-        for (int partition = 0; partition < state.partitions(); partition++)
-            count(state.placement(partition).assigned().names(), 1);
+                .toArray(Member[]::new);
+        fit = new boolean[ring.length];
+        owned = new int[ring.length];
+        seats = new int[ring.length];
+        shared = new int[ring.length][ring.length];
+        standbys = new int[ring.length][ring.length];
+        for (int node = 0; node < ring.length; node++) {
+            indexes.put(ring[node].name(), node);
+            fit[node] = state.fit(ring[node]);
+        }
+        for (int partition = 0; partition < state.partitions(); partition++) {
+            List<Peer> trio = state.placement(partition).assigned().peers();
+            for (int place = 0; place < trio.size(); place++)
+                count(trio.getFirst().name(), trio.get(place).name(), place, 1);
+        }
     }
 
     private static long hash(String name) {
@@ -47,34 +63,45 @@ final class Seating {
 
     /** Adds or, with -1, takes away a trio. */
     void count(List<String> trio, int change) {
-        if (trio.isEmpty()) return;
-        owned.merge(trio.getFirst(), change, Integer::sum);
-        standbys.merge(List.of(trio.getFirst(), trio.get(1)), change, Integer::sum);
-        for (String node : trio) {
-            seats.merge(node, change, Integer::sum);
-            shared.merge(List.of(trio.getFirst(), node), change, Integer::sum);
-        }
+        for (int place = 0; place < trio.size(); place++) count(trio.getFirst(), trio.get(place), place, change);
     }
 
-    private int owned(String node) {
-        return owned.getOrDefault(node, 0);
+    private void count(String ownerName, String name, int place, int change) {
+        Integer owner = indexes.get(ownerName);
+        Integer node = indexes.get(name);
+        if (node == null) return;
+        seats[node] += change;
+        if (place == 0) owned[node] += change;
+        if (owner == null) return;
+        shared[owner][node] += change;
+        if (place == 1) standbys[owner][node] += change;
     }
 
-    int seats(String node) {
-        return seats.getOrDefault(node, 0);
+    private int index(String member) {
+        return Objects.requireNonNull(indexes.get(member));
     }
 
-    Member member(String node) {
-        return Objects.requireNonNull(members.get(node));
+    int seats(String member) {
+        return seats[index(member)];
     }
 
-    /** Of these members, the one that owns the least for its weight. */
+    Member member(String name) {
+        return ring[index(name)];
+    }
+
+    /** Of these members, the fit one that owns the least for its weight. */
     String owner(Collection<String> candidates) {
-        return Collections.min(
-                candidates,
-                Comparator.comparing((String node) -> !state.fit(member(node)))
-                        .thenComparingDouble(
-                                node -> (owned(node) + 1) / member(node).weight()));
+        int best = -1;
+        for (String candidate : candidates) {
+            int node = index(candidate);
+            if (best < 0 || (fit[node] != fit[best] ? fit[node] : ownedWithOneMore(node) < ownedWithOneMore(best)))
+                best = node;
+        }
+        return ring[best].name();
+    }
+
+    private double ownedWithOneMore(int node) {
+        return (owned[node] + 1) / ring[node].weight();
     }
 
     /**
@@ -82,19 +109,27 @@ final class Seating {
      * neighbours (so that messages batch), and the one that shares the least with the owner (so that recovery is wide).
      */
     String heir(List<String> trio) {
-        String owner = trio.getFirst();
-        Comparator<Member> best = Comparator.comparing((Member member) -> !state.fit(member))
-                .thenComparing(member -> sharesDomain(member, trio))
-                .thenComparing(member -> !near(owner, member.name()))
-                .thenComparingDouble(member -> trio.size() > 1 ? 0 : standbyLoad(owner, member.name(), 1))
-                .thenComparingDouble(member ->
-                        (shared.getOrDefault(List.of(owner, member.name()), 0) + 1) / member.weight())
-                .thenComparingDouble(member -> seats(member.name()) / member.weight());
-        return ring.stream()
-                .filter(member -> !trio.contains(member.name()))
-                .min(best)
-                .orElseThrow()
-                .name();
+        int owner = index(trio.getFirst());
+        int best = -1;
+        int fewestFlaws = Integer.MAX_VALUE;
+        for (int node = 0; node < ring.length; node++) {
+            if (trio.contains(ring[node].name())) continue;
+            // Each flaw outweighs all that come after it.
+            int flaws = (fit[node] ? 0 : 4) + (sharesDomain(ring[node], trio) ? 2 : 0) + (near(owner, node) ? 0 : 1);
+            if (flaws > fewestFlaws || (flaws == fewestFlaws && !lighter(owner, node, best, trio.size() == 1)))
+                continue;
+            best = node;
+            fewestFlaws = flaws;
+        }
+        return ring[best].name();
+    }
+
+    private boolean lighter(int owner, int one, int other, boolean asStandby) {
+        int order = asStandby ? Double.compare(standbyLoad(owner, one, 1), standbyLoad(owner, other, 1)) : 0;
+        if (order == 0)
+            order = Double.compare(
+                    (shared[owner][one] + 1) / ring[one].weight(), (shared[owner][other] + 1) / ring[other].weight());
+        return order != 0 ? order < 0 : seats[one] / ring[one].weight() < seats[other] / ring[other].weight();
     }
 
     /**
@@ -102,23 +137,28 @@ final class Seating {
      * a node with too many would then be overloaded. The trio must not be counted.
      */
     List<String> withBetterStandby(List<String> trio) {
-        String owner = trio.getFirst();
-        boolean swap = standbyLoad(owner, trio.get(1), 0) >= STANDBY_TOLERANCE * standbyLoad(owner, trio.get(2), 1);
-        return swap ? List.of(owner, trio.get(2), trio.get(1)) : trio;
+        int owner = index(trio.getFirst());
+        boolean swap = standbyLoad(owner, index(trio.get(1)), 0)
+                >= STANDBY_TOLERANCE * standbyLoad(owner, index(trio.get(2)), 1);
+        return swap ? List.of(trio.getFirst(), trio.get(2), trio.get(1)) : trio;
     }
 
-    private double standbyLoad(String owner, String heir, int more) {
-        return (standbys.getOrDefault(List.of(owner, heir), 0) + more)
-                / member(heir).weight();
+    private double standbyLoad(int owner, int heir, int more) {
+        return (standbys[owner][heir] + more) / ring[heir].weight();
     }
 
     boolean near(String owner, String heir) {
-        int distance = Math.floorMod(ringIndex.getOrDefault(heir, 0) - ringIndex.getOrDefault(owner, 0), ring.size());
-        return distance <= (spread + 1) / 2 || ring.size() - distance <= spread / 2;
+        return near(index(owner), index(heir));
+    }
+
+    private boolean near(int owner, int heir) {
+        int distance = Math.floorMod(heir - owner, ring.length);
+        return distance <= (spread + 1) / 2 || ring.length - distance <= spread / 2;
     }
 
     boolean sharesDomain(Member member, List<String> others) {
-        return !member.domain().isEmpty()
-                && others.stream().anyMatch(other -> member(other).domain().equals(member.domain()));
+        if (member.domain().isEmpty()) return false;
+        for (String other : others) if (member(other).domain().equals(member.domain())) return true;
+        return false;
     }
 }

@@ -62,17 +62,15 @@ final class Sidelines {
      * What it returns must be proposed at once.
      *
      * @param leaving members that the same record expels
-     * @param betweenEpochs whether a node may return, which is not worth aborting an epoch for
      */
-    List<Decision> review(Set<Peer> leaving, boolean betweenEpochs) {
+    List<Decision> review(Set<Peer> leaving) {
         List<Decision> decisions = new ArrayList<>(0);
         Set<Peer> out = new HashSet<>(leaving);
         for (Member member : state.members()) {
             Peer peer = member.peer();
             if (leaving.contains(peer)) continue;
-            Optional<Decision> verdict = state.sidelined().contains(member.name())
-                    ? judgeSidelined(member, betweenEpochs)
-                    : judgeFit(peer, out);
+            Optional<Decision> verdict =
+                    state.sidelined().contains(member.name()) ? judgeSidelined(member) : judgeFit(peer, out);
             verdict.ifPresent(decisions::add);
             if (verdict.isPresent()) out.add(peer);
         }
@@ -93,13 +91,12 @@ final class Sidelines {
         return Optional.of(new Decision.PassOver(peer.name()));
     }
 
-    private Optional<Decision> judgeSidelined(Member member, boolean betweenEpochs) {
+    private Optional<Decision> judgeSidelined(Member member) {
         Peer peer = member.peer();
         String node = member.name();
         long now = office.now();
         Detector.Score score = detector.score(peer);
         if (score.value() == 0 && !diskFull(peer) && !probation.holds(node, now)) {
-            if (!betweenEpochs) return Optional.empty();
             LOG.info("{} may take partitions again", node);
             return Optional.of(new Decision.Sideline(node, false));
         }

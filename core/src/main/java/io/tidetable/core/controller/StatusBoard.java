@@ -98,7 +98,7 @@ public final class StatusBoard {
                 barrier,
                 partitions,
                 nodes,
-                state.ownerPlaces(),
+                state.layout().ownersAmong(state.members()),
                 List.copyOf(tally.timings),
                 tally.hotKeys,
                 tally.counters());
@@ -122,7 +122,7 @@ public final class StatusBoard {
                 List.of(),
                 partitions(state, planned, nodes, tuning),
                 nodes,
-                state.ownerPlaces(),
+                state.layout().ownersAmong(state.members()),
                 List.of(),
                 List.of(),
                 new Tally().counters());

@@ -33,12 +33,16 @@ final class Succession {
         for (Member member : state.members()) if (!state.spares(member.name())) usable.add(member.name());
     }
 
-    /** Whether the partition needs a new term. */
+    /** Whether the partition needs a new term at once. */
     boolean due(int partition) {
         Trio trio = state.placement(partition).assigned();
         for (Peer peer : trio.peers()) if (!survives(peer)) return true;
-        for (StandIn standIn : state.standIns(partition)) if (returns(standIn)) return true;
         return trio.term() == 0;
+    }
+
+    /** Whether a node that was passed over can have its place in the partition's trio back. */
+    boolean owesPlace(int partition) {
+        return state.standIns(partition).stream().anyMatch(this::returns);
     }
 
     private boolean survives(Peer peer) {

@@ -193,14 +193,14 @@ public final class FrontDoor {
     private Reply epoch(Request.GetEpoch request) {
         ClusterState state = context.state();
         return request.generation() == state.generation()
-                        && request.members() == state.members().size()
+                        && request.members() == state.participants().size()
                 ? new Reply.AtEpoch(request.id(), state.committed())
                 : new Reply.Refused(request.id(), Refusal.NOT_OWNER, "this node has another map");
     }
 
     private Reply map(long id) {
         ClusterState state = context.state();
-        List<Peer> nodes = state.members().stream().map(Member::peer).toList();
+        List<Peer> nodes = state.participants().stream().map(Member::peer).toList();
         return new Reply.ClusterMap(
                 id,
                 state.cluster(),

@@ -101,10 +101,11 @@ public final class ClusterState implements ControlLog.Machine {
     }
 
     private void assign(Decision.Assign assign) {
-        List<Peer> peers = assign.trio().stream()
-                .map(name -> Objects.requireNonNull(member(name)).peer())
-                .toList();
-        partitions.assign(assign.partition(), peers, nodes);
+        Peer[] peers = new Peer[Trio.SIZE];
+        for (int place = 0; place < peers.length; place++)
+            peers[place] =
+                    Objects.requireNonNull(member(assign.trio().get(place))).peer();
+        partitions.assign(assign.partition(), List.of(peers), nodes);
         layout = null;
     }
 
@@ -232,7 +233,8 @@ public final class ClusterState implements ControlLog.Machine {
     /** R12: with no member of the active trio left that has run without a break, the log's tail needs all three. */
     public List<String> neededForTail(Placement placement) {
         Trio active = placement.active();
-        return active.peers().stream().anyMatch(this::isMember) ? List.of() : active.names();
+        for (Peer peer : active.peers()) if (isMember(peer)) return List.of();
+        return active.names();
     }
 
     public boolean isMember(Peer peer) {
@@ -263,7 +265,7 @@ public final class ClusterState implements ControlLog.Machine {
         return nodes.passedOver.contains(node);
     }
 
-    /** The members that epochs wait for. One that is spared may be silent, and has nothing to give to an epoch. */
+    /** The members that epochs wait for, and that clients are told of. One that is spared may be silent, and has nothing to give to an epoch. */
     public Collection<Member> participants() {
         if (nodes.sidelined.isEmpty()) return members();
         return members().stream()
@@ -330,6 +332,11 @@ public final class ClusterState implements ControlLog.Machine {
         return partitions.standIns.of(partition, nodes);
     }
 
+    /** The partitions that may have stand-ins. */
+    public Set<Integer> withStandIns() {
+        return partitions.standIns.partitions();
+    }
+
     /** R14: whether some of the partition's history is on fewer than three disks that count, so that it needs a new base. */
     public boolean needsRepair(int partition) {
         Placement placement = placement(partition);
@@ -369,11 +376,9 @@ public final class ClusterState implements ControlLog.Machine {
         return true;
     }
 
-    /** For each partition, its owner's place among the members, or -1. After a failure, every client asks at once. */
+    /** For each partition, its owner's place among the {@link #participants}, or -1. After a failure, every client asks at once. */
     public List<Integer> ownerPlaces() {
-        if (ownerPlaces == null)
-            ownerPlaces = layout().ownersAmong(
-                            nodes.members.values().stream().map(Member::peer).toList());
+        if (ownerPlaces == null) ownerPlaces = layout().ownersAmong(participants());
         return ownerPlaces;
     }
 

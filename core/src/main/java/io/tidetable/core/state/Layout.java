@@ -2,6 +2,7 @@ package io.tidetable.core.state;
 
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Routing;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,9 @@ public record Layout(List<Peer> owners, Routing routing, int unsettled, boolean 
                 List.copyOf(indexes.keySet()), new Routing(nodeOfPartition, indexes.size()), unsettled, routable);
     }
 
-    /** For each partition, its owner's index in that list, or -1. */
-    List<Integer> ownersAmong(List<Peer> nodes) {
+    /** For each partition, its owner's index among those members, or -1. */
+    public List<Integer> ownersAmong(Collection<Member> members) {
+        List<Peer> nodes = members.stream().map(Member::peer).toList();
         int[] indexes = owners.stream().mapToInt(nodes::indexOf).toArray();
         return IntStream.of(routing.nodeOfPartition())
                 .map(node -> node < 0 ? -1 : indexes[node])

@@ -1,6 +1,7 @@
 package io.tidetable.core.state;
 
 import io.tidetable.core.port.Peer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -31,11 +32,9 @@ final class Partitions {
     void assign(int partition, List<Peer> peers, Nodes nodes) {
         Placement old = placements[partition];
         standIns.assign(partition, old, peers, nodes);
-        List<String> whole = peers.stream()
-                .filter(old.assigned().peers()::contains)
-                .map(Peer::name)
-                .filter(old.whole()::contains)
-                .toList();
+        List<String> whole = new ArrayList<>(Trio.SIZE);
+        for (Peer peer : peers)
+            if (old.whole().contains(peer.name()) && old.assigned().peers().contains(peer)) whole.add(peer.name());
         placements[partition] = new Placement(new Trio(old.assigned().term() + 1, peers), old.active(), whole, "");
     }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The part of {@link ClusterState} that says who stands in for whom. It follows from the terms, and has no decisions of its own. */
@@ -49,6 +50,10 @@ final class StandIns {
                 recorded.stream()
                         .filter(pair -> !whole.contains(pair.standIn().name()))
                         .toList());
+    }
+
+    Set<Integer> partitions() {
+        return byPartition.keySet();
     }
 
     List<StandIn> all() {

@@ -17,6 +17,9 @@ public record Trio(long term, List<Peer> peers) {
     }
 
     public List<String> names() {
-        return peers.stream().map(Peer::name).toList();
+        String[] names = new String[peers.size()];
+        for (int place = 0; place < names.length; place++)
+            names[place] = peers.get(place).name();
+        return List.of(names);
     }
 }

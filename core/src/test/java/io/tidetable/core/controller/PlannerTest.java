@@ -131,7 +131,8 @@ class PlannerTest {
 
         assertThat(IntStream.range(0, PARTITIONS)).noneMatch(p -> trio(p).contains("n1") || state.needsRepair(p));
         decideWithRepairs(new Decision.Sideline("n1", false));
-        for (int p = 0; p < PARTITIONS; p++) assertThat(trio(p)).hasSameElementsAs(before.get(p));
+        var succession = new Succession(state, SPREAD, true, StalledLinks.NONE);
+        for (int p = 0; p < PARTITIONS; p++) assertThat(succession.trio(p)).hasSameElementsAs(before.get(p));
     }
 
     @Test
