@@ -1,6 +1,7 @@
 package io.tidetable.core;
 
 import io.tidetable.core.controller.Leadership;
+import io.tidetable.core.history.Replicas;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.DiskProbe;
 import io.tidetable.core.member.Lease;
@@ -127,6 +128,12 @@ public final class Node {
     private String notJoined() {
         String problem = context.ports().controlLog().problem();
         return "this node has not joined the cluster yet" + (problem.isEmpty() ? "" : ": " + problem);
+    }
+
+    /** Any thread. */
+    public Replicas.StandbyCount standbys() {
+        Roles member = roles;
+        return member == null ? Replicas.StandbyCount.NONE : member.replicas().standbyCount();
     }
 
     /** Whether this node is a member with a lease, and serves all that it owns. Any thread. */

@@ -208,6 +208,10 @@ final class Roles {
         }
     }
 
+    Replicas replicas() {
+        return replicas;
+    }
+
     Reads reads() {
         return reads;
     }

@@ -3,6 +3,7 @@ package io.tidetable.node;
 import io.micrometer.core.instrument.Timer;
 import io.tidetable.client.HomeNode;
 import io.tidetable.core.Node;
+import io.tidetable.core.history.Replicas;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.DamageLog;
@@ -139,6 +140,10 @@ final class Incarnation implements AutoCloseable {
 
     boolean ready() {
         return !host.ending().isDone() && node.isDone() && node.join().ready();
+    }
+
+    Replicas.StandbyCount standbys() {
+        return node.isDone() ? node.join().standbys() : Replicas.StandbyCount.NONE;
     }
 
     int connections() {

@@ -4,11 +4,13 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.tidetable.core.history.Replicas;
 import io.tidetable.node.threads.ProtocolThread;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,8 +46,19 @@ final class Supervisor {
                         () -> current.map(Incarnation::connections).orElse(0))
                 .description("Open connections on the client port")
                 .register(meters);
+        standbyGauge(meters, "ready", Replicas.StandbyCount::ready);
+        standbyGauge(meters, "unbuilt", Replicas.StandbyCount::unbuilt);
         var _ = stopped.whenComplete(
                 (_, _) -> current.ifPresent(running -> running.host().restart("stopping")));
+    }
+
+    private void standbyGauge(MeterRegistry meters, String state, ToIntFunction<Replicas.StandbyCount> part) {
+        Gauge.builder(
+                        "tidetable.node.standbys",
+                        () -> part.applyAsInt(current.map(Incarnation::standbys).orElse(Replicas.StandbyCount.NONE)))
+                .description("Partitions that this node is to keep in memory for other owners")
+                .tag("state", state)
+                .register(meters);
     }
 
     Optional<Incarnation> current() {

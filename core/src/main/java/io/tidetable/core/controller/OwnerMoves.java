@@ -44,12 +44,12 @@ final class OwnerMoves {
                 weights.keySet().stream().mapToDouble(node -> load(node, 0)).summaryStatistics();
         if (weights.keySet().containsAll(loads.keySet()) && spread.getMax() <= tolerance * spread.getMin())
             return grooms;
-        int warming = (int) IntStream.range(0, costs.length)
+        int underWay = (int) IntStream.range(0, costs.length)
                 .filter(p -> state.placement(p).hasSuccessor() && !busy.contains(p))
                 .count();
-        int budget = Math.max(2, costs.length / 64) - warming;
+        int budget = Math.max(2, costs.length / 64) - underWay;
         // A node that is being stopped does not wait long.
-        int drainBudget = Math.max(16, costs.length / 32) - warming;
+        int drainBudget = Math.max(16, costs.length / 32) - underWay;
         for (int partition = 0; partition < costs.length; partition++) {
             Placement placement = state.placement(partition);
             if (busy.contains(partition) || placement.hasSuccessor()) continue;

@@ -21,6 +21,11 @@ import org.slf4j.LoggerFactory;
 /** The partitions in this node's memory, each for its {@link Duty}. {@link Loads} builds them, and {@link Folds} keeps standbys level. */
 public final class Replicas {
 
+    /** @param unbuilt the replicas that wait for a load, or for room */
+    public record StandbyCount(int ready, int unbuilt) {
+        public static final StandbyCount NONE = new StandbyCount(0, 0);
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
     private final Context context;
@@ -29,13 +34,14 @@ public final class Replicas {
     private final StandbyRoom room;
     private final Loads loads;
     private final Folds folds;
+    private final Lifecycle lifecycle;
     private final @Nullable Replica[] replicas;
     private final @Nullable Placement[] reconciledIn;
     private final List<Replica> unserved = new ArrayList<>();
     private final List<Rows> departed = new ArrayList<>();
     private List<Replica> serving = List.of();
     private List<Replica> standbys = List.of();
-    private boolean listsChanged;
+    private volatile StandbyCount standbyCount = StandbyCount.NONE;
     private Runnable levelled = () -> {};
     private long changeDueNanos = Long.MAX_VALUE;
 
@@ -47,6 +53,7 @@ public final class Replicas {
         room = new StandbyRoom(context, lease);
         loads = new Loads(context, keeper, programs, room::mayBuild, this::loaded);
         folds = new Folds(context, programs, this::stepped);
+        lifecycle = new Lifecycle(context, loads, folds, departed::add);
         replicas = new Replica[state.partitions()];
         reconciledIn = new Placement[state.partitions()];
         keeper.onLineage(this::arrived);
@@ -63,15 +70,16 @@ public final class Replicas {
         for (int partition = 0; partition < replicas.length; partition++) {
             if (unchanged(partition)) continue;
             reconciledIn[partition] = state.placement(partition);
-            Replica replica = reconcile(partition);
+            Replica replica = lifecycle.next(partition, replicas[partition]);
             replicas[partition] = replica;
             if (replica != null && !replica.serving) unserved.add(replica);
         }
-        if (listsChanged) {
+        if (lifecycle.rolesChanged) {
             serving = all().filter(replica -> replica.serving).toList();
             standbys = unserved.stream().filter(replica -> replica.readable).toList();
         }
-        listsChanged = false;
+        lifecycle.rolesChanged = false;
+        standbyCount = new StandbyCount(standbys.size(), unserved.size() - standbys.size());
         folds.start();
         loads.start();
     }
@@ -83,87 +91,12 @@ public final class Replicas {
                 && (replica == null || (replica.serving && replica.head == state.head(partition)));
     }
 
-    private @Nullable Replica reconcile(int partition) {
-        Duty duty = Duty.of(context, partition);
-        Replica replica = replicas[partition];
-        if (replica == null && duty == Duty.NONE) return null;
-        if (replica == null) replica = new Replica(context.ports().engine().create(partition));
-        if (replica.serving) {
-            if (duty == Duty.OWNER && replica.head == state.head(partition)) return replica;
-            replica.serving = false;
-            replica.deltaFrom = 0;
-            listsChanged = true;
-        }
-        boolean inMemory = duty != Duty.NONE && follow(replica, duty);
-        // A checkpoint is loaded in place, which rows that have had readers do not allow.
-        replica.spoiled |= duty == Duty.NONE || (!inMemory && replica.head == 0 && replica.readable);
-        if (replica.spoiled) {
-            if (replica.busy()) return replica;
-            replicas[partition] = replace(replica, duty);
-            return reconcile(partition);
-        }
-        if (!inMemory && (duty == Duty.OWNER || state.checkpoints(partition).newest() >= replica.differedAt))
-            loads.add(replica, duty);
-        if (duty == Duty.OWNER && readyToServe(replica)) serve(replica);
-        return replica;
-    }
-
-    /** Returns false if the replica needs a load. */
-    private boolean follow(Replica replica, Duty duty) {
-        // R15: only an owner has nothing better to go on with than the rows that its replay gave.
-        replica.spoiled |= replica.diverged && (duty != Duty.OWNER || replica.readable);
-        if (replica.spoiled || (replica.diverged && replica.head == state.head(replica.partition()))) return true;
-        boolean inMemory = folds.advance(replica, duty == Duty.OWNER);
-        if (replica.spoiled || replica.diverged) return inMemory;
-        boolean level = replica.head == state.head(replica.partition());
-        if (level && !replica.readable) {
-            // A checkpoint may have been read at any epoch since the head, and lacks the rows that had expired by then.
-            replica.readableFrom = Math.max(replica.head, state.committed());
-            replica.readable = true;
-            listsChanged = true;
-        }
-        replica.readableUpTo(level ? state.committed() : Math.min(replica.head, state.committed()));
-        return inMemory;
-    }
-
-    private boolean readyToServe(Replica replica) {
-        return replica.readable
-                && !replica.busy()
-                && replica.ahead == null
-                && replica.head == state.head(replica.partition());
-    }
-
-    private void serve(Replica replica) {
-        folds.forget(replica);
-        replica.fileRequestIds();
-        long checkpointed = state.checkpoints(replica.partition()).newest();
-        replica.debt.follow(checkpointed);
-        // A checkpoint that was written but never recorded saves the replay, but frees nothing until another is.
-        if (replica.head > checkpointed) replica.debt.add(0, 1, context.now());
-        replica.serving = true;
-        listsChanged = true;
-    }
-
-    /** Frees a spoiled replica's rows, and gives an empty one if the duty remains. */
-    private @Nullable Replica replace(Replica spoiled, Duty duty) {
-        folds.forget(spoiled);
-        departed.add(spoiled.rows);
-        listsChanged |= spoiled.readable;
-        if (duty == Duty.NONE) return null;
-        Replica empty = new Replica(context.ports().engine().create(spoiled.partition()));
-        if (spoiled.problem.isEmpty() || spoiled.differedAt == 0 || duty == Duty.OWNER) return empty;
-        empty.differedAt = spoiled.differedAt;
-        empty.problem = spoiled.problem + "; its standby is dropped until the next checkpoint";
-        LOG.warn(empty.problem);
-        return empty;
-    }
-
     private void arrived(List<Piece> lineage) {
         for (Piece piece : lineage) {
             Replica replica = replicas[piece.id().partition()];
             if (replica == null || replica.serving || replica.spoiled) continue;
             folds.arrived(replica, piece);
-            if (piece.id().last()) step(replica);
+            if (piece.id().last()) lifecycle.step(replica);
         }
         folds.start();
     }
@@ -176,16 +109,10 @@ public final class Replicas {
 
     private void stepped(List<Replica> finished) {
         boolean due = false;
-        for (Replica replica : finished) due |= !step(replica);
+        for (Replica replica : finished) due |= !lifecycle.step(replica);
         folds.start();
         levelled.run();
-        if (due || listsChanged) changeSoon();
-    }
-
-    /** Returns false if the replica needs more than its next fold. */
-    private boolean step(Replica replica) {
-        Duty duty = Duty.of(context, replica.partition());
-        return duty != Duty.NONE && follow(replica, duty) && !replica.spoiled && duty != Duty.OWNER;
+        if (due || lifecycle.rolesChanged) changeSoon();
     }
 
     /** Many replicas get ready at about the same time, and each pass over the partitions costs every node a decision. */
@@ -209,7 +136,9 @@ public final class Replicas {
                 .filter(replica -> !replica.spoiled && Duty.of(context, replica.partition()) == Duty.STANDBY)
                 .toList());
         dropped.forEach(replica -> replica.spoiled = true);
-        if (!dropped.isEmpty()) changed.run();
+        if (dropped.isEmpty()) return;
+        LOG.info("memory is short, so {} standbys are dropped", dropped.size());
+        changed.run();
     }
 
     /** R9: the replica, if this incarnation owns the partition and has run or replayed it through its head. */
@@ -231,6 +160,11 @@ public final class Replicas {
     /** The heap that request ids take, in all replicas. */
     public long requestIdBytes() {
         return all().mapToLong(replica -> replica.ledger.bytes()).sum();
+    }
+
+    /** Any thread. */
+    public StandbyCount standbyCount() {
+        return standbyCount;
     }
 
     Stream<Replica> all() {

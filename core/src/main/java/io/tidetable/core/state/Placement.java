@@ -9,7 +9,7 @@ import java.util.List;
  * @param assigned the trio of the newest term
  * @param active the trio of the newest log segment. It trails {@code assigned} until the owner has copied the log's tail.
  * @param whole the members of the assigned trio that hold the partition's whole history
- * @param successor the heir that is warming up to take over, or empty
+ * @param successor the heir that is to swap with the owner once it is a level standby, or empty
  */
 public record Placement(Trio assigned, Trio active, List<String> whole, String successor) {
     static final Placement NONE = new Placement(Trio.NONE, Trio.NONE, List.of(), "");
