@@ -245,6 +245,16 @@ class ProducerTest {
     }
 
     @Test
+    void anIdleProducerTurnsFromASilentNodeOnceTheClusterHasMovedOn() throws Exception {
+        var unused = cluster.connect().producer(options);
+        int silent = cluster.nextWatermark().node();
+        cluster.paused.add(silent);
+        cluster.move((silent + 1) % 3, (silent + 2) % 3);
+
+        assertThat(cluster.nextWatermark().node()).isNotEqualTo(silent);
+    }
+
+    @Test
     void aProducerLeavesItsOldNodeOnceTheNewOneHasAnswered() throws Exception {
         Producer producer = cluster.connect().producer(options);
         cluster.nextWatermark().reply(id -> new Reply.WantWatermark(id, 0, 0, Long.MAX_VALUE));

@@ -125,6 +125,7 @@ final class WatermarkSender {
         private final Contact contact;
         private final LongFunction<Request> request;
         private final boolean steers;
+        private final long generation = generation();
 
         Message(Contact contact, LongFunction<Request> request, boolean steers) {
             this.contact = contact;
@@ -167,9 +168,14 @@ final class WatermarkSender {
             return waitedNanos > LATE_NANOS;
         }
 
+        /** A new generation while the node is silent means that the cluster goes on without it, member or not. */
         @Override
         public boolean abandons(long now, boolean late) {
-            return late && (!matters() || !contact.isMember());
+            return late && (!matters() || !contact.isMember() || generation != generation());
+        }
+
+        private long generation() {
+            return dispatcher.view().topology().map().generation();
         }
 
         private boolean matters() {

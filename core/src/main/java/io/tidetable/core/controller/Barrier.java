@@ -147,16 +147,21 @@ final class Barrier {
         manifest = Manifest.of(reports, state, full.isEmpty());
         // A late member may hold updates. Expiry needs batch time to pass, and accepted state a new epoch.
         // Only an epoch frees the memory of rows that were deleted.
-        quiet = manifest.attempts().isEmpty()
-                && full.isEmpty()
+        boolean onlyInput = full.isEmpty()
                 && reports.size() == state.participants().size()
-                && reports.values().stream().noneMatch(ToController.Report::hasUpdates)
+                && !hasUpdates()
                 && state.acceptedEpoch() <= state.committed()
                 && state.job().catalog().tables().stream().allMatch(table -> table.expiryMillis() == 0);
+        quiet = onlyInput && manifest.attempts().isEmpty();
         if (quiet) {
             office.tally().hotKeys = List.of();
             finish();
             return;
+        }
+        // Bulk input is no lag, so an epoch with nothing else need not commit for reads to be fresh.
+        if (onlyInput && demands().stream().allMatch(ToController.Demand::bulk)) {
+            freshness.holds(reports, manifest);
+            leases.renewAll();
         }
         phase = Phase.OPEN;
         openNanos = now;
@@ -243,16 +248,18 @@ final class Barrier {
         return (int) TimeUnit.NANOSECONDS.toMillis(nanos);
     }
 
+    private List<ToController.Demand> demands() {
+        return reports.values().stream().flatMap(report -> report.demands().stream()).toList();
+    }
+
+    private boolean hasUpdates() {
+        return reports.values().stream().anyMatch(ToController.Report::hasUpdates);
+    }
+
     private void finish() {
         phase = Phase.WAITING;
         freshness.ended(reports, manifest);
-        if (full.isEmpty())
-            sizer.ended(
-                    reports.values().stream()
-                            .flatMap(report -> report.demands().stream())
-                            .toList(),
-                    office.now() - tickNanos,
-                    state.intervalNanos());
+        if (full.isEmpty()) sizer.ended(demands(), hasUpdates(), office.now() - tickNanos, state.intervalNanos());
         leases.renewAll();
     }
 

@@ -15,18 +15,25 @@ final class EpochSizer {
     /** However late epochs are, bulk input gets this part of what live input takes, so that it ends some day. */
     private static final int BULK_FLOOR_DIVISOR = 16;
 
-    private final long leastLiveBytes;
-    private final long firstBulkBytes;
-    private final LiveBudget live = new LiveBudget();
+    /** After this many ticks with no live input and no update, bulk input has the cluster to itself. */
+    private static final int IDLE_TICKS = 20;
+
+    /** Such epochs leave reads fresh for two intervals. This lets even a trial of twice the size end by then. */
+    private static final double BULK_ALONE_TARGET = 0.75;
+
+    private final Shares first;
+    private final EpochBudget live = new EpochBudget();
+    private EpochBudget bulkAlone = new EpochBudget();
     private long liveShare;
     private long bulkShare;
     private long lastSpareBytes = Long.MAX_VALUE;
     private int calmTicks;
+    private int ticksUntilIdle;
 
     /** @param fresh whether the cluster is new, so that no producer can have a backlog for it */
     EpochSizer(int rangeBytes, boolean fresh) {
-        leastLiveBytes = Shares.first(rangeBytes).liveBytes();
-        firstBulkBytes = Shares.first(rangeBytes).bulkBytes();
+        first = Shares.first(rangeBytes);
+        ticksUntilIdle = fresh ? 0 : IDLE_TICKS;
         calmTicks = fresh ? Shares.MOST_CALM_TICKS : 0;
     }
 
@@ -44,31 +51,42 @@ final class EpochSizer {
      *
      * @param nanos since the tick
      */
-    void ended(List<Demand> demands, long nanos, long intervalNanos) {
-        List<Demand> liveStreams =
-                demands.stream().filter(demand -> !demand.bulk()).toList();
+    void ended(List<Demand> demands, boolean updates, long nanos, long intervalNanos) {
+        List<Demand> liveStreams = demands.stream().filter(demand -> !demand.bulk()).toList();
         List<Demand> bulkStreams = demands.stream().filter(Demand::bulk).toList();
-        boolean limited = liveStreams.stream().anyMatch(Demand::more);
+        boolean limited = anyMore(liveStreams);
         calmTicks = limited || nanos > intervalNanos ? 0 : Math.min(calmTicks + 1, Shares.MOST_CALM_TICKS);
+        ticksUntilIdle = updates || !liveStreams.isEmpty() ? IDLE_TICKS : Math.max(0, ticksUntilIdle - 1);
         long liveBytes = total(liveStreams);
         if (liveBytes > 0) {
             live.committed(liveBytes, nanos, limited);
-            liveShare = Math.max(leastLiveBytes, level(liveStreams, live.bytes(intervalNanos)));
+            liveShare = Math.max(first.liveBytes(), level(liveStreams, live.bytes(intervalNanos)));
         }
         long bulkBytes = total(bulkStreams);
-        long spareBytes =
-                (long) ((liveBytes + bulkBytes) * BULK_TARGET * intervalNanos / Math.max(1, nanos)) - liveBytes;
-        if (bulkStreams.isEmpty()) bulkShare = firstBulkBytes;
-        else if (bulkBytes > 0)
-            bulkShare = Math.max(1, level(bulkStreams, bulkBudget(liveBytes, bulkBytes, spareBytes)));
-        lastSpareBytes = bulkBytes > 0 ? spareBytes : Long.MAX_VALUE;
+        if (bulkStreams.isEmpty()) {
+            bulkShare = first.bulkBytes();
+            bulkAlone = new EpochBudget();
+            lastSpareBytes = Long.MAX_VALUE;
+        } else if (bulkBytes > 0) {
+            bulkAlone.committed(bulkBytes, nanos, anyMore(bulkStreams));
+            long budget = ticksUntilIdle == 0
+                    ? bulkAlone.bytes((long) (BULK_ALONE_TARGET * (double) intervalNanos))
+                    : spareBytes(liveBytes, bulkBytes, BULK_TARGET * (double) intervalNanos / (double) Math.max(1, nanos));
+            bulkShare = Math.max(1, level(bulkStreams, Math.max(budget, first.bulkBytes())));
+        }
     }
 
-    private long bulkBudget(long liveBytes, long bulkBytes, long spareBytes) {
-        if (liveBytes == 0) return Math.max(spareBytes, 4 * firstBulkBytes);
-        // A bulk byte may cost far more than a live one, so the budget must be felt for, and one quick epoch proves
-        // little.
-        return Math.max(liveBytes / BULK_FLOOR_DIVISOR, Math.min(2 * bulkBytes, Math.min(spareBytes, lastSpareBytes)));
+    /** @param growth by what factor the last epoch could have been longer */
+    private long spareBytes(long liveBytes, long bulkBytes, double growth) {
+        long spare = (long) ((double) (liveBytes + bulkBytes) * growth) - liveBytes;
+        // A bulk byte may cost far more than a live one, so the budget must be felt for, and one quick epoch proves little.
+        long safe = Math.min(2 * bulkBytes, Math.min(spare, lastSpareBytes));
+        lastSpareBytes = spare;
+        return Math.max(safe, liveBytes / BULK_FLOOR_DIVISOR);
+    }
+
+    private static boolean anyMore(List<Demand> streams) {
+        return streams.stream().anyMatch(Demand::more);
     }
 
     /** The share at which the streams together take the budget, if those that had no more to give stay as they were. */

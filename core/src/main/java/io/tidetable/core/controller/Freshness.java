@@ -113,6 +113,11 @@ final class Freshness {
             earliest = Math.min(earliest, input.coveredNanos);
         }
         horizonNanos = Math.max(horizonNanos, earliest);
+        holds(reports, manifest);
+    }
+
+    /** The committed epoch holds all of these reports' input that counts as lag. */
+    void holds(Map<Peer, ToController.Report> reports, Manifest manifest) {
         horizonEpoch = state.committed();
         taken.putAll(reports);
         // A member's lag counts from the end of its ranges, so it says nothing if some of them were left out.

@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -72,6 +73,15 @@ class EpochSizerTest {
         assertThat(taken.getFirst().bytes()).isEqualTo(10 * MB);
     }
 
+    @ParameterizedTest
+    @CsvSource({"50, 375", "600, 1200"})
+    void bulkInputAloneTakesLongerEpochs(int fixed, int expectedMillis) {
+        fixedMillis = fixed;
+        run(200, 20 * ENDLESS);
+
+        assertThat(medianMillis()).isCloseTo(expectedMillis, withinPercentage(25));
+    }
+
     @Test
     void bulkInputTricklesOnUnderOverload() {
         run(100, ENDLESS, ENDLESS, ENDLESS);
@@ -90,7 +100,7 @@ class EpochSizerTest {
                     .mapToDouble(demand -> (demand.bulk() ? bulkMillisPerMb : 10.0) * (double) demand.bytes() / MB)
                     .sum();
             epochMillis.add(fixedMillis + (long) work);
-            sizer.ended(taken, epochMillis.getLast() * MILLI, 500 * MILLI);
+            sizer.ended(taken, false, epochMillis.getLast() * MILLI, 500 * MILLI);
         }
     }
 

@@ -7,13 +7,13 @@ import java.util.Deque;
 import java.util.function.ToLongFunction;
 
 /**
- * How many bytes of live input an epoch can take and still end within an interval, judged by the latest epochs.
+ * How many bytes an epoch can take and still end on time, judged by the latest epochs.
  *
  * <p>Where the time goes to slow disks or links and not to the input, smaller epochs are as late and take less, and the
  * budget would shrink to nothing. So under lasting overload an epoch of twice the size is tried now and then. That shows
  * the fixed part of an epoch's time, and an epoch may always take twice that.
  */
-final class LiveBudget {
+final class EpochBudget {
     /** The best of this many epochs counts, so that one hiccup does not shrink the budget. */
     private static final int RECENT = 4;
 
@@ -37,8 +37,8 @@ final class LiveBudget {
         else limited.clear();
     }
 
-    long bytes(long intervalNanos) {
-        double targetNanos = Math.max((double) intervalNanos, 2 * fixedNanos());
+    long bytes(long onTimeNanos) {
+        double targetNanos = Math.max((double) onTimeNanos, 2 * fixedNanos());
         long bytes = 0;
         for (Sample sample : recent)
             bytes = Math.max(bytes, (long) ((double) sample.bytes * targetNanos / (double) sample.nanos));
