@@ -249,7 +249,9 @@ final class Barrier {
     }
 
     private List<ToController.Demand> demands() {
-        return reports.values().stream().flatMap(report -> report.demands().stream()).toList();
+        return reports.values().stream()
+                .flatMap(report -> report.demands().stream())
+                .toList();
     }
 
     private boolean hasUpdates() {

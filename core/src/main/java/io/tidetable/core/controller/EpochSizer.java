@@ -52,7 +52,8 @@ final class EpochSizer {
      * @param nanos since the tick
      */
     void ended(List<Demand> demands, boolean updates, long nanos, long intervalNanos) {
-        List<Demand> liveStreams = demands.stream().filter(demand -> !demand.bulk()).toList();
+        List<Demand> liveStreams =
+                demands.stream().filter(demand -> !demand.bulk()).toList();
         List<Demand> bulkStreams = demands.stream().filter(Demand::bulk).toList();
         boolean limited = anyMore(liveStreams);
         calmTicks = limited || nanos > intervalNanos ? 0 : Math.min(calmTicks + 1, Shares.MOST_CALM_TICKS);
@@ -71,7 +72,8 @@ final class EpochSizer {
             bulkAlone.committed(bulkBytes, nanos, anyMore(bulkStreams));
             long budget = ticksUntilIdle == 0
                     ? bulkAlone.bytes((long) (BULK_ALONE_TARGET * (double) intervalNanos))
-                    : spareBytes(liveBytes, bulkBytes, BULK_TARGET * (double) intervalNanos / (double) Math.max(1, nanos));
+                    : spareBytes(
+                            liveBytes, bulkBytes, BULK_TARGET * (double) intervalNanos / (double) Math.max(1, nanos));
             bulkShare = Math.max(1, level(bulkStreams, Math.max(budget, first.bulkBytes())));
         }
     }
@@ -79,7 +81,8 @@ final class EpochSizer {
     /** @param growth by what factor the last epoch could have been longer */
     private long spareBytes(long liveBytes, long bulkBytes, double growth) {
         long spare = (long) ((double) (liveBytes + bulkBytes) * growth) - liveBytes;
-        // A bulk byte may cost far more than a live one, so the budget must be felt for, and one quick epoch proves little.
+        // A bulk byte may cost far more than a live one, so the budget must be felt for, and one quick epoch proves
+        // little.
         long safe = Math.min(2 * bulkBytes, Math.min(spare, lastSpareBytes));
         lastSpareBytes = spare;
         return Math.max(safe, liveBytes / BULK_FLOOR_DIVISOR);

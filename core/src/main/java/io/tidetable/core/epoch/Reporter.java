@@ -10,9 +10,9 @@ import io.tidetable.core.state.StreamId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -98,15 +98,16 @@ final class Reporter {
         tick = null;
         long now = context.now();
         List<ToController.Range> ranges = new ArrayList<>();
-        offer(false, ranges, now);
-        offer(true, ranges, now);
+        Shares next = answered.shares().or(shares);
+        offer(false, next, ranges, now);
+        offer(true, next, ranges, now);
         long oldest = now;
         List<ToController.Demand> demands = new ArrayList<>();
         for (Backlog stream : streams) {
             oldest = Math.min(oldest, stream.unofferedSinceNanos(now));
             stream.demand().ifPresent(demands::add);
         }
-        shares = answered.shares().or(shares);
+        shares = next;
         context.tellController(new ToController.Report(
                 answered.tick(),
                 ranges,
@@ -123,19 +124,20 @@ final class Reporter {
         }
     }
 
-    /** Offers the attempts of one kind that have been sent, as far as they continue their streams. */
-    private void offer(boolean bulk, List<ToController.Range> ranges, long now) {
-        long bytes = 0;
-        Set<StreamId> broken = new HashSet<>();
+    /**
+     * Offers the attempts of one kind that have been sent, as far as they continue their streams. They were routed under
+     * the last shares. If those have fallen by over half since, as when an overload begins, the rest waits.
+     */
+    private void offer(boolean bulk, Shares next, List<ToController.Range> ranges, long now) {
+        long nodeRoom = context.tuning().epochBytes();
+        Map<StreamId, Long> streamRoom = new HashMap<>();
         for (Attempt attempt : tasks.started()) {
             if (attempt.bulk != bulk) continue;
-            attempt.offered = false;
-            if (attempt.sent == null) broken.add(attempt.stream);
-            if (attempt.sent == null
-                    || broken.contains(attempt.stream)
-                    || bytes >= context.tuning().epochBytes()) continue;
-            attempt.offered = true;
-            bytes += attempt.bytes;
+            long room = streamRoom.getOrDefault(attempt.stream, 2 * next.bytes(bulk));
+            attempt.offered = attempt.sent != null && room > 0 && nodeRoom > 0;
+            streamRoom.put(attempt.stream, attempt.offered ? room - attempt.bytes : 0);
+            if (attempt.sent == null || !attempt.offered) continue;
+            nodeRoom -= attempt.bytes;
             ranges.add(new ToController.Range(
                     attempt.stream,
                     attempt.sent,
