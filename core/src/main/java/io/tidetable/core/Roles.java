@@ -203,8 +203,7 @@ final class Roles {
             case ToRunner.Tick tick -> intake.tick(tick);
             case ToRunner.Opening opening ->
                 runner.open(opening.unpack(context.state().layout().owners()));
-            case ToRunner.Block block -> runner.stage(from, block);
-            case ToRunner.Shuffle shuffle -> runner.stage(from, shuffle);
+            case ToRunner.Records records -> runner.stage(from, records);
         }
     }
 

@@ -192,8 +192,8 @@ final class Barrier {
         clock.accept();
     }
 
-    void ran(Peer from, long number) {
-        if (phase == Phase.OPEN && number == epoch.epoch()) tasks.ran(from, office.now() - openNanos);
+    void ran(Peer from, ToController.Ran ran) {
+        if (phase == Phase.OPEN && ran.epoch() == epoch.epoch()) tasks.ran(from, office.now() - openNanos - ran.waitedNanos());
     }
 
     void prepared(Peer from, ToController.Prepared report) {

@@ -171,7 +171,7 @@ final class Controller {
             }
             case ToController.Report report -> barrier.reported(from, report);
             case ToController.Lag lag -> barrier.lagged(from, lag);
-            case ToController.Ran ran -> barrier.ran(from, ran.epoch());
+            case ToController.Ran ran -> barrier.ran(from, ran);
             case ToController.Prepared prepared -> barrier.prepared(from, prepared);
             case ToController.Activated activated -> {
                 if (activations.isEmpty()) activationsDueNanos = office.now() + ACTIVATION_PERIOD.toNanos();

@@ -56,6 +56,11 @@ final class ReadTasks {
         });
     }
 
+    /** Sends the small blocks that have waited for one another. Call before offering any attempt. */
+    void flush() {
+        blocks.flush();
+    }
+
     /** Call after the streams have followed the state. */
     void reconcile() {
         started.removeIf(attempt -> attempt.over);

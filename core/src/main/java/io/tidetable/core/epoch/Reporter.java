@@ -96,6 +96,7 @@ final class Reporter {
 
     private void report(ToRunner.Tick answered) {
         tick = null;
+        tasks.flush();
         long now = context.now();
         List<ToController.Range> ranges = new ArrayList<>();
         Shares next = answered.shares().or(shares);

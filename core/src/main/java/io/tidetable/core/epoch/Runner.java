@@ -10,7 +10,6 @@ import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.EpochRun;
-import io.tidetable.core.port.Lane;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.Program;
@@ -38,27 +37,30 @@ public final class Runner {
         final ToRunner.Open open;
         final int jobVersion;
         final int rounds;
-        final List<Peer> owners;
+        final Grid grid;
         final List<Replica> replicas;
         final Cut updates;
         final EpochRun work;
         final EarlyLineage early;
         final List<Runnable> onCommit = new ArrayList<>();
+        RoundInput input;
+        long waitedNanos;
         int round;
         boolean running;
         boolean aborting;
 
         Run(
-                ClusterState state,
+                Context context,
                 ToRunner.Open open,
                 int rounds,
                 List<Replica> replicas,
                 Cut updates,
                 EpochRun work,
                 EarlyLineage early) {
-            generation = state.generation();
-            jobVersion = state.job().number();
-            owners = state.layout().owners();
+            generation = context.state().generation();
+            jobVersion = context.state().job().number();
+            grid = new Grid(context.state().layout().owners());
+            input = RoundInput.first(context, grid, open);
             this.open = open;
             this.rounds = rounds;
             this.replicas = replicas;
@@ -81,6 +83,7 @@ public final class Runner {
     private final Keeper keeper;
     private final Runnable released;
     private final Staging staging = new Staging();
+    private final BlockSender sender;
     private long generation;
     private ToRunner.@Nullable Open opened;
     private @Nullable Run run;
@@ -95,6 +98,7 @@ public final class Runner {
         this.updates = updates;
         this.keeper = keeper;
         this.released = released;
+        sender = new BlockSender(context);
         generation = state.generation();
     }
 
@@ -103,13 +107,8 @@ public final class Runner {
         advance();
     }
 
-    public void stage(Peer from, ToRunner.Block block) {
-        staging.add(from, block);
-        advance();
-    }
-
-    public void stage(Peer from, ToRunner.Shuffle shuffle) {
-        staging.add(from, shuffle);
+    public void stage(Peer from, ToRunner.Records records) {
+        staging.add(from, records);
         advance();
     }
 
@@ -153,10 +152,9 @@ public final class Runner {
         }
         Run current = run;
         if (current == null || current.aborting || current.running || current.round == current.rounds) return;
-        Optional<List<byte[]>> input = current.round == 0
-                ? staging.takeAdmitted(current.open.manifest())
-                : staging.takeShuffled(current.epoch(), current.round, current.owners);
+        Optional<List<byte[]>> input = current.input.take(staging);
         if (input.isEmpty()) return;
+        current.waitedNanos = current.input.waitedNanos();
         current.running = true;
         current.work.round(input.get(), output -> ran(current, output));
     }
@@ -180,7 +178,7 @@ public final class Runner {
         }
         Program program = programs.current();
         return new Run(
-                state,
+                context,
                 open,
                 program.rounds(),
                 owned,
@@ -192,17 +190,13 @@ public final class Runner {
     private void ran(Run current, List<byte[]> output) {
         if (current.aborting) return;
         current.running = false;
-        if (current.round++ == 0) context.tellController(new ToController.Ran(current.epoch()));
+        if (current.round++ == 0) context.tellController(new ToController.Ran(current.epoch(), current.waitedNanos));
         if (current.round == current.rounds) {
             prepare(current);
             return;
         }
-        for (int node = 0; node < current.owners.size(); node++) {
-            context.send(
-                    current.owners.get(node),
-                    Lane.EPOCH,
-                    new ToRunner.Shuffle(current.epoch(), current.round, output.get(node)));
-        }
+        current.input = current.input.next();
+        sender.shuffle(current.grid, current.epoch(), current.round, output);
         advance();
     }
 

@@ -1,58 +1,83 @@
 package io.tidetable.core.epoch;
 
+import io.tidetable.core.message.Parcel;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Blocks that have arrived in this generation, and wait for their epoch. */
+/** Blocks that have arrived in this generation, and wait for their round. */
 final class Staging {
-    private record ShuffleId(long epoch, int round, Peer sender) {}
+    /** Names the blocks that one task made, or that one relay passed on. */
+    sealed interface Key {}
 
-    private final Map<ToRunner.AttemptId, ToRunner.Block> blocks = new HashMap<>();
-    private final Map<ShuffleId, byte[]> shuffles = new HashMap<>();
+    record OfAttempt(ToRunner.AttemptId id) implements Key {}
 
-    void add(Peer reader, ToRunner.Block block) {
-        blocks.put(new ToRunner.AttemptId(reader.incarnation(), block.attempt()), block);
+    record OfRound(long sender, long epoch, int round) implements Key {}
+
+    /** @param origin null in later rounds */
+    private record Staged<T>(ToRunner.@Nullable Origin origin, T content) {}
+
+    private final Map<Key, Staged<byte[]>> direct = new HashMap<>();
+    private final Map<Key, Staged<Parcel>> toRelay = new HashMap<>();
+    private final Map<Key, Staged<Parcel>> relayed = new HashMap<>();
+
+    void add(Peer sender, ToRunner.Records message) {
+        long from = sender.incarnation();
+        switch (message) {
+            case ToRunner.Block(ToRunner.Origin origin, byte[] records) ->
+                direct.put(key(from, origin), new Staged<>(origin, records));
+            case ToRunner.Blocks blocks -> {
+                for (ToRunner.Share share : blocks.shares())
+                    toRelay.put(key(from, share.origin()), new Staged<>(share.origin(), share.parcel()));
+            }
+            case ToRunner.Shuffle(long epoch, int round, byte[] records) ->
+                direct.put(new OfRound(from, epoch, round), new Staged<>(null, records));
+            case ToRunner.Shuffles(long epoch, int round, Parcel parcel) ->
+                toRelay.put(new OfRound(from, epoch, round), new Staged<>(null, parcel));
+            case ToRunner.Relayed(long epoch, int round, Parcel parcel) ->
+                relayed.put(new OfRound(from, epoch, round), new Staged<>(null, parcel));
+        }
     }
 
-    void add(Peer sender, ToRunner.Shuffle shuffle) {
-        shuffles.put(new ShuffleId(shuffle.epoch(), shuffle.round(), sender), shuffle.records());
+    byte @Nullable [] takeDirect(Key key) {
+        return take(direct, key);
     }
 
-    /** R2: the first round's input, unless an admitted block is still to come. */
-    Optional<List<byte[]>> takeAdmitted(List<ToRunner.AttemptId> manifest) {
-        return takeAll(blocks, manifest)
-                .map(taken -> taken.stream().map(ToRunner.Block::records).toList());
+    @Nullable
+    Parcel takeToRelay(Key key) {
+        return take(toRelay, key);
     }
 
-    Optional<List<byte[]>> takeShuffled(long epoch, int round, List<Peer> senders) {
-        // This is asked after every arrival, so listing the senders each time would cost their number squared.
-        if (shuffles.size() < senders.size()) return Optional.empty();
-        return takeAll(
-                shuffles,
-                senders.stream()
-                        .map(sender -> new ShuffleId(epoch, round, sender))
-                        .toList());
-    }
-
-    private static <K, V> Optional<List<V>> takeAll(Map<K, V> staged, List<K> keys) {
-        return staged.keySet().containsAll(keys)
-                ? Optional.of(keys.stream().map(staged::remove).toList())
-                : Optional.empty();
+    @Nullable
+    Parcel takeRelayed(Key key) {
+        return take(relayed, key);
     }
 
     /** R1: drops the attempts that can no longer continue their streams. */
     void dropOvertaken(ClusterState state) {
-        blocks.values()
-                .removeIf(block -> block.from() < state.stream(block.stream()).next());
+        direct.values().removeIf(staged -> overtaken(staged.origin, state));
+        toRelay.values().removeIf(staged -> overtaken(staged.origin, state));
     }
 
     void clear() {
-        blocks.clear();
-        shuffles.clear();
+        direct.clear();
+        toRelay.clear();
+        relayed.clear();
+    }
+
+    private static boolean overtaken(ToRunner.@Nullable Origin origin, ClusterState state) {
+        return origin != null && origin.from() < state.stream(origin.stream()).next();
+    }
+
+    private static Key key(long reader, ToRunner.Origin origin) {
+        return new OfAttempt(new ToRunner.AttemptId(reader, origin.attempt()));
+    }
+
+    private static <T> @Nullable T take(Map<Key, Staged<T>> from, Key key) {
+        Staged<T> staged = from.remove(key);
+        return staged == null ? null : staged.content;
     }
 }

@@ -107,8 +107,12 @@ public sealed interface ToController extends Message {
      */
     record Range(StreamId stream, Span span, List<Span> parts, long attempt, int events, long bytes, long ageNanos) {}
 
-    /** The first round is done. It waits for no other owner, so its timing shows who is slow. */
-    record Ran(long epoch) implements ToController {}
+    /**
+     * The first round is done. Its timing shows who is slow.
+     *
+     * @param waitedNanos how much of it went on waiting for relays, which is not the sender's fault
+     */
+    record Ran(long epoch, long waitedNanos) implements ToController {}
 
     /** The epoch has run, and its lineage is on all three of each trio. */
     record Prepared(long epoch, List<Touched> touched, long updates, long deadLetters, List<Status.HotKey> hotKeys)

@@ -26,9 +26,26 @@ public sealed interface ToRunner extends Message {
 
     record AttemptId(long reader, long attempt) {}
 
-    /** One owner's share of a read task's output. */
-    record Block(long attempt, StreamId stream, long from, byte[] records) implements ToRunner {}
+    /** Carries blocks. A large one goes straight to its owner, and small ones go in a {@link Parcel} through a relay. */
+    sealed interface Records extends ToRunner {}
 
-    /** One owner's input to a later round, from another. */
-    record Shuffle(long epoch, int round, byte[] records) implements ToRunner {}
+    /** The sender's attempt that made a block, and where in which stream it began. */
+    record Origin(long attempt, StreamId stream, long from) {}
+
+    /** One owner's large share of a read task's output. */
+    record Block(Origin origin, byte[] records) implements Records {}
+
+    /** What read tasks made for the receiver's column. */
+    record Blocks(List<Share> shares) implements Records {}
+
+    record Share(Origin origin, Parcel parcel) {}
+
+    /** One owner's large input to a later round, from another. */
+    record Shuffle(long epoch, int round, byte[] records) implements Records {}
+
+    /** What an owner made for a later round of the receiver's column. */
+    record Shuffles(long epoch, int round, Parcel parcel) implements Records {}
+
+    /** The receiver's input to a round, from all tasks that the sender relays for. */
+    record Relayed(long epoch, int round, Parcel parcel) implements Records {}
 }

@@ -27,7 +27,7 @@ public interface EpochRun {
 
     /**
      * Runs the next round. The first round's blocks come from {@link Program#route}, in the order that their records must
-     * be folded. Later rounds get one block from each node, in routing order.
+     * be folded. Later rounds get the nodes' blocks in routing order. Empty blocks may be left out.
      *
      * @param then gets a block for each node for the next round; none after the last
      */

@@ -1,0 +1,26 @@
+package io.tidetable.core.message;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Small blocks that travel together. To a relay go the blocks of one sender, indexed by their owners' places. From a relay
+ * go the blocks for one owner, indexed by their places in the round's input. A block that is not named is empty, which
+ * is how a receiver tells an absent block from a late one.
+ *
+ * @param direct the indexes of large blocks, which go straight to their owners
+ */
+public record Parcel(List<Block> blocks, List<Integer> direct) {
+    public record Block(int index, byte[] records) {}
+
+    /** To be filled before it is sent. */
+    public static Parcel empty() {
+        return new Parcel(new ArrayList<>(), new ArrayList<>(0));
+    }
+
+    public long bytes() {
+        long bytes = 0;
+        for (Block block : blocks) bytes += block.records.length;
+        return bytes;
+    }
+}
