@@ -16,6 +16,7 @@ import io.tidetable.simulator.time.Dice;
 import io.tidetable.simulator.world.Incarnation;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Setup;
+import io.tidetable.simulator.world.Wire;
 import io.tidetable.simulator.world.World;
 import io.tidetable.storage.Sizes;
 import io.tidetable.wire.Partitioning;
@@ -30,39 +31,45 @@ import java.util.Locale;
 import java.util.function.BooleanSupplier;
 
 /**
- * Counts what a large cluster sends, with default limits: idle, under load, and when a node dies. The streams are
- * spread over the nodes. Updates come at Tidewater's rate, since their messages depend on it; events only add bytes, and are few.
+ * Counts what a large cluster sends, with default limits, and times its epochs: idle, with events, with updates too, and
+ * when a node dies. The streams are spread over the nodes. Updates come at Tidewater's rate, since their packets depend on it.
  */
-final class Scale implements Caller {
+final class Scale implements Caller, AutoCloseable {
+    /** @param events in one epoch */
+    record Shape(int nodes, int partitions, int streams, int events) {}
+
+    /** Fitted to two-core virtual machines whose traffic goes through a tunnel; see docs/fleet.md. */
+    private static final Wire.Costs COSTS = new Wire.Costs(75 * MICRO, 3);
+
     private static final int INTERVAL_MILLIS = 500;
     private static final long INTERVAL_NANOS = INTERVAL_MILLIS * MILLI;
     private static final int UPDATES_PER_MILLI = 50;
-    private static final int EVENTS_PER_EPOCH = 20_000;
     private static final int KEYS = 100_000;
-    private static final int MEASURED_EPOCHS = 3;
+    private static final int MEASURED_EPOCHS = 4;
 
     private final Dice dice = new Dice(1);
     private final World world;
     private final ClusterState state;
     private final TrafficMeter meter;
-    private final int streams;
+    private final Shape shape;
     private long offset;
     private long requests;
 
-    Scale(int nodes, int partitions, int streams) {
-        this.streams = streams;
+    Scale(Shape shape) {
+        this.shape = shape;
         var delays = new Setup.Delays(300 * MICRO, 300 * MICRO, MILLI, 2 * MILLI);
         var sizes = new Sizes(1 << 20, 1 << 20, 1 << 12);
-        var setup = new Setup(nodes, 5, partitions, INTERVAL_MILLIS, Tuning.DEFAULTS, sizes, 8, delays, false);
+        var setup = new Setup(shape.nodes, 5, shape.partitions, INTERVAL_MILLIS, Tuning.DEFAULTS, sizes, 8, delays, false);
         world = new World(dice, setup, new World.Software(LedgerJob.version(1), new LedgerJob(() -> 0)), null);
         Epochs epochs = new Epochs(world);
         state = epochs.state();
-        meter = new TrafficMeter(world);
         world.watch(epochs);
+        found();
+        meter = new TrafficMeter(world, world.network.chargeForPackets(COSTS));
         world.watch(meter);
     }
 
-    void measure(PrintStream out) {
+    private void found() {
         world.servers.forEach(Server::start);
         // All ask to join while the first admission is held up, so all found the cluster and none needs partitions
         // moved to it.
@@ -71,35 +78,43 @@ final class Scale implements Caller {
         int owners = Math.min(world.servers.size(), world.setup.partitions());
         await(() -> state.layout().settled() && state.layout().owners().size() == owners);
         world.timeline.runFor(2 * SECOND);
+    }
+
+    void measure(PrintStream out) {
         out.printf(
                 Locale.ROOT,
                 "%d owners of %d partitions; the control state takes %,d bytes%n",
-                owners,
+                state.layout().owners().size(),
                 state.partitions(),
                 state.snapshot().length);
-
-        meter.reset();
         world.timeline.runFor(2 * INTERVAL_NANOS);
-        meter.print(out, "idle, per interval", 2);
-
+        meter.take(2).print(out, "idle, per interval");
+        withEvents().print(out, "events, per epoch");
         world.timeline.every(MILLI, this::update);
-        world.timeline.every(INTERVAL_NANOS, this::produce);
-        await(() -> state.streams().size() == streams);
-        awaitEpochs(2);
-        meter.reset();
+        overEpochs().print(out, "events and updates, per epoch");
         long start = world.now();
-        awaitEpochs(MEASURED_EPOCHS);
-        meter.print(
-                out,
-                "loaded, per epoch of " + (world.now() - start) / MEASURED_EPOCHS / MILLI + " ms",
-                MEASURED_EPOCHS);
-
-        meter.reset();
-        start = world.now();
         world.servers.getLast().kill();
         awaitEpochs(1);
-        meter.print(out, "from a kill to the next epoch, " + (world.now() - start) / MILLI + " ms", 1);
+        meter.take(1).print(out, "from a kill to the next epoch, " + (world.now() - start) / MILLI + " ms");
+    }
+
+    /** Starts the streams. */
+    TrafficMeter.Traffic withEvents() {
+        world.timeline.every(INTERVAL_NANOS, this::produce);
+        await(() -> state.streams().size() == shape.streams);
+        return overEpochs();
+    }
+
+    @Override
+    public void close() {
         world.end();
+    }
+
+    private TrafficMeter.Traffic overEpochs() {
+        awaitEpochs(2);
+        var _ = meter.take(1);
+        awaitEpochs(MEASURED_EPOCHS);
+        return meter.take(MEASURED_EPOCHS);
     }
 
     private void update() {
@@ -116,8 +131,8 @@ final class Scale implements Caller {
 
     private void produce() {
         int source = state.job().catalog().sourceIndex("moves");
-        int count = Math.max(1, EVENTS_PER_EPOCH / streams);
-        for (int stream = 0; stream < streams; stream++) {
+        int count = Math.max(1, shape.events / shape.streams);
+        for (int stream = 0; stream < shape.streams; stream++) {
             Server server = world.servers.get(stream % world.servers.size());
             // As long as a name that the Java client makes up.
             String name = String.format(Locale.ROOT, "producer-%036d", stream);

@@ -8,7 +8,7 @@ public final class Simulator {
     private static final String USAGE = """
             usage: simulate run FIRST COUNT [THREADS [MOST_FAILURES]]   runs that range of seeds
                    simulate replay SEED                                 prints one seed's trace
-                   simulate scale NODES [PARTITIONS [STREAMS]]          counts messages and bytes per epoch""";
+                   simulate scale NODES [PARTITIONS [STREAMS [EVENTS]]] counts packets and bytes, and times epochs""";
 
     private Simulator() {}
 
@@ -25,8 +25,14 @@ public final class Simulator {
         System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", replay ? "info" : "off");
         if (replay) return replay(numbers[0]);
         if (args[0].equals("scale")) {
-            new Scale(numbers[0], numbers.length > 1 ? numbers[1] : 4096, numbers.length > 2 ? numbers[2] : numbers[0])
-                    .measure(System.out);
+            var shape = new Scale.Shape(
+                    numbers[0],
+                    numbers.length > 1 ? numbers[1] : 4096,
+                    numbers.length > 2 ? numbers[2] : numbers[0],
+                    numbers.length > 3 ? numbers[3] : 20_000);
+            try (Scale scale = new Scale(shape)) {
+                scale.measure(System.out);
+            }
             return 0;
         }
         if (!args[0].equals("run") || numbers.length < 2) return usage();

@@ -2,47 +2,97 @@ package io.tidetable.simulator;
 
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Proposal;
+import io.tidetable.simulator.time.Timeline;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.simulator.world.Wire;
 import io.tidetable.simulator.world.World;
 import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** Counts the messages between machines by kind, and apart from them those to and from the controller. */
+/** Counts the messages between machines by kind, their packets, and apart from them the controller's messages. */
 final class TrafficMeter implements Watcher {
-    private static final class Count {
-        long messages;
-        long bytes;
+    record Count(double messages, double bytes) {
+        static final Count NONE = new Count(0, 0);
 
-        void add(int size) {
-            messages++;
-            bytes += size;
+        Count plus(Count other) {
+            return new Count(messages + other.messages, bytes + other.bytes);
+        }
+
+        Count over(double divisor) {
+            return new Count(messages / divisor, bytes / divisor);
+        }
+    }
+
+    /**
+     * @param byKind what a node sent, on average
+     * @param packets what each machine sent, fewest first
+     * @param epochMillis for each epoch, from its tick to its commit
+     */
+    record Traffic(Map<String, Count> byKind, double[] packets, Count controller, Count controlLog, List<Long> epochMillis) {
+        double meanPackets() {
+            return Arrays.stream(packets).average().orElseThrow();
+        }
+
+        void print(PrintStream out, String title) {
+            out.printf(Locale.ROOT, "%n%-42s %12s %14s%n", title, "messages", "bytes");
+            byKind.forEach((kind, count) -> line(out, "  " + kind, count));
+            line(out, "sent by a node, on average", byKind.values().stream().reduce(Count.NONE, Count::plus));
+            line(out, "sent and taken by the controller's role", controller);
+            line(out, "records of the control log", controlLog);
+            out.printf(
+                    Locale.ROOT,
+                    "packets sent by a machine: mean %.0f, second most %.0f, most %.0f%nms from tick to commit: %s%n",
+                    meanPackets(),
+                    packets[packets.length - 2],
+                    packets[packets.length - 1],
+                    epochMillis);
+        }
+
+        private static void line(PrintStream out, String label, Count count) {
+            out.printf(Locale.ROOT, "%-42s %,12.1f %,14.0f%n", label, count.messages, count.bytes);
         }
     }
 
     private final World world;
+    private final Wire wire;
     private final Map<String, Count> byKind = new TreeMap<>();
-    private Count controller = new Count();
-    private Count controlLog = new Count();
+    private final List<Long> epochMillis = new ArrayList<>();
+    private Count controller = Count.NONE;
+    private Count controlLog = Count.NONE;
+    private long tick;
+    private long tickNanos;
+    private boolean open;
 
-    TrafficMeter(World world) {
+    TrafficMeter(World world, Wire wire) {
         this.world = world;
+        this.wire = wire;
     }
 
     @Override
     public void sent(Server from, Server to, Message message) {
+        if (message instanceof ToRunner.Tick next && next.tick() != tick) {
+            tick = next.tick();
+            tickNanos = world.now();
+        }
+        open |= message instanceof ToRunner.Opening;
         if (from.equals(to)) return;
-        int size = Envelope.CODEC.size(new Envelope(0, message));
-        byKind.computeIfAbsent(message.getClass().getSimpleName(), _ -> new Count())
-                .add(size);
-        if (message instanceof io.tidetable.core.message.ToController
+        Count one = new Count(1, Envelope.CODEC.size(new Envelope(0, message)));
+        byKind.merge(message.getClass().getSimpleName(), one, Count::plus);
+        if (message instanceof ToController
                 ? world.control.leader().equals(Optional.of(to))
-                : ordersOfController(message)) controller.add(size);
+                : ordersOfController(message)) controller = controller.plus(one);
     }
 
     private static boolean ordersOfController(Message message) {
@@ -51,31 +101,25 @@ final class TrafficMeter implements Watcher {
 
     @Override
     public void committed(byte[] controlRecord) {
-        controlLog.add(controlRecord.length);
+        controlLog = controlLog.plus(new Count(1, controlRecord.length));
+        if (!open || Proposal.CODEC.decode(controlRecord).decisions().stream().noneMatch(Decision.Commit.class::isInstance)) return;
+        open = false;
+        epochMillis.add((world.now() - tickNanos) / Timeline.MILLI);
     }
 
-    void reset() {
+    /**
+     * What was sent since the last call.
+     *
+     * @param times what the counts are divided by, such as the epochs that they cover
+     */
+    Traffic take(int times) {
+        Map<String, Count> perNode = new TreeMap<>(byKind);
+        perNode.replaceAll((_, count) -> count.over((double) world.servers.size() * times));
+        double[] packets = Arrays.stream(wire.takePackets()).sorted().mapToDouble(sent -> (double) sent / times).toArray();
+        var traffic = new Traffic(perNode, packets, controller.over(times), controlLog.over(times), List.copyOf(epochMillis));
         byKind.clear();
-        controller = new Count();
-        controlLog = new Count();
-    }
-
-    /** @param times what the counts are divided by, such as the epochs that they cover */
-    void print(PrintStream out, String title, long times) {
-        double nodes = world.servers.size();
-        Count all = new Count();
-        out.printf(Locale.ROOT, "%n%-42s %12s %14s%n", title, "messages", "bytes");
-        byKind.forEach((kind, count) -> {
-            all.messages += count.messages;
-            all.bytes += count.bytes;
-            line(out, "  " + kind, count, nodes * times);
-        });
-        line(out, "sent by a node, on average", all, nodes * times);
-        line(out, "sent and taken by the controller's role", controller, (double) times);
-        line(out, "records of the control log", controlLog, (double) times);
-    }
-
-    private static void line(PrintStream out, String label, Count count, double divisor) {
-        out.printf(Locale.ROOT, "%-42s %,12.1f %,14.0f%n", label, count.messages / divisor, count.bytes / divisor);
+        epochMillis.clear();
+        controller = controlLog = Count.NONE;
+        return traffic;
     }
 }

@@ -39,10 +39,6 @@ final class Grid {
         return owners;
     }
 
-    int columns() {
-        return columns;
-    }
-
     int columnOf(int place) {
         return place % columns;
     }

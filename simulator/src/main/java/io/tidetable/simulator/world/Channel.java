@@ -29,6 +29,10 @@ final class Channel {
     }
 
     void send(Envelope envelope) {
+        world.network.charge(sender.server, target, lane, envelope, () -> launch(envelope));
+    }
+
+    private void launch(Envelope envelope) {
         if (!unacknowledged) progressAt = world.now();
         unacknowledged = true;
         long latency = target.equals(sender.server) ? 0 : world.network.latency(lane);

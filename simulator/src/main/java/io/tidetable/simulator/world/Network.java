@@ -5,6 +5,7 @@ import io.tidetable.core.port.Lane;
 import io.tidetable.simulator.time.Timeline;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Which machine's packets reach which. */
 public final class Network {
@@ -14,6 +15,7 @@ public final class Network {
     private long mendedAt;
     private int cutCount;
     private double hiccupRate;
+    private @Nullable Wire wire;
 
     Network(World world) {
         this.world = world;
@@ -49,6 +51,19 @@ public final class Network {
     /** How often a message, and so all behind it in its lane, waits for retransmissions. */
     public void setHiccupRate(double hiccupRate) {
         this.hiccupRate = hiccupRate;
+    }
+
+    /** From now on messages are counted as packets, and take the processors' time. */
+    public Wire chargeForPackets(Wire.Costs costs) {
+        Wire charging = new Wire(world, costs);
+        wire = charging;
+        return charging;
+    }
+
+    /** Runs the rest of a message's way, at once if packets are free. */
+    void charge(Server from, Server to, Lane lane, Envelope envelope, Runnable then) {
+        if (wire == null || from.equals(to)) then.run();
+        else wire.carry(from, to, lane, Envelope.CODEC.size(envelope), then);
     }
 
     long latency(Lane lane) {

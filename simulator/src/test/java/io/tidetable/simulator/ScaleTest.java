@@ -1,0 +1,50 @@
+package io.tidetable.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.simulator.TrafficMeter.Traffic;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+
+/** What an epoch with events costs in packets, acknowledgements included. */
+class ScaleTest {
+    private static final int BUSY_STREAMS = 1_000;
+
+    @Test
+    void fiveNodesTakeNoSecondHopAndGatherTheirStreamsBlocks() {
+        Traffic five = traffic(5, 60, 100);
+        assertThat(five.byKind()).doesNotContainKeys("Relayed", "Block", "Shuffle");
+        assertThat(five.byKind().get("Blocks").messages()).isEqualTo(4);
+    }
+
+    @Test
+    void aNodeAmongNinetySendsAtMost150PacketsAndTheControllersWorkGrowsNoFasterThanTheNodes() {
+        Traffic ninety = traffic(90, 1_024, BUSY_STREAMS);
+        assertPackets(ninety, 150);
+
+        Traffic thirty = traffic(30, 1_024, BUSY_STREAMS);
+        double growth = 89.0 / 29;
+        assertThat(ninety.controller().messages()).isLessThanOrEqualTo(growth * thirty.controller().messages());
+        assertThat(ninety.controller().bytes()).isLessThanOrEqualTo(growth * thirty.controller().bytes());
+    }
+
+    /** Takes minutes, and gigabytes. */
+    @Test
+    @EnabledIfSystemProperty(named = "largeFleets", matches = "true")
+    void packetsGrowLikeTheRootOfTheNodes() {
+        assertPackets(traffic(300, 4_096, BUSY_STREAMS), 300);
+        assertPackets(traffic(1_000, 4_096, BUSY_STREAMS), 600);
+    }
+
+    /** The controller's machine also talks to every node, and has a limit of its own. */
+    private static void assertPackets(Traffic traffic, int most) {
+        assertThat(traffic.meanPackets()).isLessThanOrEqualTo(most);
+        assertThat(traffic.packets()[traffic.packets().length - 2]).isLessThanOrEqualTo(most);
+    }
+
+    private static Traffic traffic(int nodes, int partitions, int streams) {
+        try (Scale scale = new Scale(new Scale.Shape(nodes, partitions, streams, 20 * streams))) {
+            return scale.withEvents();
+        }
+    }
+}
