@@ -59,7 +59,8 @@ final class Scale implements Caller, AutoCloseable {
         this.shape = shape;
         var delays = new Setup.Delays(300 * MICRO, 300 * MICRO, MILLI, 2 * MILLI);
         var sizes = new Sizes(1 << 20, 1 << 20, 1 << 12);
-        var setup = new Setup(shape.nodes, 5, shape.partitions, INTERVAL_MILLIS, Tuning.DEFAULTS, sizes, 8, delays, false);
+        var setup =
+                new Setup(shape.nodes, 5, shape.partitions, INTERVAL_MILLIS, Tuning.DEFAULTS, sizes, 8, delays, false);
         world = new World(dice, setup, new World.Software(LedgerJob.version(1), new LedgerJob(() -> 0)), null);
         Epochs epochs = new Epochs(world);
         state = epochs.state();

@@ -40,7 +40,8 @@ final class TrafficMeter implements Watcher {
      * @param packets what each machine sent, fewest first
      * @param epochMillis for each epoch, from its tick to its commit
      */
-    record Traffic(Map<String, Count> byKind, double[] packets, Count controller, Count controlLog, List<Long> epochMillis) {
+    record Traffic(
+            Map<String, Count> byKind, double[] packets, Count controller, Count controlLog, List<Long> epochMillis) {
         double meanPackets() {
             return Arrays.stream(packets).average().orElseThrow();
         }
@@ -102,7 +103,9 @@ final class TrafficMeter implements Watcher {
     @Override
     public void committed(byte[] controlRecord) {
         controlLog = controlLog.plus(new Count(1, controlRecord.length));
-        if (!open || Proposal.CODEC.decode(controlRecord).decisions().stream().noneMatch(Decision.Commit.class::isInstance)) return;
+        if (!open
+                || Proposal.CODEC.decode(controlRecord).decisions().stream()
+                        .noneMatch(Decision.Commit.class::isInstance)) return;
         open = false;
         epochMillis.add((world.now() - tickNanos) / Timeline.MILLI);
     }
@@ -115,8 +118,12 @@ final class TrafficMeter implements Watcher {
     Traffic take(int times) {
         Map<String, Count> perNode = new TreeMap<>(byKind);
         perNode.replaceAll((_, count) -> count.over((double) world.servers.size() * times));
-        double[] packets = Arrays.stream(wire.takePackets()).sorted().mapToDouble(sent -> (double) sent / times).toArray();
-        var traffic = new Traffic(perNode, packets, controller.over(times), controlLog.over(times), List.copyOf(epochMillis));
+        double[] packets = Arrays.stream(wire.takePackets())
+                .sorted()
+                .mapToDouble(sent -> (double) sent / times)
+                .toArray();
+        var traffic =
+                new Traffic(perNode, packets, controller.over(times), controlLog.over(times), List.copyOf(epochMillis));
         byKind.clear();
         epochMillis.clear();
         controller = controlLog = Count.NONE;

@@ -24,8 +24,10 @@ class ScaleTest {
 
         Traffic thirty = traffic(30, 1_024, BUSY_STREAMS);
         double growth = 89.0 / 29;
-        assertThat(ninety.controller().messages()).isLessThanOrEqualTo(growth * thirty.controller().messages());
-        assertThat(ninety.controller().bytes()).isLessThanOrEqualTo(growth * thirty.controller().bytes());
+        assertThat(ninety.controller().messages())
+                .isLessThanOrEqualTo(growth * thirty.controller().messages());
+        assertThat(ninety.controller().bytes())
+                .isLessThanOrEqualTo(growth * thirty.controller().bytes());
     }
 
     /** Takes minutes, and gigabytes. */

@@ -38,7 +38,9 @@ class SeedsTest {
     void theScaleRunCountsTheShuffle() {
         var report = new ByteArrayOutputStream();
 
-        try (Scale scale = new Scale(new Scale.Shape(6, 12, 6, 20_000))) { scale.measure(new PrintStream(report, true, StandardCharsets.UTF_8)); }
+        try (Scale scale = new Scale(new Scale.Shape(6, 12, 6, 20_000))) {
+            scale.measure(new PrintStream(report, true, StandardCharsets.UTF_8));
+        }
 
         assertThat(report.toString(StandardCharsets.UTF_8)).containsPattern("Shuffles +5\\.0 ");
     }

@@ -193,7 +193,8 @@ final class Barrier {
     }
 
     void ran(Peer from, ToController.Ran ran) {
-        if (phase == Phase.OPEN && ran.epoch() == epoch.epoch()) tasks.ran(from, office.now() - openNanos - ran.waitedNanos());
+        if (phase == Phase.OPEN && ran.epoch() == epoch.epoch())
+            tasks.ran(from, office.now() - openNanos - ran.waitedNanos());
     }
 
     void prepared(Peer from, ToController.Prepared report) {

@@ -55,7 +55,9 @@ final class Grid {
 
     /** All columns, starting after the sender's own, so that the senders do not all turn to one receiver at once. */
     int[] columnsAfter(int sender) {
-        return IntStream.rangeClosed(1, columns).map(step -> columnOf(sender + step)).toArray();
+        return IntStream.rangeClosed(1, columns)
+                .map(step -> columnOf(sender + step))
+                .toArray();
     }
 
     /** The places of a column, starting below the sender's row, for the same reason. */

@@ -98,7 +98,9 @@ final class RoundInput {
         if (awaitedRelays.get(self)) {
             for (int owner : grid.column(grid.columnOf(self), self)) {
                 if (owner == self) unpack(self, parcelFor(self));
-                else context.send(grid.owners().get(owner), Lane.EPOCH, new ToRunner.Relayed(epoch, round, parcelFor(owner)));
+                else
+                    context.send(
+                            grid.owners().get(owner), Lane.EPOCH, new ToRunner.Relayed(epoch, round, parcelFor(owner)));
             }
         }
         passedOn = true;
