@@ -128,10 +128,10 @@ final class ClusterMetrics {
         counter("updates", "Point updates committed", counters.updates());
         counter("dead_letters", "Records that could not be processed", counters.deadLetters());
         counter("discarded_attempts", "Read attempts that lost to another", counters.discardedAttempts());
-        counter("shadows_started", "Slow owners given a shadow", counters.shadowsStarted());
-        counter("shadow_takeovers", "Shadows that took over", counters.shadowTakeovers());
+        counter("shadows_started", "Partitions that heirs took over from a sidelined owner", counters.shadowsStarted());
+        counter("shadow_takeovers", "The same as shadows_started", counters.shadowTakeovers());
         counter("partitions_moved", "Partitions moved on purpose", counters.partitionsMoved());
-        counter("nodes_set_aside", "Nodes expelled by the controller", counters.nodesSetAside());
+        counter("nodes_set_aside", "Nodes sidelined by the controller", counters.nodesSetAside());
     }
 
     private void addNode(Status.NodeStatus node) {
