@@ -1,0 +1,43 @@
+package io.tidetable.core;
+
+import io.tidetable.core.history.Replicas;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.serve.Loans;
+import io.tidetable.core.serve.Reads;
+import io.tidetable.core.serve.Scans;
+import io.tidetable.core.state.ClusterState;
+
+/** Shows committed epochs to readers, and frees the versions that none can ask for any more. */
+final class ReadRole implements Role {
+    final Reads reads;
+    final Scans scans;
+    final Loans loans;
+    private final ClusterState state;
+    private final Replicas replicas;
+    private long retainedFor = -1;
+
+    ReadRole(Context context, Lease lease, ReplicaRole rows) {
+        state = context.state();
+        replicas = rows.replicas;
+        reads = new Reads(context, lease, replicas);
+        scans = new Scans(context, reads);
+        loans = new Loans(context, reads);
+    }
+
+    @Override
+    public void reconcile() {
+        beat();
+        if (retainedFor == state.committed()) return;
+        retainedFor = state.committed();
+        replicas.retain(reads.oldestReadable(), scans.pinned());
+    }
+
+    /** Rows that have left are closed only once the new view is out, since readers may have them from the old one. */
+    @Override
+    public void beat() {
+        reads.publish();
+        scans.reconcile();
+        replicas.closeDeparted(scans::uses);
+    }
+}

@@ -1,0 +1,48 @@
+package io.tidetable.core;
+
+import io.tidetable.core.log.GroupCommit;
+import io.tidetable.core.log.LogCopies;
+import io.tidetable.core.log.OwnedLogs;
+import io.tidetable.core.log.Updates;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Lease;
+import io.tidetable.core.message.ToLog;
+import io.tidetable.core.port.Peer;
+
+/** Logs the updates of the partitions that this node owns, and keeps its copies of its trios' logs. */
+final class UpdateRole implements Role {
+    final LogCopies copies;
+    final OwnedLogs logs;
+    final Updates updates;
+    private final GroupCommit groupCommit;
+
+    UpdateRole(Context context, Lease lease, ReplicaRole rows) {
+        copies = new LogCopies(context, rows.audit::countsAsWhole);
+        logs = new OwnedLogs(context, rows.replicas);
+        groupCommit = new GroupCommit(context);
+        updates = new Updates(context, lease, rows.replicas, logs, groupCommit);
+    }
+
+    @Override
+    public void reconcile() {
+        logs.reconcile();
+        groupCommit.reconcile();
+        // Those that wait for a segment can go on only once their log has it.
+        updates.reconcile();
+        copies.reconcile();
+    }
+
+    @Override
+    public void beat() {
+        updates.reconcile();
+    }
+
+    void receive(Peer from, long generation, ToLog message) {
+        switch (message) {
+            case ToLog.ToCopy toCopy -> copies.receive(from, generation, toCopy);
+            case ToLog.Synced synced -> groupCommit.synced(from, synced);
+            case ToLog.Fenced fenced -> logs.fenced(from, fenced);
+            case ToLog.Started started -> logs.started(from, started);
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.tidetable.core;
+
+import io.tidetable.core.history.Keeper;
+import io.tidetable.core.history.Scrub;
+import io.tidetable.core.member.Context;
+
+/** Drops the history that this disk no longer needs, and checks the rest. Nothing waits for it. */
+final class UpkeepRole implements Role {
+    final Scrub scrub;
+    private final Keeper keeper;
+
+    UpkeepRole(Context context, ReplicaRole rows, UpdateRole log) {
+        keeper = rows.keeper;
+        scrub = new Scrub(context, rows.audit, log.copies::snapshot);
+    }
+
+    @Override
+    public void reconcile() {
+        keeper.reconcile();
+    }
+
+    @Override
+    public void beat() {
+        scrub.beat();
+    }
+}
