@@ -11,6 +11,7 @@ import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.ControlLog;
+import io.tidetable.core.port.Lookups;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Ports;
 import io.tidetable.core.serve.Forwarder;
@@ -119,10 +120,10 @@ public final class Node {
         else member.frontDoor().handle(request, caller);
     }
 
-    /** Says which reads this thread will hand to {@link #handle} next. Any thread. */
-    public void expect(List<Request.Read> reads) {
+    /** Answers those of the reads that need no wait and no refusal. The rest are for {@link #handle}. Any thread. */
+    public void read(Lookups batch) {
         Roles member = roles;
-        if (member != null) member.reads().prefetch(reads);
+        if (member != null) member.frontDoor().read(batch);
     }
 
     private String notJoined() {

@@ -2,6 +2,7 @@ package io.tidetable.engine;
 
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Engine;
+import io.tidetable.core.port.Lookups;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Rows;
 import io.tidetable.engine.job.Catalogs;
@@ -11,7 +12,7 @@ import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Planner;
 import io.tidetable.engine.run.CompiledProgram;
 import io.tidetable.engine.run.Watchdog;
-import io.tidetable.engine.table.ReadAhead;
+import io.tidetable.engine.table.BatchRead;
 import io.tidetable.engine.table.Store;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
@@ -60,8 +61,8 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     }
 
     @Override
-    public void prefetch(List<Lookup> lookups) {
-        ReadAhead.fetch(lookups);
+    public void read(Lookups batch, long epoch, long timeMillis) {
+        BatchRead.answer(batch, epoch, timeMillis);
     }
 
     @Override

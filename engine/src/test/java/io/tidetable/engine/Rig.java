@@ -2,9 +2,10 @@ package io.tidetable.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.tidetable.api.Job;
-import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.Lookups;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.core.port.Rows;
@@ -12,6 +13,8 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -23,6 +26,8 @@ import java.util.stream.IntStream;
 
 /** Drives one engine as the protocol would, playing several nodes, and keeps the lineage. Batch time is 1,000 ms an epoch. */
 final class Rig implements AutoCloseable {
+    private static final ThreadLocal<Lookups> BATCHES = ThreadLocal.withInitial(Lookups::new);
+
     static final JobSpec NO_PARAMETERS = new JobSpec(new byte[0], List.of());
 
     record Lineage(Program program, long epoch, List<byte[]> updates, EpochRun.Outcome outcome) {}
@@ -151,9 +156,27 @@ final class Rig implements AutoCloseable {
         int number = catalog.tableIndex(table);
         byte[] bytes = Packing.utf8(key);
         Rows partition = rows[Partitioning.of(number, bytes, rows.length)];
-        engine.prefetch(List.of(new Engine.Lookup(partition, number, Partitioning.hash(bytes, 0, bytes.length))));
-        byte[] row = partition.read(number, bytes, epoch, time(epoch));
+        byte[] row = readTogether(partition, number, bytes, epoch);
         return row == null ? null : Packing.unpack(catalog.tables().get(number).fields(), row);
+    }
+
+    /** Reads a row both in a batch and alone. The batch may leave it only if it is large, or its epoch has gone. */
+    private byte[] readTogether(Rows partition, int table, byte[] key, long epoch) {
+        Lookups batch = BATCHES.get();
+        batch.clear();
+        byte[] request = Request.CODEC.encode(new Request.Read(1, 0, table, key, epoch, true, 0));
+        if (!batch.requests.add(Unpooled.wrappedBuffer(request), 0, request.length))
+            return partition.read(table, key, epoch, time(epoch));
+        batch.direct(0, partition, Partitioning.hash(key, 0, key.length));
+        batch.replies.begin(epoch, false, 0);
+        engine.read(batch, epoch, time(epoch));
+        byte[] alone = partition.read(table, key, epoch, time(epoch));
+        if (alone != null && alone.length > batch.replies.bytes().length / 2) return alone;
+        var together = (Reply.Row)
+                Reply.CODEC.decode(Arrays.copyOfRange(batch.replies.bytes(), Integer.BYTES, batch.replyEnd(0)));
+        if (!Arrays.equals(alone, together.found() ? together.row() : null))
+            throw new AssertionError("a batch gave another row than a read alone");
+        return alone;
     }
 
     Map<String, List<Object>> scan(String table, long epoch) {

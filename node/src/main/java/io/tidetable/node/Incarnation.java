@@ -7,6 +7,7 @@ import io.tidetable.core.history.Replicas;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.DamageLog;
+import io.tidetable.core.port.Lookups;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Ports;
 import io.tidetable.core.port.Sources;
@@ -25,7 +26,6 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;
@@ -88,7 +88,7 @@ final class Incarnation implements AutoCloseable {
                 around.trust,
                 new TcpLinks.Threads(host, host.loop(), threads.network()),
                 (from, envelope) -> node.join().receive(from, envelope));
-        clients = new ClientPort(around.policy, host.loop(), threads.clientPace(), this::handle, this::expect);
+        clients = new ClientPort(around.policy, host.loop(), threads.clientPace(), this::handle, this::read);
         Ports ports = new Ports(
                 host,
                 workers,
@@ -169,8 +169,13 @@ final class Incarnation implements AutoCloseable {
         }
     }
 
-    private void expect(List<Request.Read> reads) {
-        if (!host.ending().isDone()) node.join().expect(reads);
+    private void read(Lookups batch) {
+        if (host.ending().isDone()) return;
+        try {
+            node.join().read(batch);
+        } catch (RuntimeException | Error e) {
+            host.fail(e);
+        }
     }
 
     /** As {@link HomeNode.Reads}, on any thread. */

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.Lookups;
 import io.tidetable.core.port.Peer;
 import io.tidetable.gateway.access.Accounts;
 import io.tidetable.node.client.ClientLimits;
@@ -21,7 +22,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -39,7 +39,7 @@ public final class Station implements AutoCloseable {
         public Accounts accounts = Accounts.openOnLoopback();
         public ClientLimits limits = ClientLimits.DEFAULTS;
         public BiConsumer<Request, Caller> node = (request, caller) -> caller.reply(new Reply.Done(request.id()));
-        public Consumer<List<Request.Read>> readsAhead = _ -> {};
+        public Consumer<Lookups> reads = _ -> {};
     }
 
     public final BlockingQueue<Received> received = new LinkedBlockingQueue<>();
@@ -91,7 +91,7 @@ public final class Station implements AutoCloseable {
                 host.loop(),
                 Duration.ofMillis(1),
                 setup.node,
-                setup.readsAhead);
+                setup.reads);
         doorway.leadTo(Optional.of(new Doorway.Rooms(clients, links)));
     }
 

@@ -24,6 +24,11 @@ public final class Codec<T> {
         return new Codec<>(type);
     }
 
+    /** What tells a record from the others of its sealed interface. */
+    static short tag(Class<?> record) {
+        return (short) record.getSimpleName().hashCode();
+    }
+
     public void write(ByteBuf out, T value) {
         form.write(out, value);
     }

@@ -61,7 +61,7 @@ final class Containers {
             tags = new short[leaves.length];
             Set<Short> taken = new HashSet<>();
             for (int i = 0; i < leaves.length; i++) {
-                tags[i] = (short) leaves[i].getSimpleName().hashCode();
+                tags[i] = Codec.tag(leaves[i]);
                 if (!taken.add(tags[i])) throw new IllegalArgumentException("tag clash: rename " + leaves[i]);
             }
         }

@@ -51,7 +51,11 @@ public record RowUpdate(int table, byte[] key, boolean delete, List<Edit> edits)
     }
 
     public static long rowHash(int table, byte[] key) {
-        return Partitioning.hash(key, 0, key.length) + table;
+        return rowHash(table, Partitioning.hash(key, 0, key.length));
+    }
+
+    public static long rowHash(int table, long keyHash) {
+        return keyHash + table;
     }
 
     private static void checkValue(Catalog.Field field, byte[] value) {

@@ -7,9 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows and user code. One engine serves one incarnation. */
 public interface Engine {
-    /** A row that is about to be read, by the hash of its key. */
-    record Lookup(Rows rows, int table, long hash) {}
-
     /**
      * Loads a job and gives the catalog with its additions, as the next version. Any thread.
      *
@@ -23,8 +20,11 @@ public interface Engine {
     /** An empty partition, which costs next to nothing until it has rows. Any thread. */
     Rows create(int partition);
 
-    /** Brings rows into this processor's cache, all at once, which costs far less than one by one. Any thread. */
-    void prefetch(List<Lookup> lookups);
+    /**
+     * Answers the directed reads of a batch as {@link Rows#read} would, which costs far less than one by one. It leaves
+     * those whose epoch has gone, or whose row does not fit. Any thread.
+     */
+    void read(Lookups batch, long epoch, long timeMillis);
 
     /** Off-heap bytes in use. Any thread. */
     long memoryBytes();

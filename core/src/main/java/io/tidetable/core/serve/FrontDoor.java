@@ -4,6 +4,7 @@ import io.tidetable.core.epoch.Intake;
 import io.tidetable.core.log.Updates;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.Lookups;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
@@ -26,6 +27,7 @@ public final class FrontDoor {
     private final Context context;
     private final Reads reads;
     private final OwnReads ownReads;
+    private final PlainReads plainReads;
     private final Loans loans;
     private final Scans scans;
     private final Updates updates;
@@ -37,11 +39,16 @@ public final class FrontDoor {
         this.context = context;
         this.reads = reads;
         this.ownReads = ownReads;
+        plainReads = new PlainReads(context.ports().engine(), reads, ownReads);
         this.loans = loans;
         this.scans = scans;
         this.updates = updates;
         this.intake = intake;
         standbys = new StandbyMap(context);
+    }
+
+    public void read(Lookups batch) {
+        plainReads.answer(batch);
     }
 
     public void handle(Request request, Caller caller) {

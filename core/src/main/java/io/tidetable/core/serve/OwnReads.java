@@ -36,7 +36,7 @@ public final class OwnReads {
         View seen = reads.view();
         int partition = Partitioning.of(read.table(), read.key(), seen.served().length);
         long row = RowUpdate.rowHash(read.table(), read.key());
-        if (read.exact() || logs.surelyHolds(seen.newest().epoch(), partition, account, row)) {
+        if (read.exact() || surelyHolds(seen.newest().epoch(), partition, account, row)) {
             reads.read(read, caller);
             return;
         }
@@ -44,6 +44,11 @@ public final class OwnReads {
         context.host()
                 .execute(() ->
                         reads.await(read, caller, read.waitMillis(), () -> !logs.lacksTail(partition), afterUpdates));
+    }
+
+    /** True only if that epoch holds all the account's updates of the row. Any thread. */
+    boolean surelyHolds(long epoch, int partition, String account, long rowHash) {
+        return logs.surelyHolds(epoch, partition, account, rowHash);
     }
 
     /** An update is only acknowledged once the standby's copy of the log has it, so a standby can hold the read back too. Any thread. */

@@ -5,7 +5,6 @@ import io.tidetable.core.history.Replicas;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.port.Caller;
-import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.CommittedEpoch;
@@ -112,23 +111,6 @@ public final class Reads {
                 .allMatch(p -> now.ownerOf()[p] >= 0 && (now.ownerOf()[p] != now.self() || now.served()[p] != null));
     }
 
-    /** Makes the reads that this thread is about to answer cheaper. It changes nothing, so they need not be valid. */
-    public void prefetch(List<Request.Read> requests) {
-        View.@Nullable Served[] byPartition = view.served();
-        long[] hashes = new long[requests.size()];
-        for (int i = 0; i < hashes.length; i++) {
-            byte[] key = requests.get(i).key();
-            hashes[i] = Partitioning.hash(key, 0, key.length);
-        }
-        List<Engine.Lookup> lookups = new ArrayList<>(hashes.length);
-        for (int i = 0; i < hashes.length; i++) {
-            View.Served here = byPartition[Partitioning.ofHash(hashes[i], byPartition.length)];
-            int table = requests.get(i).table();
-            if (here != null && table > 0) lookups.add(new Engine.Lookup(here.rows(), table, hashes[i]));
-        }
-        context.ports().engine().prefetch(lookups);
-    }
-
     /** Any thread. */
     void read(Request.Read request, Caller caller) {
         read(request, caller, false);
@@ -187,7 +169,7 @@ public final class Reads {
     }
 
     /** A read of several keys names its epoch after another node gave it as the newest, and that node's answer says if it was stale. */
-    private boolean stale(View seen, CommittedEpoch epoch) {
+    boolean stale(View seen, CommittedEpoch epoch) {
         int behind = seen.readable().size() - 1 - seen.readable().lastIndexOf(epoch);
         return behind > 1 || context.now() > seen.freshUntilNanos();
     }

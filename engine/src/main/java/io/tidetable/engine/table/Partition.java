@@ -1,6 +1,7 @@
 package io.tidetable.engine.table;
 
 import io.tidetable.core.port.Rows;
+import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Gate;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Partitioning;
@@ -26,6 +27,10 @@ public final class Partition implements Rows {
 
     private volatile Wish wish = new Wish(Retention.EVERYTHING, 0);
     private volatile Retention retention = Retention.EVERYTHING;
+
+    /** The retention's, so that a point read need not fetch that. */
+    private volatile long oldestHeld;
+
     private volatile long rowCount;
     private volatile long recentRecords;
 
@@ -42,15 +47,23 @@ public final class Partition implements Rows {
     @Override
     public byte @Nullable [] read(int table, byte[] key, long epoch, long timeMillis) {
         int hash = (int) Partitioning.hash(key, 0, key.length);
-        KeyIndex index = index(table);
         Scratch scratch = Scratch.emptied();
-        long copy = scratch.out.fill(key, 0, key.length);
+        scratch.out.fill(key, 0, key.length);
         return readAt(epoch, () -> {
-            if (index == null) return null;
-            long row = Chains.steadyAsOf(index.heap, index.find(hash, copy, key.length), epoch, scratch.row);
-            if (row == 0 || !Version.isLive(row, Version.form(row), timeMillis)) return null;
-            return store.layout(table).pack(row, scratch.packed).toArray();
+            Buffer row = find(table, hash, scratch, epoch, timeMillis);
+            return row == null ? null : row.toArray();
         });
+    }
+
+    /** The packed row of the key in {@code scratch.out}, or null. For a reader inside the gate. */
+    @Nullable
+    Buffer find(int table, int hash, Scratch scratch, long epoch, long timeMillis) {
+        KeyIndex index = index(table);
+        if (index == null) return null;
+        int head = index.find(hash, scratch.out.start(), scratch.out.size());
+        long row = Chains.steadyAsOf(index.heap, head, epoch, scratch.row);
+        if (row == 0 || !Version.isLive(row, Version.form(row), timeMillis)) return null;
+        return store.layout(table).pack(row, scratch.packed);
     }
 
     @Override
@@ -118,7 +131,7 @@ public final class Partition implements Rows {
     public void overwrite(long epoch, Runnable work) {
         store.pool.setRecovering(true);
         boolean open = write(() -> {
-            retention = retention.narrow(new Retention(epoch, Retention.NO_PINS));
+            narrow(new Retention(epoch, Retention.NO_PINS));
             reclaim(retention);
             work.run();
         });
@@ -158,10 +171,9 @@ public final class Partition implements Rows {
         long ticket = gate.enterToRead();
         if (ticket == Gate.REFUSED) throw new GoneException();
         try {
-            if (!retention.holds(epoch)) throw new GoneException();
+            if (!holds(epoch)) throw new GoneException();
             byte[] answer = reader.get();
-            VarHandle.acquireFence();
-            if (!retention.holds(epoch)) throw new GoneException();
+            if (!holds(epoch)) throw new GoneException();
             return answer;
         } finally {
             gate.leave(ticket);
@@ -174,9 +186,10 @@ public final class Partition implements Rows {
         return table < known.length ? known[table] : null;
     }
 
-    /** Brings what {@link #readAt} looks at into the cache. The caller must make some use of the result. */
-    long loadGuards() {
-        return retention.oldest() + (gate.earlierReadersLeft() ? 1 : 0);
+    /** Whether the epoch is readable, and so was during all that this thread has read so far. */
+    boolean holds(long epoch) {
+        VarHandle.acquireFence();
+        return epoch >= oldestHeld || retention.holds(epoch);
     }
 
     int tableCount() {
@@ -205,11 +218,17 @@ public final class Partition implements Rows {
     private void reclaim(Retention wanted) {
         if (!freeSealed()) return;
         // Readers who enter after the flip see the narrower retention, and so never ask for what is collected here.
-        retention = retention.narrow(wanted);
+        narrow(wanted);
         VarHandle.releaseFence();
         for (VersionedTable table : tables) if (table != null) table.collect(retention);
         gate.flip();
         freeSealed();
+    }
+
+    private void narrow(Retention wanted) {
+        Retention narrower = retention.narrow(wanted);
+        oldestHeld = narrower.oldest();
+        retention = narrower;
     }
 
     private boolean freeSealed() {

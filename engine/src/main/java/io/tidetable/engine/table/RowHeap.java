@@ -83,12 +83,6 @@ final class RowHeap {
         return places[reference >>> SLOT_BITS];
     }
 
-    /** Brings most of a small heap's places into the cache. The caller must make some use of the result. */
-    long loadPlaces() {
-        long[] known = places;
-        return known[known.length / 4] + known[known.length / 2] + known[known.length - 1];
-    }
-
     /** Brings the start of a slot into the cache. The caller must make some use of the result. */
     long load(int reference) {
         long place = place(reference);

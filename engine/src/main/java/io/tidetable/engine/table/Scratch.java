@@ -12,6 +12,8 @@ final class Scratch {
     final Warmer warmer = new Warmer(ProbeBatch.SIZE);
     final Buffer packed = new Buffer();
 
+    final BatchRead batchRead = new BatchRead(this);
+
     /** Keeps loads that only warm the cache from being optimised away. */
     long sink;
 

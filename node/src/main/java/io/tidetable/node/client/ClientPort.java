@@ -8,12 +8,12 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.Lookups;
 import io.tidetable.node.net.SparseLog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Request;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -30,26 +30,26 @@ public final class ClientPort implements AutoCloseable {
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final Map<EventLoop, Mailbox> mailboxes = new ConcurrentHashMap<>();
     private final Map<EventLoop, ReadBatch> readBatches = new ConcurrentHashMap<>();
-    private final Consumer<List<Request.Read>> readsAhead;
+    private final Consumer<Lookups> reads;
     private final Budget requestBudget;
     private final Budget replyBudget;
 
     /**
      * @param protocol the loop from which most late replies come
      * @param pace the time between two turns of a busy loop
-     * @param readsAhead told which reads the node will get next, on the same thread
+     * @param reads answers what it can of a batch; the node then gets the rest one by one
      */
     public ClientPort(
             ClientPolicy policy,
             EventLoop protocol,
             Duration pace,
             BiConsumer<Request, Caller> node,
-            Consumer<List<Request.Read>> readsAhead) {
+            Consumer<Lookups> reads) {
         this.policy = policy;
         this.protocol = protocol;
         this.pace = pace;
         this.node = node;
-        this.readsAhead = readsAhead;
+        this.reads = reads;
         requestBudget = new Budget(policy.limits().bufferBytes());
         replyBudget = new Budget(policy.limits().bufferBytes());
     }
@@ -96,7 +96,8 @@ public final class ClientPort implements AutoCloseable {
     }
 
     ReadBatch readBatch(EventLoop loop) {
-        return readBatches.computeIfAbsent(loop, _ -> new ReadBatch((SingleThreadEventLoop) loop, pace, readsAhead));
+        return readBatches.computeIfAbsent(
+                loop, _ -> new ReadBatch((SingleThreadEventLoop) loop, pace, reads, meters()));
     }
 
     Budget replyBudget() {

@@ -1,6 +1,7 @@
 package io.tidetable.node.client;
 
 import io.micrometer.core.instrument.Timer;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -9,7 +10,6 @@ import io.tidetable.gateway.access.Account;
 import io.tidetable.gateway.access.Right;
 import io.tidetable.node.net.SparseLog;
 import io.tidetable.node.net.Transport;
-import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -37,7 +37,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private final ClientPort port;
     private final Mailbox mailbox;
     private final ReadBatch readBatch;
-    private final Queue<Request.RowRead> waitingReads = new ArrayDeque<>();
+    private final Queue<Request> waitingReads = new ArrayDeque<>();
     private final ReplyWriter replies;
     private final Function<Request.Hello, Greeting> greeter;
     private final Map<Long, Open> open = new HashMap<>();
@@ -45,6 +45,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private volatile @Nullable Account account;
 
     private boolean turnedAway;
+    private boolean mayRead;
     private int wireVersion;
     private int inFlight;
     /** The request that is being handled on this thread, until it is answered. */
@@ -102,6 +103,13 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     @Override
+    public boolean takeUndecoded(ByteBuf in, int at, int length) {
+        // Reads left over from a pause go first, or a client that reads slowly would add to them after each reply.
+        answerReads();
+        return mayRead && readBatch.add(this, in, at, length);
+    }
+
+    @Override
     public void request(Request request) {
         if (turnedAway) return;
         Account caller = account;
@@ -121,7 +129,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (waitingReads.isEmpty()) flush();
+        if (!readBatch.endsWith(this)) flush();
     }
 
     /** In a task, since this may be called while a reply is written. */
@@ -154,8 +162,20 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         inFlight--;
     }
 
+    /** Takes framed replies to its reads, unless the client has yet to make room for them. */
+    boolean takeReplies(byte[] frames, int start, int end) {
+        if (!waitingReads.isEmpty() || !channel.isWritable()) return false;
+        replies.add(frames, start, end);
+        return true;
+    }
+
+    void readAlone(Request read) {
+        waitingReads.add(read);
+        answerReads();
+    }
+
     /** Those that a client leaves no room for wait until it has read its replies. */
-    void answerReads() {
+    private void answerReads() {
         while (!waitingReads.isEmpty() && channel.isWritable()) handle(waitingReads.remove());
     }
 
@@ -171,6 +191,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
             case Greeting.TurnedAway(Refusal reason, String message) -> refuse(request.id(), reason, message);
             case Greeting.Welcomed(Account known) -> {
                 account = known;
+                mayRead = known.may(Right.READ);
                 write(new Reply.Done(request.id()));
             }
         }
@@ -192,17 +213,9 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     private void take(Request request) {
-        if (request instanceof Request.RowRead read
-                && !(read instanceof Request.ReadCopy)
-                && read.read().key().length <= Limits.KEY_BYTES) {
-            // Those left over from a pause go first, or a client that reads slowly would add to them after each reply.
-            if (waitingReads.size() >= ReadBatch.MOST_READS) answerReads();
-            waitingReads.add(read);
-            readBatch.add(this, read.read());
-        } else {
-            answerReads();
-            handle(request);
-        }
+        // A connection's requests are handled in the order in which they came.
+        if (readBatch.endsWith(this)) readBatch.answer();
+        handle(request);
     }
 
     private void handle(Request request) {

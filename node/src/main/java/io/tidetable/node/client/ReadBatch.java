@@ -1,11 +1,14 @@
 package io.tidetable.node.client;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.SingleThreadEventLoop;
+import io.tidetable.core.port.Lookups;
 import io.tidetable.gateway.serve.Pacing;
 import io.tidetable.node.net.Transport;
-import io.tidetable.wire.Request;
+import io.tidetable.wire.ReadFrames;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -16,43 +19,73 @@ import java.util.function.Consumer;
  * as much as a dozen reads, and puts a worker off its core. It lives on that loop.
  */
 final class ReadBatch {
-    static final int MOST_READS = 64;
-
     private final SingleThreadEventLoop loop;
     private final long paceNanos;
     private final Pacing pacing = new Pacing(System.nanoTime());
-    private final Consumer<List<Request.Read>> readsAhead;
-    private final List<Request.Read> reads = new ArrayList<>();
-    private final List<ClientSession> askers = new ArrayList<>();
+    private final Consumer<Lookups> node;
+    private final RequestMeters meters;
+    private final Lookups lookups = new Lookups();
+    private final ClientSession[] askers = new ClientSession[ReadFrames.CAPACITY];
     private final List<ClientSession> unflushed = new ArrayList<>();
     private boolean endQueued;
     private long turnNanos;
     private boolean paced;
 
-    ReadBatch(SingleThreadEventLoop loop, Duration pace, Consumer<List<Request.Read>> readsAhead) {
+    ReadBatch(SingleThreadEventLoop loop, Duration pace, Consumer<Lookups> node, RequestMeters meters) {
         this.loop = loop;
         paceNanos = pace.toNanos();
-        this.readsAhead = readsAhead;
+        this.node = node;
+        this.meters = meters;
     }
 
-    void add(ClientSession asker, Request.Read read) {
+    /** Takes a request, if it is a read that can be answered in a batch. */
+    boolean add(ClientSession asker, ByteBuf in, int at, int length) {
+        if (!lookups.requests.add(in, at, length)) return false;
+        askers[lookups.size() - 1] = asker;
         if (!endQueued) {
             endQueued = true;
             turnNanos = System.nanoTime();
             Transport.submit(loop, this::endTurn);
         }
         paced = pacing.onRequest(turnNanos);
-        reads.add(read);
-        if (askers.isEmpty() || !askers.getLast().equals(asker)) askers.add(asker);
-        if (reads.size() == MOST_READS) answer();
+        if (lookups.size() == ReadFrames.CAPACITY) answer();
+        return true;
     }
 
-    private void answer() {
-        readsAhead.accept(reads);
-        reads.clear();
-        askers.forEach(ClientSession::answerReads);
-        unflushed.addAll(askers);
-        askers.clear();
+    /** Whether the last read that still waits here is that connection's. */
+    boolean endsWith(ClientSession asker) {
+        return lookups.size() > 0 && askers[lookups.size() - 1].equals(asker);
+    }
+
+    /** Gives each read's connection its reply or, if there is none yet or no room for it, the request to handle alone. */
+    void answer() {
+        int count = lookups.size();
+        if (count == 0) return;
+        node.accept(lookups);
+        int answered = 0;
+        int replyStart = 0;
+        for (int read = 0, next; read < count; read = next) {
+            ClientSession asker = askers[read];
+            next = endOfRun(read);
+            int replyEnd = lookups.replyEnd(next - 1);
+            if (replyEnd > 0 && asker.takeReplies(lookups.replies.bytes(), replyStart, replyEnd))
+                answered += next - read;
+            else for (int i = read; i < next; i++) asker.readAlone(lookups.requests.request(i));
+            replyStart = Math.max(replyStart, replyEnd);
+            unflushed.add(asker);
+        }
+        Arrays.fill(askers, 0, count, null);
+        lookups.clear();
+        meters.reads(answered, System.nanoTime() - turnNanos);
+    }
+
+    /** A run is one connection's consecutive reads, which all have a reply or all lack one. */
+    private int endOfRun(int first) {
+        boolean answered = lookups.replyEnd(first) > 0;
+        int end = first + 1;
+        while (end < lookups.size() && askers[end].equals(askers[first]) && (lookups.replyEnd(end) > 0) == answered)
+            end++;
+        return end;
     }
 
     private void endTurn() {

@@ -35,26 +35,36 @@ final class ReplyWriter {
 
     void add(Reply reply) {
         if (!channel.isActive()) return;
-        if (gathered == null) gathered = channel.alloc().ioBuffer(1024);
-        int start = gathered.writerIndex();
-        Reply.CODEC.write(gathered.writeInt(0), reply);
-        gathered.setInt(start, gathered.writerIndex() - start - Integer.BYTES);
-        if (gathered.writerIndex() >= WRITE_BYTES) flush();
+        ByteBuf out = buffer(1024);
+        int start = out.writerIndex();
+        Reply.CODEC.write(out.writeInt(0), reply);
+        out.setInt(start, out.writerIndex() - start - Integer.BYTES);
+        if (out.writerIndex() >= WRITE_BYTES) flush();
+    }
+
+    void add(byte[] frames, int start, int end) {
+        if (!channel.isActive()) return;
+        ByteBuf out = buffer(Math.max(1024, end - start)).writeBytes(frames, start, end - start);
+        if (out.writerIndex() >= WRITE_BYTES) flush();
     }
 
     void flush() {
         ByteBuf bytes = gathered;
         if (bytes == null) return;
         gathered = null;
-        int size = bytes.readableBytes();
-        boolean behind = !channel.isWritable();
-        ChannelFuture written = channel.writeAndFlush(bytes);
-        if (behind) charge(size, written);
+        if (channel.isWritable()) {
+            var _ = channel.writeAndFlush(bytes, channel.voidPromise());
+        } else charge(bytes.readableBytes(), channel.writeAndFlush(bytes));
     }
 
     void flushAndClose() {
         flush();
         var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private ByteBuf buffer(int firstBytes) {
+        if (gathered == null) gathered = channel.alloc().ioBuffer(firstBytes);
+        return gathered;
     }
 
     private void charge(int size, ChannelFuture written) {

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestDecoder extends ByteToMessageDecoder {
     interface Listener {
+        /** Offers a request's bytes, and returns whether they were taken as they are. If not, they are decoded. */
+        boolean takeUndecoded(ByteBuf in, int at, int length);
+
         void request(Request request);
 
         void refuse(long id, Refusal reason, String message);
@@ -103,7 +106,9 @@ final class RequestDecoder extends ByteToMessageDecoder {
                     "a request holds at most " + Limits.FRAME_BYTES + " bytes, not " + length);
         } else if (in.readableBytes() - Integer.BYTES >= length) {
             settle();
-            read(in.skipBytes(Integer.BYTES).readSlice((int) length), id);
+            int at = in.readerIndex() + Integer.BYTES;
+            in.readerIndex(at + (int) length);
+            if (!listener.takeUndecoded(in, at, (int) length)) read(in.slice(at, (int) length), id);
         } else if (length <= SMALL_BYTES || charged > 0 || charge(context, (int) length)) {
             return false;
         } else {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /** The time from a request's arrival to its reply, and the refusals. They outlive incarnations. */
@@ -45,6 +46,11 @@ public final class RequestMeters {
             case Request.Produce _ -> batches;
             default -> others;
         };
+    }
+
+    /** Counts reads that were answered together. */
+    void reads(int count, long nanos) {
+        for (int i = 0; i < count; i++) reads.record(nanos, TimeUnit.NANOSECONDS);
     }
 
     void count(Reply reply) {

@@ -10,6 +10,7 @@ import io.tidetable.node.Station;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.Tls;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.ReadFrames;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -68,25 +69,34 @@ class ClientPortTest {
     }
 
     @Test
-    void readsAreAnnouncedBeforeTheyAreHandledAndKeepTheirOrder() throws IOException {
-        Set<Long> announced = new HashSet<>();
-        setup.readsAhead = reads -> reads.forEach(read -> announced.add(read.id()));
-        setup.node = (request, caller) ->
-                caller.reply(new Reply.AtEpoch(request.id(), announced.contains(request.id()) ? 1 : 0));
-        RawClient client = anonymous();
+    void readsKeepTheirOrderWhetherTheyAreAnsweredInABatchOrAlone() throws IOException {
+        setup.reads = batch -> {
+            batch.replies.begin(1, false, 1);
+            for (int i = 0; i < batch.size(); i++) if (batch.requests.id(i) % 7 < 5) batch.answer(i, false, 0);
+        };
+        RawClient one = anonymous();
+        RawClient other = anonymous();
         int count = 500;
-        for (int id = 1; id <= count; id++) client.send(read(id));
-        for (int id = 1; id <= count; id++) assertThat(client.receive()).isEqualTo(new Reply.AtEpoch(id, 1));
-
-        client.send(read(1));
-        client.send(new Request.Sync(2, 0));
-        assertThat(List.of(client.receive().id(), client.receive().id())).containsExactly(1L, 2L);
+        for (int id = 1; id <= count; id++) {
+            one.send(read(id));
+            other.send(read(count + id));
+        }
+        other.out.flush();
+        for (int id = 1; id <= 2 * count; id++) {
+            Reply reply = (id <= count ? one : other).receive();
+            assertThat(reply.id()).isEqualTo(id);
+            assertThat(reply).isInstanceOf(id % 7 < 5 ? Reply.Row.class : Reply.Done.class);
+        }
+        one.send(read(1));
+        one.send(new Request.Sync(2, 0));
+        assertThat(List.of(one.receive().id(), one.receive().id())).containsExactly(1L, 2L);
     }
 
     @Test
     void anAccountMayDoOnlyWhatItHasTheRightTo() throws IOException {
         Path file = folder.resolve("accounts");
         String reader = AccountsFile.add(file, "reader", Set.of(Right.READ));
+        String writer = AccountsFile.add(file, "writer", Set.of(Right.UPDATE));
         String admin = AccountsFile.add(file, "root", Set.of(Right.ADMIN));
         setup.accounts = Accounts.load(file, true);
 
@@ -100,6 +110,10 @@ class ClientPortTest {
         assertThat(reading.call(read(1))).isEqualTo(new Reply.Done(1));
         assertRefused(reading.call(update(2, 1)), Refusal.FORBIDDEN, "update right");
         assertRefused(reading.call(new Request.GetJob(3)), Refusal.FORBIDDEN, "admin right");
+
+        RawClient writing = connect();
+        writing.hello("writer", writer);
+        assertRefused(writing.call(read(1)), Refusal.FORBIDDEN, "read right");
 
         RawClient administering = connect();
         administering.hello("root", admin);
@@ -177,7 +191,7 @@ class ClientPortTest {
         AtomicInteger waiting = new AtomicInteger();
         AtomicInteger mostWaiting = new AtomicInteger();
         byte[] row = new byte[8 << 20];
-        setup.readsAhead = reads -> waiting.addAndGet(reads.size());
+        setup.reads = batch -> waiting.addAndGet(batch.size());
         setup.node = (request, caller) -> {
             mostWaiting.accumulateAndGet(waiting.getAndDecrement(), Math::max);
             caller.reply(new Reply.Row(request.id(), 1, false, 1, true, row));
@@ -185,7 +199,7 @@ class ClientPortTest {
         RawClient slow = anonymous();
         for (int id = 1; id <= 1_000; id++) slow.send(read(id));
         for (int id = 1; id <= 30; id++) assertThat(slow.receive().id()).isEqualTo(id);
-        assertThat(mostWaiting.get()).isLessThanOrEqualTo(2 * ReadBatch.MOST_READS);
+        assertThat(mostWaiting.get()).isLessThanOrEqualTo(2 * ReadFrames.CAPACITY);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidetable.simulator.client;
 
+import io.tidetable.core.port.Lookups;
 import io.tidetable.simulator.check.Invariant;
 import io.tidetable.simulator.job.History;
 import io.tidetable.simulator.job.Ledger;
@@ -12,6 +13,7 @@ import java.util.List;
 public final class Clients {
     public final History history = new History();
     final World world;
+    final Lookups lookups = new Lookups();
     final Dice dice;
     final List<Invariant> invariants;
     private final int keysPerTable;

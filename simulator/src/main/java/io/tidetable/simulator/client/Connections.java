@@ -3,7 +3,9 @@ package io.tidetable.simulator.client;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
+import io.netty.buffer.Unpooled;
 import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.Lookups;
 import io.tidetable.simulator.check.Invariant;
 import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.job.Ledger;
@@ -156,7 +158,21 @@ final class Connections {
             world.trace.note(
                     request.id(), () -> "client > " + server + " " + Show.of(request) + " " + Tokens.of(request));
             for (Invariant invariant : clients.invariants) invariant.arrived(server, request);
-            taker.node().handle(request, this);
+            if (!answerInBatch(taker)) taker.node().handle(request, this);
+        }
+
+        /** As the client port does with each read. */
+        private boolean answerInBatch(Incarnation node) {
+            if (!(request instanceof Request.RowRead)) return false;
+            byte[] frame = Request.CODEC.encode(request);
+            Lookups batch = clients.lookups;
+            batch.clear();
+            if (batch.requests.add(Unpooled.wrappedBuffer(frame), 0, frame.length))
+                node.node().read(batch);
+            if (batch.replyEnd(0) == 0) return false;
+            world.trace.count("reads answered in a batch", 1);
+            reply(Reply.CODEC.decode(Arrays.copyOfRange(batch.replies.bytes(), Integer.BYTES, batch.replyEnd(0))));
+            return true;
         }
 
         @Override

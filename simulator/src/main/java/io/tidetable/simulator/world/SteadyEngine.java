@@ -3,6 +3,7 @@ package io.tidetable.simulator.world;
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.Lookups;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.core.port.Rows;
@@ -44,8 +45,8 @@ final class SteadyEngine implements Engine {
     }
 
     @Override
-    public void prefetch(List<Lookup> lookups) {
-        real.prefetch(lookups);
+    public void read(Lookups batch, long epoch, long timeMillis) {
+        real.read(batch, epoch, timeMillis);
     }
 
     @Override

@@ -1,0 +1,123 @@
+package io.tidetable.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Reads and rows are also handled without the codec. Both ways must agree on every byte. */
+class FramesTest {
+    private static final List<String> ACCOUNTS = List.of("", "app", "app", "zoë", "a".repeat(130));
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final ReadFrames frames = new ReadFrames();
+
+    @Test
+    void aFullBatchShowsTheFieldsThatTheCodecWrote() {
+        for (int batch = 0; batch < 20; batch++) {
+            List<Request.RowRead> sent = new ArrayList<>();
+            frames.clear();
+            while (sent.size() < ReadFrames.CAPACITY) {
+                Request.RowRead read = anyRead(batch == 0 ? Limits.KEY_BYTES : random.nextInt(1, 200));
+                sent.add(read);
+                assertThat(add(Request.CODEC.encode(read))).isTrue();
+            }
+            for (int i = 0; i < frames.size(); i++) {
+                assertSame(inPlace(i), sent.get(i));
+                assertSame(frames.request(i), sent.get(i));
+            }
+        }
+    }
+
+    @Test
+    void aDamagedReadIsOnlyTakenIfTheCodecReadsTheSameInIt() {
+        int taken = 0;
+        for (int i = 0; i < 20_000; i++) {
+            byte[] whole = Request.CODEC.encode(anyRead(random.nextInt(1, 140)));
+            byte[] frame = random.nextBoolean() ? whole : Arrays.copyOf(whole, random.nextInt(1, whole.length + 3));
+            frame[random.nextInt(Math.min(frame.length, random.nextBoolean() ? 26 : 400))] = (byte) random.nextInt();
+            frames.clear();
+            if (!add(frame)) continue;
+            assertSame(inPlace(0), Request.CODEC.decode(frame));
+            taken++;
+        }
+        assertThat(taken).isBetween(5_000, 15_000);
+    }
+
+    @Test
+    void otherRequestsAndIllegalKeysAreLeftToTheCodec() {
+        for (Request other : List.of(
+                read(0),
+                read(Limits.KEY_BYTES + 1),
+                new Request.ReadCopy(read(8)),
+                new Request.ReadStandby(read(8), false, ""),
+                new Request.GetMap(1)))
+            assertThat(add(Request.CODEC.encode(other))).isFalse();
+        assertThat(frames.size()).isZero();
+    }
+
+    @Test
+    void rowsAreWrittenAsTheCodecWritesThemUntilThereIsNoRoom() {
+        RowFrames replies = new RowFrames();
+        for (boolean stale : new boolean[] {false, true}) {
+            long epoch = random.nextLong();
+            int version = random.nextInt();
+            replies.begin(epoch, stale, version);
+            ByteBuf expected = Unpooled.buffer();
+            while (true) {
+                byte[] row = bytes(random.nextInt(random.nextInt(50) == 0 ? 20_000 : 300));
+                var reply = new Reply.Row(random.nextLong(), epoch, stale, version, random.nextBoolean(), row);
+                if (!replies.add(reply.id(), reply.found(), row.length)) break;
+                System.arraycopy(row, 0, replies.bytes(), replies.end() - row.length, row.length);
+                Reply.CODEC.write(expected.writeInt(Reply.CODEC.size(reply)), reply);
+            }
+            assertThat(replies.end()).isGreaterThan(100_000);
+            assertThat(Unpooled.wrappedBuffer(replies.bytes(), 0, replies.end()))
+                    .isEqualTo(expected);
+        }
+    }
+
+    private boolean add(byte[] frame) {
+        return frames.add(Unpooled.buffer().writeZero(3).writeBytes(frame).writeZero(5), 3, frame.length);
+    }
+
+    /** The wait is not read in place, since only reads that need none are answered from there. */
+    private Request inPlace(int i) {
+        byte[] key = Arrays.copyOfRange(frames.bytes(), frames.keyStart(i), frames.keyStart(i) + frames.keyLength(i));
+        int wait = ((Request.RowRead) frames.request(i)).read().waitMillis();
+        var read = new Request.Read(
+                frames.id(i), frames.cluster(i), frames.table(i), key, frames.epoch(i), frames.exact(i), wait);
+        return frames.own(i) ? new Request.ReadOwn(read, frames.account(i)) : read;
+    }
+
+    private static void assertSame(Request actual, Request expected) {
+        assertThat(Request.CODEC.encode(actual)).isEqualTo(Request.CODEC.encode(expected));
+    }
+
+    private Request.RowRead anyRead(int keyBytes) {
+        Request.Read read = read(keyBytes);
+        return random.nextBoolean() ? read : new Request.ReadOwn(read, ACCOUNTS.get(random.nextInt(ACCOUNTS.size())));
+    }
+
+    private Request.Read read(int keyBytes) {
+        return new Request.Read(
+                random.nextLong(),
+                random.nextLong(),
+                random.nextInt(),
+                bytes(keyBytes),
+                random.nextLong(),
+                random.nextBoolean(),
+                random.nextInt());
+    }
+
+    private byte[] bytes(int length) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+}
