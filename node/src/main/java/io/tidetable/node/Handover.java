@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
     private static final Duration POLL = Duration.ofMillis(100);
-    /** How long there may be no controller. One that drains hands over its office too. */
+    /** How long there may be no controller. One that drains hands over the lead too. */
     private static final Duration CONTROLLER_CHANGE = Duration.ofSeconds(3);
 
     private final String id;

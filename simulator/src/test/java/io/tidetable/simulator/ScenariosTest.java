@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 /** Faults that seeds and reviews have found, each as the shortest script that shows it. Every one must settle and keep every promise. */
 class ScenariosTest extends Script {
     @Test
-    void aControllerThatTakesOfficeAgainIsToldOfNewSegmentsAgain() {
+    void aControllerThatTakesTheLeadAgainIsToldOfNewSegmentsAgain() {
         work();
         follower().kill();
 
@@ -39,14 +39,14 @@ class ScenariosTest extends Script {
     }
 
     @Test
-    void aControllerThatTakesOfficeAgainIsToldOfCheckpointsAgain() {
+    void aControllerThatTakesTheLeadAgainIsToldOfCheckpointsAgain() {
         work();
 
         untilSent(ToController.Checkpointed.class, world.control::confuse);
     }
 
     @Test
-    void theControllersOwnNodeAsksForTheStateAgainInANewTermOfOffice() {
+    void theControllersOwnNodeAsksForTheStateAgainOnTakingTheLeadAgain() {
         leaderFirst();
 
         untilSent(ToController.WantState.class, world.control::confuse);
@@ -182,7 +182,7 @@ class ScenariosTest extends Script {
     }
 
     @Test
-    void aDrainingNodeThatIsElectedHoldsTheOfficeForAWhile() {
+    void aDrainingNodeThatIsElectedKeepsTheLeadForAWhile() {
         work();
         Server draining = follower();
         trial.operator.drain(draining, true);
@@ -209,7 +209,7 @@ class ScenariosTest extends Script {
     }
 
     @Test
-    void afterARestartOfAllEveryNodeKeepsItsSeats() {
+    void afterARestartOfAllEveryNodeKeepsItsPlaces() {
         work();
         List<List<String>> before = trios();
         world.servers.forEach(Server::cutPower);

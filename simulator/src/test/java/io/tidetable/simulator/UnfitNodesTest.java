@@ -61,11 +61,11 @@ class UnfitNodesTest extends Script {
         node.handicaps.diskSlowdown = 4000;
         assertStaysOut(20);
         node.handicaps.diskSlowdown = 1;
-        within(20, () -> seats() > 0);
+        within(20, () -> places() > 0);
     }
 
     @Test
-    void aDiskThatKeepsUpWithEpochsButHoldsUpdatesLosesItsSeatsWithoutAnExpulsion() {
+    void aDiskThatKeepsUpWithEpochsButHoldsUpdatesLosesItsPlacesWithoutAnExpulsion() {
         Peer incarnation = state.member(node.name).peer();
         node.handicaps.diskDelayNanos = 200 * MILLI;
         assertStaysOut(10);
@@ -83,7 +83,7 @@ class UnfitNodesTest extends Script {
         assertStaysOut(30);
         assertThat(status().problems()).containsExactly(node.name + ": its disk is full or failing");
         node.drive().setFull(false);
-        within(20, () -> seats() > 0);
+        within(20, () -> places() > 0);
     }
 
     @Test
@@ -98,7 +98,7 @@ class UnfitNodesTest extends Script {
         node.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = 50 * MILLI;
         world.timeline.runFor(10 * SECOND);
 
-        assertThat(seats()).isZero();
+        assertThat(places()).isZero();
         assertThat(status().counters().shadowTakeovers()).isPositive();
         for (int look = 0; look < 200; look++) {
             assertThat(status().lagMillis()).isLessThan(1000);
@@ -165,7 +165,7 @@ class UnfitNodesTest extends Script {
 
     /** For a minute, no epoch is aborted and no partition moves. */
     private void assertStaysOut(int withinSeconds) {
-        within(withinSeconds, () -> state.sidelined().contains(node.name) && seats() == 0);
+        within(withinSeconds, () -> state.sidelined().contains(node.name) && places() == 0);
         world.timeline.runFor(15 * SECOND);
         long generation = state.generation();
         world.timeline.runFor(60 * SECOND);
@@ -187,7 +187,7 @@ class UnfitNodesTest extends Script {
                 .anyMatch(each -> each.id().equals(node.name) && each.state().equals(condition));
     }
 
-    private long seats() {
+    private long places() {
         return IntStream.range(0, state.partitions())
                 .filter(p -> state.placement(p).assigned().names().contains(node.name))
                 .count();

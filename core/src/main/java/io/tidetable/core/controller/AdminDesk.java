@@ -31,7 +31,7 @@ final class AdminDesk {
 
     private record Described(@Nullable Catalog catalog, String problem) {}
 
-    private final Office office;
+    private final LeaderContext context;
     private final Runnable acceptClock;
     private final Runnable wake;
     private final Deque<Asked> waiting = new ArrayDeque<>();
@@ -39,9 +39,9 @@ final class AdminDesk {
     private List<Decision> prepared = List.of();
     private boolean proposed;
 
-    AdminDesk(Office office, Runnable acceptClock, Runnable wake) {
+    AdminDesk(LeaderContext context, Runnable acceptClock, Runnable wake) {
         this.acceptClock = acceptClock;
-        this.office = office;
+        this.context = context;
         this.wake = wake;
     }
 
@@ -67,7 +67,7 @@ final class AdminDesk {
     }
 
     private void prepare(Asked asked) {
-        ClusterState state = office.state();
+        ClusterState state = context.state();
         switch (asked.forward.request()) {
             case Request.Deploy(long _, JobSpec job) ->
                 deploy(asked, job, List.of(), state.job().catalog());
@@ -88,7 +88,7 @@ final class AdminDesk {
             case Request.AcceptClock _ -> {
                 acceptClock.run();
                 done(asked);
-                office.after(0, wake);
+                context.after(0, wake);
             }
             case Request.AcceptReplay _ -> prepared = List.of(new Decision.AcceptReplay());
             case Request.GetStatus _, Request.GetJob _, Request.Retire _ ->
@@ -97,17 +97,17 @@ final class AdminDesk {
     }
 
     private void deploy(Asked asked, JobSpec given, List<String> dropped, Catalog previous) {
-        JobVersion running = office.state().job();
+        JobVersion running = context.state().job();
         var change = new ParameterChange(running.spec().parameters(), given.parameters(), dropped);
         List<String> unknown = change.unknownDrops();
         if (given.jar().length > Limits.JAR_BYTES) refuse(asked, "a jar takes at most " + Limits.JAR_BYTES + " bytes");
         else if (!unknown.isEmpty()) refuse(asked, "the running job has no parameter " + unknown + " to drop");
         else {
             var job = new JobSpec(given.jar(), change.result());
-            office.after(office.tuning().stallAfter().toNanos() * 5, () -> {
+            context.after(context.tuning().stallAfter().toNanos() * 5, () -> {
                 if (prepared.isEmpty() && !proposed) refuse(asked, "the job did not finish defining itself");
             });
-            describe(office, job, previous, problem -> refuse(asked, change.explain(problem)), catalog -> {
+            describe(context, job, previous, problem -> refuse(asked, change.explain(problem)), catalog -> {
                 if (asked.equals(current)) prepared = List.of(new Decision.Deploy(job, catalog));
                 wake.run();
             });
@@ -115,7 +115,7 @@ final class AdminDesk {
     }
 
     private void drain(Asked asked, String node, Decision decision) {
-        ClusterState state = office.state();
+        ClusterState state = context.state();
         long others = state.members().stream()
                 .filter(m -> !m.draining() && !m.name().equals(node))
                 .count();
@@ -145,28 +145,28 @@ final class AdminDesk {
     }
 
     private void answer(Asked asked, Reply reply) {
-        office.send(asked.from, new ToMember.Answer(asked.forward.ticket(), reply));
+        context.send(asked.from, new ToMember.Answer(asked.forward.ticket(), reply));
     }
 
     /** Loads and checks a job, which may be the cure for one that holds all workers. */
     static void describe(
-            Office office,
+            LeaderContext context,
             JobSpec job,
             @Nullable Catalog previous,
             Consumer<String> refused,
             Consumer<Catalog> accepted) {
         Supplier<Described> work = () -> {
             try {
-                Catalog catalog = office.ports().engine().describe(job, previous);
-                office.ports().sources().check(job.parameters(), catalog);
+                Catalog catalog = context.ports().engine().describe(job, previous);
+                context.ports().sources().check(job.parameters(), catalog);
                 // A first job's input may be set up after its cluster, and a refusal would halt the node.
-                if (previous != null) office.ports().sources().probe(job.parameters(), catalog);
+                if (previous != null) context.ports().sources().probe(job.parameters(), catalog);
                 return new Described(catalog, "");
             } catch (IllegalArgumentException e) {
                 return new Described(null, String.valueOf(e.getMessage()));
             }
         };
-        office.ports().workers().runApart(work, office.whileHeld(described -> {
+        context.ports().workers().runApart(work, context.whileLeading(described -> {
             if (described.catalog == null) refused.accept(described.problem);
             else accepted.accept(described.catalog);
         }));

@@ -25,7 +25,7 @@ final class Admissions {
     private static final Logger LOG = LoggerFactory.getLogger(Admissions.class);
     private static final long INVITE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    private final Office office;
+    private final LeaderContext context;
     private final ClusterState state;
     private final Roster roster;
     private final Sidelines sidelines;
@@ -38,32 +38,32 @@ final class Admissions {
     private long invitedNanos;
     private boolean reviewDue = true;
 
-    Admissions(Office office, Roster roster, Sidelines sidelines) {
+    Admissions(LeaderContext context, Roster roster, Sidelines sidelines) {
         this.sidelines = sidelines;
-        this.office = office;
+        this.context = context;
         this.roster = roster;
-        state = office.state();
-        invitedNanos = Lease.never(office.now());
-        noteSuccessor(office.self());
+        state = context.state();
+        invitedNanos = Lease.never(context.now());
+        noteSuccessor(context.self());
     }
 
     /** After a restart of all, no node knows where the controller is. */
     void invite() {
-        if (office.now() - invitedNanos < INVITE_NANOS) return;
-        invitedNanos = office.now();
-        Set<String> absent = new LinkedHashSet<>(office.config().seeds());
+        if (context.now() - invitedNanos < INVITE_NANOS) return;
+        invitedNanos = context.now();
+        Set<String> absent = new LinkedHashSet<>(context.config().seeds());
         state.absent().stream()
                 .filter(peer -> !state.retired().contains(peer.name()))
                 .forEach(peer -> absent.add(peer.address()));
         state.members().forEach(member -> absent.remove(member.peer().address()));
-        absent.forEach(address -> office.hail(
-                address, new ToMember.Invite(state.version(), office.self().address())));
+        absent.forEach(address -> context.hail(
+                address, new ToMember.Invite(state.version(), context.self().address())));
     }
 
     void join(ToController.Join join) {
         Peer peer = join.member().peer();
         if (join.cluster() != 0 && join.cluster() != state.cluster()) {
-            office.hail(
+            context.hail(
                     peer.address(),
                     new ToMember.Barred(peer.incarnation(), Membership.foreignDisk(join.cluster(), state.cluster())));
             return;
@@ -71,10 +71,10 @@ final class Admissions {
         retire(join.retiring());
         noteSuccessor(peer);
         if (state.retired().contains(peer.name()))
-            office.hail(
+            context.hail(
                     peer.address(),
                     new ToMember.Barred(peer.incarnation(), "node '" + peer.name() + "' has been retired"));
-        else if (state.wasExpelled(peer)) office.hail(peer.address(), new ToMember.Expelled(peer.incarnation()));
+        else if (state.wasExpelled(peer)) context.hail(peer.address(), new ToMember.Expelled(peer.incarnation()));
         else if (state.member(peer.name()) == null) joining.put(peer.name(), join);
     }
 
@@ -83,7 +83,7 @@ final class Admissions {
         Member member = state.member(process.name());
         if (member == null || member.peer().equals(process) || !roster.inDoubt(member.peer())) return;
         boolean sameMachine =
-                process.equals(office.self()) || member.peer().address().equals(process.address());
+                process.equals(context.self()) || member.peer().address().equals(process.address());
         if (sameMachine && !state.wasExpelled(process)) superseded.add(member.peer());
     }
 
@@ -94,7 +94,7 @@ final class Admissions {
 
     void retire(List<String> nodes) {
         for (String node : nodes) {
-            if (state.knows(node) || office.ports().controlLog().voters().contains(node)) retiring.add(node);
+            if (state.knows(node) || context.ports().controlLog().voters().contains(node)) retiring.add(node);
         }
     }
 
@@ -113,7 +113,7 @@ final class Admissions {
         for (String node : retiring) {
             if (state.retired().contains(node)) continue;
             decisions.add(new Decision.Retire(node));
-            office.ports().controlLog().retire(node);
+            context.ports().controlLog().retire(node);
         }
         retiring.clear();
         if (reviewDue) decisions.addAll(sidelines.review(expel(decisions)));
@@ -126,11 +126,11 @@ final class Admissions {
         Set<Peer> leaving = new HashSet<>();
         for (Member member : state.members()) {
             Peer peer = member.peer();
-            boolean gone = !peer.equals(office.self())
-                    && (superseded.remove(peer) || office.ports().links().gone(peer));
+            boolean gone = !peer.equals(context.self())
+                    && (superseded.remove(peer) || context.ports().links().gone(peer));
             if (!gone && !state.retired().contains(member.name())) continue;
             leaving.add(peer);
-            office.expel(peer, gone ? "its process is gone" : "it is retired").ifPresent(decisions::add);
+            context.expel(peer, gone ? "its process is gone" : "it is retired").ifPresent(decisions::add);
         }
         return leaving;
     }

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves partitions while they serve, between epochs. A seat moves by replacing an heir, which a base checkpoint then
+ * Moves partitions while they serve, between epochs. A place in a trio moves by replacing an heir, which a base checkpoint then
  * fills. Ownership moves only to a whole heir that is named successor: it becomes a standby, if it is not one,
  * and once it is level the two swap.
  */
@@ -31,34 +31,34 @@ final class Balancer {
     /** Moves cost epochs time, so new ones wait while those are short of it, but for no more than this many intervals. */
     private static final int PATIENCE_INTERVALS = 8;
 
-    private record SeatsSeen(long generation, List<Member> fit, boolean forLoad) {}
+    private record PlacesSeen(long generation, List<Member> fit, boolean forLoad) {}
 
-    private final Office office;
+    private final LeaderContext context;
     private final ClusterState state;
     private final Roster roster;
     private final TaskTimes tasks;
     private final PartitionCosts costs;
     private final PlannedMoves planned;
-    private final Map<Integer, Long> groomedNanos = new HashMap<>();
-    private @Nullable SeatsSeen level;
+    private final Map<Integer, Long> namedNanos = new HashMap<>();
+    private @Nullable PlacesSeen level;
     private boolean levelling;
     private long lookedNanos;
     private long roomNanos;
 
-    Balancer(Office office, Roster roster, TaskTimes tasks, PartitionCosts costs, PlannedMoves planned) {
-        this.office = office;
-        this.state = office.state();
+    Balancer(LeaderContext context, Roster roster, TaskTimes tasks, PartitionCosts costs, PlannedMoves planned) {
+        this.context = context;
+        this.state = context.state();
         this.roster = roster;
         this.tasks = tasks;
         this.costs = costs;
         this.planned = planned;
-        lookedNanos = office.now();
+        lookedNanos = context.now();
         roomNanos = lookedNanos;
     }
 
     /** Call only between epochs. What it returns must be proposed at once. */
     List<Decision> moves() {
-        long now = office.now();
+        long now = context.now();
         // The epoch that a recovery has held up goes first.
         if (!state.layout().settled()) lookedNanos = now;
         if (now - lookedNanos < 2 * state.intervalNanos() * 9 / 10) return List.of();
@@ -74,11 +74,11 @@ final class Balancer {
             if (room) roomNanos = now;
             boolean returning = givePlacesBack(room, moves);
             // A node that is only passed over is expected back, and would undo whatever was levelled without it.
-            boolean forLoad = office.tuning().balance()
+            boolean forLoad = context.tuning().balance()
                     && !returning
                     && state.sidelined().stream().noneMatch(state::passedOver);
-            if (room) moveSeats(fit, forLoad, moves);
-            groom(fit, room && forLoad, moves);
+            if (room) moveHeirs(fit, forLoad, moves);
+            nameSuccessors(fit, room && forLoad, moves);
         }
         moves.values().forEach(this::note);
         return List.copyOf(moves.values());
@@ -87,40 +87,40 @@ final class Balancer {
     /** A few at a time, since each new term holds up its partition's updates. Returns whether any were owed. */
     private boolean givePlacesBack(boolean room, Map<Integer, Decision> moves) {
         var succession = new Succession(
-                state, office.tuning().heirSpread(), office.tuning().standbys(), StalledLinks.NONE);
+                state, context.tuning().heirSpread(), context.tuning().standbys(), StalledLinks.NONE);
         List<Integer> owed = state.withStandIns().stream()
                 .filter(succession::owesPlace)
-                .limit(SeatMoves.mostAtOnce(state))
+                .limit(HeirMoves.mostAtOnce(state))
                 .toList();
         if (room) owed.forEach(p -> moves.computeIfAbsent(p, _ -> new Decision.Assign(p, succession.trio(p))));
         return !owed.isEmpty();
     }
 
-    private void moveSeats(List<Member> fit, boolean forLoad, Map<Integer, Decision> moves) {
-        // Looking at every seat holds up this node's updates, so it is not done again while the answer stands.
-        var seats = new SeatsSeen(state.generation(), fit, forLoad);
-        if (seats.equals(level)) return;
-        new SeatMoves(
+    private void moveHeirs(List<Member> fit, boolean forLoad, Map<Integer, Decision> moves) {
+        // Looking at every trio holds up this node's updates, so it is not done again while the answer stands.
+        var places = new PlacesSeen(state.generation(), fit, forLoad);
+        if (places.equals(level)) return;
+        new HeirMoves(
                         state,
-                        new Seating(state, office.tuning().heirSpread()),
+                        new Placer(state, context.tuning().heirSpread()),
                         fit,
                         forLoad,
-                        office.tuning().standbys())
+                        context.tuning().standbys())
                 .plan(moves);
         boolean still = IntStream.range(0, state.partitions())
                 .mapToObj(state::placement)
                 .allMatch(p -> p.fullyCopied() && !p.hasSuccessor());
-        level = still && moves.isEmpty() ? seats : null;
+        level = still && moves.isEmpty() ? places : null;
     }
 
-    private void groom(List<Member> fit, boolean forLoad, Map<Integer, Decision> moves) {
-        List<Decision.Groom> grooms = new OwnerMoves(
-                        state, fit, costs.costs(), office.tuning().standbys())
+    private void nameSuccessors(List<Member> fit, boolean forLoad, Map<Integer, Decision> moves) {
+        List<Decision.Groom> successors = new OwnerMoves(
+                        state, fit, costs.costs(), context.tuning().standbys())
                 .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? 1.05 : TOLERANCE);
         // Each round of moves holds up updates, however few it has, so the last thousandth is not worth chasing.
         int few = state.partitions() / 1024;
-        if (forLoad) levelling = grooms.size() > few || (levelling && groomedNanos.size() > few);
-        grooms.forEach(groom -> moves.put(groom.partition(), groom));
+        if (forLoad) levelling = successors.size() > few || (levelling && namedNanos.size() > few);
+        successors.forEach(successor -> moves.put(successor.partition(), successor));
     }
 
     private void note(Decision move) {
@@ -129,7 +129,7 @@ final class Balancer {
         if (assign.trio()
                 .getFirst()
                 .equals(state.placement(assign.partition()).assigned().owner().name())) return;
-        office.tally().partitionsMoved++;
+        context.tally().partitionsMoved++;
     }
 
     private void promote(Map<Peer, ToController.Heartbeat> heartbeats, List<Member> fit, Map<Integer, Decision> moves) {
@@ -138,18 +138,18 @@ final class Balancer {
                 member.name(),
                 new HashSet<>(
                         Objects.requireNonNull(heartbeats.get(member.peer())).warm())));
-        groomedNanos.keySet().removeIf(partition -> !state.placement(partition).hasSuccessor());
+        namedNanos.keySet().removeIf(partition -> !state.placement(partition).hasSuccessor());
         for (int partition = 0; partition < state.partitions(); partition++) {
             Placement placement = state.placement(partition);
             if (!placement.hasSuccessor()) continue;
             Set<Integer> ready = warm.get(placement.successor());
-            long since = groomedNanos.computeIfAbsent(partition, _ -> office.now());
+            long since = namedNanos.computeIfAbsent(partition, _ -> context.now());
             if (ready != null && ready.contains(partition)) {
                 List<String> trio = new ArrayList<>(placement.assigned().names());
                 Collections.swap(trio, 0, trio.indexOf(placement.successor()));
                 moves.put(partition, new Decision.Assign(partition, trio));
             } else if (ready == null
-                    || office.now() - since > office.tuning().stallAfter().toNanos() * 20) {
+                    || context.now() - since > context.tuning().stallAfter().toNanos() * 20) {
                 // A successor holds back checkpoints, so it is not waited for for ever.
                 moves.put(partition, new Decision.Groom(partition, ""));
             }

@@ -40,7 +40,7 @@ final class Barrier {
 
     private static final int HOT_KEYS = 8;
 
-    private final Office office;
+    private final LeaderContext context;
     private final ClusterState state;
     private final Freshness freshness;
     private final Leases leases;
@@ -64,24 +64,30 @@ final class Barrier {
     private long openNanos;
     private long preparedNanos;
 
-    Barrier(Office office, Freshness freshness, Leases leases, TaskTimes tasks, PartitionCosts costs, Runnable wake) {
-        this.office = office;
-        this.state = office.state();
+    Barrier(
+            LeaderContext context,
+            Freshness freshness,
+            Leases leases,
+            TaskTimes tasks,
+            PartitionCosts costs,
+            Runnable wake) {
+        this.context = context;
+        this.state = context.state();
         this.freshness = freshness;
         this.leases = leases;
         this.tasks = tasks;
         this.costs = costs;
         this.wake = wake;
-        sizer = new EpochSizer(office.tuning().rangeBytes(), state.committed() == 0);
-        clock = new BatchClock(committedMillis(), office.now());
+        sizer = new EpochSizer(context.tuning().rangeBytes(), state.committed() == 0);
+        clock = new BatchClock(committedMillis(), context.now());
         manifest = Manifest.of(Map.of(), state, false);
-        tick = office.ports().host().randomLong();
-        dueNanos = office.now();
+        tick = context.ports().host().randomLong();
+        dueNanos = context.now();
     }
 
     /** Call only while no proposal is in flight, so that an epoch opens on the state that it will commit to. */
     void advance() {
-        long now = office.now();
+        long now = context.now();
         if (phase == Phase.WAITING && now >= dueNanos && state.layout().settled()) {
             gather(now);
         } else if (phase == Phase.GATHERING && gathered(now)) {
@@ -115,19 +121,19 @@ final class Barrier {
         tasks.ticked();
         freshness.ticked(now);
         var message = new ToRunner.Tick(++tick, state.version(), sizer.shares());
-        state.participants().forEach(member -> office.send(member.peer(), message));
+        state.participants().forEach(member -> context.send(member.peer(), message));
         closingNanos = now + 2 * state.intervalNanos();
-        office.after(dueNanos - now, wake);
+        context.after(dueNanos - now, wake);
     }
 
     void reported(Peer from, ToController.Report report) {
         if (phase != Phase.GATHERING || report.tick() != tick) return;
         reports.put(from, report);
         if (report.lagNanos() != ToController.Lag.FOLLOWS) freshness.lagged(from, report.lagNanos());
-        tasks.reported(from, report, office.now() - tickNanos);
+        tasks.reported(from, report, context.now() - tickNanos);
         if (reports.size() != state.participants().size() / 2 + 1) return;
-        closingNanos = office.now() + state.intervalNanos() / GRACE_DIVISOR;
-        office.after(state.intervalNanos() / GRACE_DIVISOR, wake);
+        closingNanos = context.now() + state.intervalNanos() / GRACE_DIVISOR;
+        context.after(state.intervalNanos() / GRACE_DIVISOR, wake);
     }
 
     void lagged(Peer from, ToController.Lag lag) {
@@ -154,7 +160,7 @@ final class Barrier {
                 && state.job().catalog().tables().stream().allMatch(table -> table.expiryMillis() == 0);
         quiet = onlyInput && manifest.attempts().isEmpty();
         if (quiet) {
-            office.tally().hotKeys = List.of();
+            context.tally().hotKeys = List.of();
             finish();
             return;
         }
@@ -171,7 +177,7 @@ final class Barrier {
         var message = ToRunner.Opening.of(
                 new ToRunner.Open(state.version(), epoch, manifest.attempts()),
                 state.layout().owners());
-        state.layout().owners().forEach(owner -> office.send(owner, message));
+        state.layout().owners().forEach(owner -> context.send(owner, message));
     }
 
     /** The lower median of a majority's clocks, so that a few that are wrong count for nothing. */
@@ -194,7 +200,7 @@ final class Barrier {
 
     void ran(Peer from, ToController.Ran ran) {
         if (phase == Phase.OPEN && ran.epoch() == epoch.epoch())
-            tasks.ran(from, office.now() - openNanos - ran.waitedNanos());
+            tasks.ran(from, context.now() - openNanos - ran.waitedNanos());
     }
 
     void prepared(Peer from, ToController.Prepared report) {
@@ -205,7 +211,7 @@ final class Barrier {
     Optional<Decision> commit() {
         if (phase != Phase.OPEN || prepared.size() < state.layout().owners().size()) return Optional.empty();
         phase = Phase.COMMITTING;
-        preparedNanos = office.now();
+        preparedNanos = context.now();
         BitSet touched = new BitSet();
         prepared.values().forEach(report -> report.touched().forEach(partition -> touched.set(partition.partition())));
         return Optional.of(new Decision.Commit(epoch, touched.toByteArray(), manifest.consumed()));
@@ -217,7 +223,7 @@ final class Barrier {
         finish();
         tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
         costs.committed(prepared.values());
-        Tally tally = office.tally();
+        Tally tally = context.tally();
         tally.discardedAttempts += manifest.discarded();
         tally.deadLetters += prepared.values().stream()
                 .mapToLong(ToController.Prepared::deadLetters)
@@ -242,7 +248,7 @@ final class Barrier {
                 updates,
                 millis(openNanos - tickNanos),
                 millis(preparedNanos - openNanos),
-                millis(office.now() - preparedNanos)));
+                millis(context.now() - preparedNanos)));
     }
 
     private static int millis(long nanos) {
@@ -262,7 +268,7 @@ final class Barrier {
     private void finish() {
         phase = Phase.WAITING;
         freshness.ended(reports, manifest);
-        if (full.isEmpty()) sizer.ended(demands(), hasUpdates(), office.now() - tickNanos, state.intervalNanos());
+        if (full.isEmpty()) sizer.ended(demands(), hasUpdates(), context.now() - tickNanos, state.intervalNanos());
         leases.renewAll();
     }
 
@@ -270,8 +276,8 @@ final class Barrier {
     boolean interrupt() {
         if (state.committed() > 0) sizer.interrupted();
         boolean wasOpen = phase == Phase.OPEN;
-        if (wasOpen) office.tally().abortedEpochs++;
-        if (phase != Phase.WAITING) dueNanos = office.now();
+        if (wasOpen) context.tally().abortedEpochs++;
+        if (phase != Phase.WAITING) dueNanos = context.now();
         phase = Phase.WAITING;
         return wasOpen;
     }
@@ -298,7 +304,7 @@ final class Barrier {
         List<String> problems = new ArrayList<>(0);
         if (!full.isEmpty()) problems.add("input is pushed back on, because memory is at its limit on " + full);
         clock.problem().ifPresent(problems::add);
-        long openFor = office.now() - openNanos;
+        long openFor = context.now() - openNanos;
         if (phase == Phase.OPEN && openFor > 2 * state.intervalNanos())
             problems.add("epoch %d has waited %d ms for %s".formatted(epoch.epoch(), millis(openFor), waitingFor()));
         return problems;

@@ -27,7 +27,7 @@ final class Controller {
     /** Each record of new segments costs every node a pass over all partitions, so they are gathered for this long, or until the last has come. */
     private static final Duration ACTIVATION_PERIOD = Duration.ofMillis(50);
 
-    private final Office office;
+    private final LeaderContext context;
     private final ClusterState state;
     private final OwnPauses pauses;
     private final Roster roster;
@@ -50,33 +50,33 @@ final class Controller {
     private long activationsDueNanos;
     private boolean installed;
 
-    Controller(Office office) {
-        this.office = office;
-        state = office.state();
-        pauses = new OwnPauses(office.now());
-        var detector = new Detector(state, office.tuning());
-        roster = new Roster(office, detector);
-        freshness = new Freshness(office);
-        leases = new Leases(office, roster, freshness, pauses);
-        sidelines = new Sidelines(office, roster, detector);
-        admissions = new Admissions(office, roster, sidelines);
-        resignation = new Resignation(office, roster);
+    Controller(LeaderContext context) {
+        this.context = context;
+        state = context.state();
+        pauses = new OwnPauses(context.now());
+        var detector = new Detector(state, context.tuning());
+        roster = new Roster(context, detector);
+        freshness = new Freshness(context);
+        leases = new Leases(context, roster, freshness, pauses);
+        sidelines = new Sidelines(context, roster, detector);
+        admissions = new Admissions(context, roster, sidelines);
+        resignation = new Resignation(context, roster);
         planned = new PlannedMoves(state);
         var tasks = new TaskTimes(state, detector);
         var costs = new PartitionCosts(state);
-        barrier = new Barrier(office, freshness, leases, tasks, costs, this::step);
-        balancer = new Balancer(office, roster, tasks, costs, planned);
+        barrier = new Barrier(context, freshness, leases, tasks, costs, this::step);
+        balancer = new Balancer(context, roster, tasks, costs, planned);
         planner = new Planner(
-                office.tuning().heirSpread(),
-                office.tuning().standbys(),
-                Math.max(Planner.LEAST_NODES, office.config().seeds().size()));
-        admin = new AdminDesk(office, barrier::acceptClock, this::step);
+                context.tuning().heirSpread(),
+                context.tuning().standbys(),
+                Math.max(Planner.LEAST_NODES, context.config().seeds().size()));
+        admin = new AdminDesk(context, barrier::acceptClock, this::step);
         damaged = new DamagedCopies(state);
-        outage = new Outage(office);
+        outage = new Outage(context);
     }
 
-    Office office() {
-        return office;
+    LeaderContext context() {
+        return context;
     }
 
     void start() {
@@ -84,14 +84,14 @@ final class Controller {
             takeOver(List.of());
             return;
         }
-        NodeConfig.Founding founding = office.config().founding();
+        NodeConfig.Founding founding = context.config().founding();
         AdminDesk.describe(
-                office,
+                context,
                 founding.job(),
                 null,
-                problem -> office.ports().host().halt("the job cannot run: " + problem),
+                problem -> context.ports().host().halt("the job cannot run: " + problem),
                 catalog -> {
-                    long cluster = office.ports().host().randomLong() >>> 1 | 1;
+                    long cluster = context.ports().host().randomLong() >>> 1 | 1;
                     takeOver(List.of(
                             new Decision.Found(cluster, founding.partitions(), founding.intervalMillis()),
                             new Decision.Deploy(founding.job(), catalog)));
@@ -102,15 +102,15 @@ final class Controller {
     private void takeOver(List<Decision> founding) {
         List<Decision> decisions = new ArrayList<>(founding);
         if (founding.isEmpty()) decisions.add(new Decision.Abort());
-        decisions.add(new Decision.Takeover(office.self()));
+        decisions.add(new Decision.Takeover(context.self()));
         propose(decisions);
     }
 
     private void propose(List<Decision> decisions) {
-        var proposal = new Proposal(state.version(), office.ports().host().randomLong(), decisions);
+        var proposal = new Proposal(state.version(), context.ports().host().randomLong(), decisions);
         inFlight = ToMember.Decided.of(proposal, state);
         outage.proposed(proposal);
-        office.ports().controlLog().propose(Proposal.CODEC.encode(proposal));
+        context.ports().controlLog().propose(Proposal.CODEC.encode(proposal));
     }
 
     /** Takes a proposal that has changed the state. Returns false if it is not this controller's. */
@@ -118,7 +118,7 @@ final class Controller {
         if (inFlight == null || inFlight.proposal().nonce() != proposal.nonce()) return false;
         ToMember.Decided decided = inFlight;
         inFlight = null;
-        state.members().forEach(member -> office.send(member.peer(), decided));
+        state.members().forEach(member -> context.send(member.peer(), decided));
         roster.follow();
         freshness.follow();
         admissions.review();
@@ -129,7 +129,7 @@ final class Controller {
             installed = true;
             LOG.info(
                     "{} is the controller of cluster {}, at epoch {}",
-                    office.self(),
+                    context.self(),
                     Long.toHexString(state.cluster()),
                     state.committed());
             poll();
@@ -139,11 +139,11 @@ final class Controller {
     }
 
     private void poll() {
-        roster.age(pauses.look(office.now()));
+        roster.age(pauses.look(context.now()));
         admissions.invite();
         reviewMembers();
         if (inFlight == null) resignation.consider(barrier.betweenEpochs());
-        office.after(POLL.toNanos(), this::poll);
+        context.after(POLL.toNanos(), this::poll);
     }
 
     void reviewMembers() {
@@ -160,7 +160,7 @@ final class Controller {
         if (!state.isMember(from)) return;
         switch (message) {
             case ToController.Join _ -> {}
-            case ToController.WantState _ -> office.send(from, image());
+            case ToController.WantState _ -> context.send(from, image());
             case ToController.Heartbeat heartbeat -> {
                 roster.heard(from, heartbeat);
                 leases.alive(from.name());
@@ -174,20 +174,20 @@ final class Controller {
             case ToController.Ran ran -> barrier.ran(from, ran);
             case ToController.Prepared prepared -> barrier.prepared(from, prepared);
             case ToController.Activated activated -> {
-                if (activations.isEmpty()) activationsDueNanos = office.now() + ACTIVATION_PERIOD.toNanos();
+                if (activations.isEmpty()) activationsDueNanos = context.now() + ACTIVATION_PERIOD.toNanos();
                 activations.addAll(activated.segments());
             }
             case ToController.CopiesDamaged report -> damaged.reported(report);
             case ToController.Checkpointed done -> checkpoints.add(done.checkpoint());
             case ToController.Forward forward
             when forward.request() instanceof Request.GetStatus -> {
-                Status status = new StatusBoard(office, roster, freshness, planned)
+                Status status = new StatusBoard(context, roster, freshness, planned)
                         .status(
                                 barrier.waitingFor(),
                                 planner.awaited(),
                                 Stream.concat(barrier.problems().stream(), sidelines.problems().stream())
                                         .toList());
-                office.send(
+                context.send(
                         from,
                         new ToMember.Answer(
                                 forward.ticket(),
@@ -228,7 +228,7 @@ final class Controller {
     private List<Decision> repairs() {
         List<Decision> decisions = new ArrayList<>();
         if (!activations.isEmpty()
-                && (activations.size() >= state.layout().unsettled() || office.now() >= activationsDueNanos)) {
+                && (activations.size() >= state.layout().unsettled() || context.now() >= activationsDueNanos)) {
             decisions.addAll(activations);
             activations.clear();
         }
@@ -239,7 +239,7 @@ final class Controller {
         // And a node that has restarted must see for which partitions its disk counted, before new terms end that.
         if (roster.allAccountedFor(next) && aboutMembers.stream().noneMatch(Decision.Admit.class::isInstance)) {
             List<Decision.Assign> terms = planner.repairs(next, roster.stalledLinks());
-            office.tally().takeovers += terms.stream()
+            context.tally().takeovers += terms.stream()
                     .filter(term -> takesFromSidelined(term, next))
                     .count();
             decisions.addAll(terms);

@@ -33,7 +33,7 @@ final class Freshness {
         long deal = ToController.Outside.NO_DEAL;
     }
 
-    private final Office office;
+    private final LeaderContext context;
     private final ClusterState state;
     private final Map<Peer, Input> inputs = new LinkedHashMap<>();
 
@@ -52,10 +52,10 @@ final class Freshness {
     private boolean recovering;
     private boolean first = true;
 
-    Freshness(Office office) {
-        this.office = office;
-        state = office.state();
-        horizonNanos = Lease.never(office.now());
+    Freshness(LeaderContext context) {
+        this.context = context;
+        state = context.state();
+        horizonNanos = Lease.never(context.now());
         freshNanos = horizonNanos;
         resentNanos = horizonNanos;
     }
@@ -71,8 +71,8 @@ final class Freshness {
                         && !participants.contains(entry.getKey()));
         recovering |= first && state.committed() > 0 && !state.layout().settled();
         boolean left = inputs.keySet().retainAll(participants);
-        if (left) resentNanos = Math.max(resentNanos, office.now() + state.intervalNanos() / RESEND_DIVISOR);
-        if (recovering) resentNanos = office.now() + RESEND_INTERVALS * state.intervalNanos();
+        if (left) resentNanos = Math.max(resentNanos, context.now() + state.intervalNanos() / RESEND_DIVISOR);
+        if (recovering) resentNanos = context.now() + RESEND_INTERVALS * state.intervalNanos();
         recovering &= !state.layout().settled();
         for (Member member : state.participants())
             inputs.computeIfAbsent(member.peer(), _ -> unreported()).draining = member.draining();
@@ -82,7 +82,7 @@ final class Freshness {
     /** A newcomer has taken no input yet. Of the members that a new controller finds, nothing is known. */
     private Input unreported() {
         Input input = new Input();
-        input.coveredNanos = first ? horizonNanos : office.now();
+        input.coveredNanos = first ? horizonNanos : context.now();
         input.sentNanos = input.coveredNanos;
         return input;
     }
@@ -104,7 +104,7 @@ final class Freshness {
 
     /** Call once the epoch of the latest tick has committed, or was not needed. */
     void ended(Map<Peer, ToController.Report> reports, Manifest manifest) {
-        long earliest = office.now();
+        long earliest = context.now();
         for (Map.Entry<Peer, Input> entry : inputs.entrySet()) {
             Input input = entry.getValue();
             Long leftBehind = manifest.leftBehindNanos().get(entry.getKey());

@@ -9,7 +9,7 @@ import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Proposal;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a controller for as long as this node leads the control log. Each term of office starts afresh. */
+/** Runs a controller for as long as this node leads the control log. Each new lead starts afresh. */
 public final class Leadership implements ControlLog.Listener {
     private final NodeConfig config;
     private final Ports ports;
@@ -24,28 +24,28 @@ public final class Leadership implements ControlLog.Listener {
     public void leading(byte[] snapshot) {
         ClusterState state = new ClusterState();
         state.restore(snapshot);
-        takeOffice(state);
+        takeLead(state);
     }
 
-    private void takeOffice(ClusterState state) {
+    private void takeLead(ClusterState state) {
         following();
-        controller = new Controller(new Office(config, ports, state));
+        controller = new Controller(new LeaderContext(config, ports, state));
         controller.start();
     }
 
     @Override
     public void committed(byte[] record) {
         if (controller == null) return;
-        Office office = controller.office();
+        LeaderContext context = controller.context();
         Proposal proposal = Proposal.CODEC.decode(record);
-        if (!office.state().apply(proposal)) return;
-        // A proposal from an earlier term of office has committed late, and voided ours.
-        if (!controller.decided(proposal)) takeOffice(office.state());
+        if (!context.state().apply(proposal)) return;
+        // A proposal from an earlier lead has committed late, and voided ours.
+        if (!controller.decided(proposal)) takeLead(context.state());
     }
 
     @Override
     public void following() {
-        if (controller != null) controller.office().leave();
+        if (controller != null) controller.context().leave();
         controller = null;
     }
 

@@ -8,14 +8,14 @@ import java.util.Map;
 
 /** P7: grants each member the right to take writes, for as long as the controller hears a majority of the voters. */
 final class Leases {
-    private final Office office;
+    private final LeaderContext context;
     private final Roster roster;
     private final Freshness freshness;
     private final OwnPauses pauses;
     private final Map<String, Long> signOfLife = new HashMap<>();
 
-    Leases(Office office, Roster roster, Freshness freshness, OwnPauses pauses) {
-        this.office = office;
+    Leases(LeaderContext context, Roster roster, Freshness freshness, OwnPauses pauses) {
+        this.context = context;
         this.roster = roster;
         this.freshness = freshness;
         this.pauses = pauses;
@@ -23,7 +23,7 @@ final class Leases {
 
     /** Call for each sign of life from a node, whether it is a member or not. */
     void alive(String node) {
-        signOfLife.merge(node, pauses.earliestArrival(office.now()), Math::max);
+        signOfLife.merge(node, pauses.earliestArrival(context.now()), Math::max);
     }
 
     void renew(Peer member) {
@@ -33,7 +33,7 @@ final class Leases {
     /** Call when the horizon has moved, since a lease carries it. */
     void renewAll() {
         long majority = majorityHeardNanos();
-        office.state().members().forEach(member -> grant(member.peer(), majority));
+        context.state().members().forEach(member -> grant(member.peer(), majority));
     }
 
     /** A heartbeat was sent before it was heard, so moving a time by that difference can only make it earlier than it was. */
@@ -42,7 +42,7 @@ final class Leases {
         if (heard == null) return;
         long toMemberClock = heard.heartbeat().sentNanos() - heard.nanos();
         long until = Math.min(heard.nanos(), majorityNanos) + Lease.LENGTH.toNanos();
-        office.send(
+        context.send(
                 peer,
                 new ToMember.Lease(
                         until + toMemberClock,
@@ -53,9 +53,9 @@ final class Leases {
 
     /** A controller that is itself cut off must not keep its side's leases alive. */
     private long majorityHeardNanos() {
-        long now = office.now();
-        alive(office.self().name());
-        long[] heard = office.ports().controlLog().voters().stream()
+        long now = context.now();
+        alive(context.self().name());
+        long[] heard = context.ports().controlLog().voters().stream()
                 .distinct()
                 .mapToLong(name -> signOfLife.getOrDefault(name, Lease.never(now)))
                 .sorted()

@@ -18,15 +18,15 @@ final class Outage {
         RESUMING
     }
 
-    private final Office office;
+    private final LeaderContext context;
     private final ClusterState state;
     private final long[] millis = new long[Phase.values().length];
     private Phase phase = Phase.NONE;
     private long sinceNanos;
 
-    Outage(Office office) {
-        this.office = office;
-        state = office.state();
+    Outage(LeaderContext context) {
+        this.context = context;
+        state = context.state();
     }
 
     void proposed(Proposal proposal) {
@@ -47,7 +47,7 @@ final class Outage {
     }
 
     private void enter(Phase next) {
-        long now = office.now();
+        long now = context.now();
         millis[phase.ordinal()] = TimeUnit.NANOSECONDS.toMillis(now - sinceNanos);
         sinceNanos = now;
         phase = next;

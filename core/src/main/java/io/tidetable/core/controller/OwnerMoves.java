@@ -39,11 +39,11 @@ final class OwnerMoves {
 
     /** @param tolerance how many times the heir's load after the move the owner's must be before it */
     List<Decision.Groom> plan(Set<Integer> busy, double tolerance) {
-        List<Decision.Groom> grooms = new ArrayList<>();
+        List<Decision.Groom> successors = new ArrayList<>();
         var spread =
                 weights.keySet().stream().mapToDouble(node -> load(node, 0)).summaryStatistics();
         if (weights.keySet().containsAll(loads.keySet()) && spread.getMax() <= tolerance * spread.getMin())
-            return grooms;
+            return successors;
         int underWay = (int) IntStream.range(0, costs.length)
                 .filter(p -> state.placement(p).hasSuccessor() && !busy.contains(p))
                 .count();
@@ -69,9 +69,9 @@ final class OwnerMoves {
             } else if (drainBudget-- <= 0) continue;
             loads.merge(owner, -cost, Double::sum);
             loads.merge(heir.get(), cost, Double::sum);
-            grooms.add(new Decision.Groom(partition, heir.get()));
+            successors.add(new Decision.Groom(partition, heir.get()));
         }
-        return grooms;
+        return successors;
     }
 
     private double load(String node, double more) {

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 final class Resignation {
     private static final Logger LOG = LoggerFactory.getLogger(Resignation.class);
 
-    private final Office office;
+    private final LeaderContext context;
     private final ClusterState state;
     private final Roster roster;
     private final long stallNanos;
@@ -24,27 +24,27 @@ final class Resignation {
 
     private boolean resigned;
 
-    Resignation(Office office, Roster roster) {
-        this.office = office;
+    Resignation(LeaderContext context, Roster roster) {
+        this.context = context;
         this.roster = roster;
-        state = office.state();
-        stallNanos = office.tuning().stallAfter().toNanos();
+        state = context.state();
+        stallNanos = context.tuning().stallAfter().toNanos();
     }
 
     /** Call often, while no proposal is in flight. */
     void consider(boolean betweenEpochs) {
         // The lead may go to another voter that is no better. If each passed it on at once, nothing would get done.
-        if (resigned || office.sinceNanos() < stallNanos || !(unfit(betweenEpochs) || outOfReach())) return;
-        ControlLog controlLog = office.ports().controlLog();
+        if (resigned || context.sinceNanos() < stallNanos || !(unfit(betweenEpochs) || outOfReach())) return;
+        ControlLog controlLog = context.ports().controlLog();
         resigned = state.fitMembers().stream()
-                .anyMatch(member -> !member.peer().equals(office.self())
+                .anyMatch(member -> !member.peer().equals(context.self())
                         && controlLog.voters().contains(member.name()));
         if (resigned) controlLog.resign();
     }
 
     /** A draining node is about to be stopped, and a handover between epochs is far quicker than an election. A sidelined one is slow at this too. */
     private boolean unfit(boolean betweenEpochs) {
-        Member self = state.member(office.self().name());
+        Member self = state.member(context.self().name());
         return self != null
                 && !state.fit(self)
                 && (betweenEpochs || state.sidelined().contains(self.name()));
@@ -58,7 +58,7 @@ final class Resignation {
         knocking.removeIf(this::heard);
         unheardNanos.keySet().retainAll(knocking);
         for (String node : knocking) {
-            if (office.now() - unheardNanos.computeIfAbsent(node, _ -> office.now()) < stallNanos) continue;
+            if (context.now() - unheardNanos.computeIfAbsent(node, _ -> context.now()) < stallNanos) continue;
             LOG.warn("handing over the lead: {} reaches other nodes, but not this one", node);
             return true;
         }
@@ -68,6 +68,6 @@ final class Resignation {
     private boolean heard(String node) {
         Member member = state.member(node);
         Roster.Heard heard = member == null ? null : roster.latest(member.peer());
-        return heard != null && office.now() - heard.nanos() < stallNanos;
+        return heard != null && context.now() - heard.nanos() < stallNanos;
     }
 }

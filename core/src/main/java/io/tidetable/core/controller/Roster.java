@@ -18,7 +18,7 @@ final class Roster {
 
     record Heard(ToController.Heartbeat heartbeat, long nanos) {}
 
-    private final Office office;
+    private final LeaderContext context;
     private final ClusterState state;
     private final Detector detector;
     private final Map<Peer, Heard> latest = new LinkedHashMap<>();
@@ -26,12 +26,12 @@ final class Roster {
     private List<Peer> members = List.of();
     private StalledLinks stalledLinks = StalledLinks.NONE;
 
-    Roster(Office office, Detector detector) {
-        this.office = office;
+    Roster(LeaderContext context, Detector detector) {
+        this.context = context;
         this.detector = detector;
-        state = office.state();
+        state = context.state();
         state.members().forEach(member -> inDoubt.add(member.peer()));
-        long allowedNanos = office.tuning().suspectAfter().toNanos();
+        long allowedNanos = context.tuning().suspectAfter().toNanos();
         detector.note(state.controller(), Sign.SILENCE, (long) (PREDECESSOR_SILENCE * allowedNanos));
     }
 
@@ -43,11 +43,11 @@ final class Roster {
         members = now;
         latest.keySet().removeIf(peer -> !state.isMember(peer));
         inDoubt.removeIf(peer -> !state.isMember(peer));
-        office.ports().controlLog().candidates(members);
+        context.ports().controlLog().candidates(members);
     }
 
     void heard(Peer from, ToController.Heartbeat heartbeat) {
-        latest.put(from, new Heard(heartbeat, office.now()));
+        latest.put(from, new Heard(heartbeat, context.now()));
         inDoubt.remove(from);
         ToController.Vitals vitals = heartbeat.vitals();
         detector.note(from, Sign.SILENCE, 0);
@@ -61,7 +61,7 @@ final class Roster {
         stalledLinks = StalledLinks.of(heartbeats(), state);
         Map<Peer, Long> blamed = stalledLinks.blame(state);
         members.forEach(member -> detector.note(member, Sign.LINK, blamed.getOrDefault(member, 0L)));
-        detector.note(office.self(), Sign.SILENCE, 0);
+        detector.note(context.self(), Sign.SILENCE, 0);
         detector.age(elapsedNanos);
     }
 

@@ -40,7 +40,7 @@ final class Sidelines {
 
     private static final int PROBATION_STALLS = 4;
 
-    private final Office office;
+    private final LeaderContext context;
     private final ClusterState state;
     private final Roster roster;
     private final Detector detector;
@@ -48,14 +48,14 @@ final class Sidelines {
     private final Probation probation = new Probation();
     private long replacedNanos;
 
-    Sidelines(Office office, Roster roster, Detector detector) {
-        this.office = office;
+    Sidelines(LeaderContext context, Roster roster, Detector detector) {
+        this.context = context;
         this.roster = roster;
         this.detector = detector;
-        state = office.state();
-        stallNanos = office.tuning().stallAfter().toNanos();
-        replacedNanos = office.now() - stallNanos;
-        state.sidelined().forEach(node -> probation.begin(node, PROBATION_STALLS * stallNanos, office.now()));
+        state = context.state();
+        stallNanos = context.tuning().stallAfter().toNanos();
+        replacedNanos = context.now() - stallNanos;
+        state.sidelined().forEach(node -> probation.begin(node, PROBATION_STALLS * stallNanos, context.now()));
     }
 
     /**
@@ -82,7 +82,7 @@ final class Sidelines {
         Detector.Score score = detector.score(peer);
         if (!score.suspect()) return Optional.empty();
         Sign sign = score.sign();
-        if ((sign == Sign.PAUSES || sign == Sign.TASKS) && !office.tuning().balance()) return Optional.empty();
+        if ((sign == Sign.PAUSES || sign == Sign.TASKS) && !context.tuning().balance()) return Optional.empty();
         if (!canDoWithout(peer, out) || (sign == Sign.SILENCE && holdsLastTail(peer, out)))
             return expelIfDue(peer, score, neededForTail(peer) && !roster.inDoubt(peer));
         // Nothing shows that a node with no tasks has become quick again, so it waits long.
@@ -94,7 +94,7 @@ final class Sidelines {
     private Optional<Decision> judgeSidelined(Member member) {
         Peer peer = member.peer();
         String node = member.name();
-        long now = office.now();
+        long now = context.now();
         Detector.Score score = detector.score(peer);
         if (score.value() == 0 && !diskFull(peer) && !probation.holds(node, now)) {
             LOG.info("{} may take partitions again", node);
@@ -119,7 +119,7 @@ final class Sidelines {
     private Optional<Decision> expelIfDue(Peer peer, Detector.Score score, boolean patient) {
         if (score.nanos() < (patient ? EXPEL_STALLS : 1) * stallNanos) return Optional.empty();
         if (score.sign() != Sign.SILENCE && state.members().size() <= Trio.SIZE) return Optional.empty();
-        return office.expel(peer, score.sign().reason);
+        return context.expel(peer, score.sign().reason);
     }
 
     /** A full disk takes no more history, so there is no point in only passing it over. */
@@ -132,8 +132,8 @@ final class Sidelines {
     }
 
     private void begin(String node, int stalls) {
-        probation.begin(node, stalls * stallNanos, office.now());
-        office.tally().nodesSetAside++;
+        probation.begin(node, stalls * stallNanos, context.now());
+        context.tally().nodesSetAside++;
     }
 
     private boolean diskFull(Peer member) {

@@ -25,22 +25,22 @@ public final class StatusBoard {
     private static final Status.NodeLoad NO_LOAD = new Status.NodeLoad(0, 0, 0, 0, 0, 0, 0, 0);
     private static final int MOST_PROBLEMS = 32;
 
-    private final Office office;
+    private final LeaderContext context;
     private final Roster roster;
     private final Freshness freshness;
     private final PlannedMoves planned;
 
-    StatusBoard(Office office, Roster roster, Freshness freshness, PlannedMoves planned) {
-        this.office = office;
+    StatusBoard(LeaderContext context, Roster roster, Freshness freshness, PlannedMoves planned) {
+        this.context = context;
         this.roster = roster;
         this.freshness = freshness;
         this.planned = planned;
     }
 
     Status status(List<String> barrier, Set<String> awaited, List<String> otherProblems) {
-        ClusterState state = office.state();
+        ClusterState state = context.state();
         Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
-        ControlLog controlLog = office.ports().controlLog();
+        ControlLog controlLog = context.ports().controlLog();
         List<Status.NodeStatus> nodes = nodes(
                 state,
                 controlLog.voters(),
@@ -48,8 +48,8 @@ public final class StatusBoard {
                 peer -> Optional.ofNullable(heartbeats.get(peer))
                         .map(ToController.Heartbeat::load)
                         .orElse(NO_LOAD));
-        Status.Partitions partitions = partitions(state, planned, nodes, office.tuning());
-        long lagNanos = office.now() - freshness.freshNanos();
+        Status.Partitions partitions = partitions(state, planned, nodes, context.tuning());
+        long lagNanos = context.now() - freshness.freshNanos();
         boolean fresh = lagNanos <= 2 * state.intervalNanos();
         List<String> problems = new ArrayList<>();
         if (!awaited.isEmpty())
@@ -78,18 +78,18 @@ public final class StatusBoard {
             }
         });
         problems.addAll(
-                roster.stalledLinks().problems(office.tuning().stallAfter().toNanos()));
+                roster.stalledLinks().problems(context.tuning().stallAfter().toNanos()));
         boolean healthy = problems.isEmpty();
         heartbeats.forEach(
                 (peer, heartbeat) -> heartbeat.notices().forEach(notice -> problems.add(peer.name() + ": " + notice)));
-        Tally tally = office.tally();
+        Tally tally = context.tally();
         return new Status(
                 Long.toHexString(state.cluster()),
                 healthy,
                 partitions.recovering() == 0 && fresh,
-                office.self().name(),
+                context.self().name(),
                 state.committed(),
-                TimeUnit.NANOSECONDS.toMillis(Math.min(lagNanos, office.sinceNanos())),
+                TimeUnit.NANOSECONDS.toMillis(Math.min(lagNanos, context.sinceNanos())),
                 state.intervalMillis(),
                 state.job().number(),
                 Stream.concat(problems.stream(), notes.stream())

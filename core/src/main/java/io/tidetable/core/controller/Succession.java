@@ -23,7 +23,7 @@ final class Succession {
     /** The names of the members that are not spared. */
     private final Set<String> usable = new HashSet<>();
 
-    private @Nullable Seating seating;
+    private @Nullable Placer placer;
 
     Succession(ClusterState state, int spread, boolean standbys, StalledLinks stalledLinks) {
         this.state = state;
@@ -54,15 +54,15 @@ final class Succession {
     }
 
     List<String> trio(int partition) {
-        if (seating == null) seating = new Seating(state, spread);
+        if (placer == null) placer = new Placer(state, spread);
         Placement placement = state.placement(partition);
-        seating.count(placement.assigned().names(), -1);
+        placer.count(placement.assigned().names(), -1);
         List<String> trio = kept(partition);
-        String owner = owner(placement, trio, seating);
+        String owner = owner(placement, trio, placer);
         trio.remove(owner);
         trio.addFirst(owner);
-        while (trio.size() < Trio.SIZE) trio.add(seating.heir(trio));
-        seating.count(trio, 1);
+        while (trio.size() < Trio.SIZE) trio.add(placer.heir(trio));
+        placer.count(trio, 1);
         return trio;
     }
 
@@ -80,9 +80,9 @@ final class Succession {
         return trio;
     }
 
-    private String owner(Placement placement, List<String> kept, Seating seating) {
+    private String owner(Placement placement, List<String> kept, Placer placer) {
         if (kept.isEmpty())
-            return seating.owner(state.members().stream().map(Member::name).toList());
+            return placer.owner(state.members().stream().map(Member::name).toList());
         // No end of a broken link can be left out while all three tails are needed, but the third node reaches both.
         List<String> needed = state.neededForTail(placement);
         if (!needed.isEmpty()) {
@@ -99,9 +99,9 @@ final class Succession {
         if (whole.contains(placement.successor())) return placement.successor();
         Peer standby = placement.standby();
         if (standbys && survives(standby) && kept.contains(standby.name())) return standby.name();
-        if (!whole.isEmpty()) return seating.owner(whole);
+        if (!whole.isEmpty()) return placer.owner(whole);
         // Whoever takes it starts from its disk. Loading lasts as long as the largest share, so those are evened out.
-        return seating.owner(Stream.of(placement.whole(), placement.active().names())
+        return placer.owner(Stream.of(placement.whole(), placement.active().names())
                 .map(holders -> kept.stream().filter(holders::contains).toList())
                 .filter(holders -> !holders.isEmpty())
                 .findFirst()

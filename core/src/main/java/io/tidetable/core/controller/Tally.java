@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 
-/** What has happened during one term of office. */
+/** What has happened while one controller leads. */
 final class Tally {
     private static final int REMEMBERED_EPOCHS = 120;
 

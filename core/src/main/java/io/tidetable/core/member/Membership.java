@@ -91,7 +91,7 @@ public final class Membership {
     public void decided(Peer from, ToMember.Decided decided) {
         Proposal proposal = decided.proposal();
         if (proposal.baseVersion() > state.version()) {
-            // A request that found the controller out of office was dropped, and it may have taken office again.
+            // A request that found the controller without the lead was dropped, and it may have taken the lead again.
             if (!from.equals(askedForState)
                     || proposal.decisions().stream().anyMatch(Decision.Takeover.class::isInstance))
                 context.ports().links().send(from, Lane.PROMPT, new Envelope(0, new ToController.WantState()));

@@ -73,9 +73,9 @@ public final class Forwarder {
 
     private Reply retire(Request.Retire request) {
         String node = request.node();
-        boolean seated = IntStream.range(0, state.partitions())
+        boolean placed = IntStream.range(0, state.partitions())
                 .anyMatch(p -> state.placement(p).assigned().names().contains(node));
-        if (lease.held() && state.member(node) != null && seated) {
+        if (lease.held() && state.member(node) != null && placed) {
             return new Reply.Refused(
                     request.id(), Refusal.INVALID, "node '" + node + "' is up and holds partitions: drain it first");
         }

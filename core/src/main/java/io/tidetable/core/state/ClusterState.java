@@ -82,7 +82,7 @@ public final class ClusterState implements ControlLog.Machine {
             case Decision.PassOver passOver -> nodes.passOver(passOver.node());
             case Decision.Retire retire -> nodes.retired.add(retire.node());
             case Decision.Assign assign -> assign(assign);
-            case Decision.Groom groom -> partitions.groom(groom);
+            case Decision.Groom named -> partitions.nameSuccessor(named);
             case Decision.Activate activate -> {
                 if (partitions.activate(activate)) layout = null;
             }
@@ -306,7 +306,7 @@ public final class ClusterState implements ControlLog.Machine {
         return nodes.retired;
     }
 
-    /** Rises with each term of office, also of the same incarnation. What a controller was told ends with its term. */
+    /** Rises each time that a controller takes the lead, also the same one again. What it was told ends with its lead. */
     public long takeovers() {
         return takeovers;
     }

@@ -38,9 +38,9 @@ final class Partitions {
         placements[partition] = new Placement(new Trio(old.assigned().term() + 1, peers), old.active(), whole, "");
     }
 
-    void groom(Decision.Groom groom) {
-        Placement old = placements[groom.partition()];
-        placements[groom.partition()] = new Placement(old.assigned(), old.active(), old.whole(), groom.successor());
+    void nameSuccessor(Decision.Groom named) {
+        Placement old = placements[named.partition()];
+        placements[named.partition()] = new Placement(old.assigned(), old.active(), old.whole(), named.successor());
     }
 
     /** Returns whether it took effect, which it does not for a deposed owner or a second time. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * busy thread takes its own; with every core taken it can wait for 100 ms, and hold up the epoch or a pause of the JVM.
  * The spare ones join when work has waited long. They are never in the idle class, since a stale read is worse than a slow one.
  *
- * <p>A thread without privileges cannot raise its priority again, so there is a crew for each priority from the chosen one
+ * <p>A thread without privileges cannot raise its priority again, so there is a tier for each priority from the chosen one
  * up, and each takes the work while those below it starve. The idle class is for calm times, and gets no recovery.
  * Nor does it get a round's longest task: Linux wakes other threads on an idle worker's core as readily as on an empty one.
  */
@@ -36,15 +36,15 @@ public final class WorkerPool implements Workers {
 
     private record Task(Runnable work, long queuedNanos) {}
 
-    /** Between them the crews have a permit for each waiting task. */
-    private record Crew(WorkerPriority priority, Semaphore permits, Starvation starvation) {}
+    /** Between them the tiers have a permit for each waiting task. */
+    private record Tier(WorkerPriority priority, Semaphore permits, Starvation starvation) {}
 
     private final ProtocolThread host;
     private final int count;
     private final List<Queue<Task>> queues = Stream.<Queue<Task>>generate(ConcurrentLinkedQueue::new)
             .limit(Urgency.values().length)
             .toList();
-    private final List<Crew> crews = new ArrayList<>();
+    private final List<Tier> tiers = new ArrayList<>();
     private final Semaphore forSpares = new Semaphore(0);
     private final Queue<Runnable> longest = new ConcurrentLinkedQueue<>();
     private final Semaphore forLongest = new Semaphore(0);
@@ -61,23 +61,23 @@ public final class WorkerPool implements Workers {
         for (WorkerPriority level : List.of(WorkerPriority.values())
                 .subList(0, priority.ordinal() + 1)
                 .reversed()) {
-            Crew crew = new Crew(level, new Semaphore(0), new Starvation(System::nanoTime, level.headroom()));
-            boolean first = crews.isEmpty();
-            crews.add(crew);
+            Tier tier = new Tier(level, new Semaphore(0), new Starvation(System::nanoTime, level.headroom()));
+            boolean first = tiers.isEmpty();
+            tiers.add(tier);
             // A node that starts is about to compile and to load.
-            if (level == WorkerPriority.IDLE) crew.starvation.relieve();
+            if (level == WorkerPriority.IDLE) tier.starvation.relieve();
             Thread.Builder builder = Thread.ofPlatform()
                     .name(first ? "worker-" : "relief-", threads.size() + 1)
                     .daemon();
             for (int i = 0; i < count; i++) {
                 boolean spare = first && i >= steady;
-                Runnable turn = spare ? this::awaitAsSpare : crew.permits::acquireUninterruptibly;
+                Runnable turn = spare ? this::awaitAsSpare : tier.permits::acquireUninterruptibly;
                 WorkerPriority own = spare && level == WorkerPriority.IDLE ? WorkerPriority.LOW : level;
-                threads.add(builder.unstarted(() -> work(crew, own, turn, this::mostUrgent)));
+                threads.add(builder.unstarted(() -> work(tier, own, turn, this::mostUrgent)));
             }
             if (level == WorkerPriority.IDLE)
                 threads.add(builder.unstarted(
-                        () -> work(crew, WorkerPriority.LOW, forLongest::acquireUninterruptibly, longest::poll)));
+                        () -> work(tier, WorkerPriority.LOW, forLongest::acquireUninterruptibly, longest::poll)));
         }
         threads.forEach(Thread::start);
     }
@@ -92,8 +92,8 @@ public final class WorkerPool implements Workers {
         queues.get(urgency.ordinal()).add(new Task(reporting(work, then), System.nanoTime()));
         // An epoch's round is one task for each worker, so more than that is a recovery.
         if (urgency == Urgency.BARRIER && queues.getFirst().size() > count) {
-            if (crews.getFirst().priority == WorkerPriority.IDLE)
-                crews.getFirst().starvation.relieve();
+            if (tiers.getFirst().priority == WorkerPriority.IDLE)
+                tiers.getFirst().starvation.relieve();
             else callSpares();
         }
         onDuty().permits.release();
@@ -110,18 +110,18 @@ public final class WorkerPool implements Workers {
         }
     }
 
-    /** The lowest crew that needs no relief. It takes over what waits for those below it. */
-    private Crew onDuty() {
+    /** The lowest tier that needs no relief. It takes over what waits for those below it. */
+    private Tier onDuty() {
         int level = 0;
-        while (level < crews.size() - 1 && crews.get(level).starvation.needsRelief()) level++;
-        Crew crew = crews.get(level);
-        for (Crew below : crews.subList(0, level)) crew.permits.release(below.permits.drainPermits());
+        while (level < tiers.size() - 1 && tiers.get(level).starvation.needsRelief()) level++;
+        Tier tier = tiers.get(level);
+        for (Tier below : tiers.subList(0, level)) tier.permits.release(below.permits.drainPermits());
         if (stopped) wakeAll();
-        return crew;
+        return tier;
     }
 
     private void wakeAll() {
-        crews.forEach(crew -> crew.permits.release(count));
+        tiers.forEach(tier -> tier.permits.release(count));
         forSpares.release(count);
         forLongest.release();
     }
@@ -146,7 +146,7 @@ public final class WorkerPool implements Workers {
 
     /** A spare goes on for as long as it finds work waiting. */
     private void awaitAsSpare() {
-        while (!stopped && !crews.getFirst().permits.tryAcquire()) forSpares.acquireUninterruptibly();
+        while (!stopped && !tiers.getFirst().permits.tryAcquire()) forSpares.acquireUninterruptibly();
     }
 
     @Override
@@ -175,25 +175,25 @@ public final class WorkerPool implements Workers {
         return CompletableFuture.runAsync(this::join, Thread::startVirtualThread);
     }
 
-    private void work(Crew crew, WorkerPriority priority, Runnable awaitTurn, Supplier<@Nullable Runnable> next) {
+    private void work(Tier tier, WorkerPriority priority, Runnable awaitTurn, Supplier<@Nullable Runnable> next) {
         try {
             priority.applyToThisThread();
             while (!stopped) {
                 awaitTurn.run();
                 Thread.interrupted(); // user code may have left the flag set
                 Runnable task = next.get();
-                if (task != null) runWatched(crew, task);
+                if (task != null) runWatched(tier, task);
             }
         } catch (Throwable e) {
             host.fail(e);
         }
     }
 
-    private void runWatched(Crew crew, Runnable task) {
+    private void runWatched(Tier tier, Runnable task) {
         long start = System.nanoTime();
         long processorStart = THREADS.getCurrentThreadCpuTime();
         task.run();
-        crew.starvation.record(System.nanoTime() - start, THREADS.getCurrentThreadCpuTime() - processorStart);
+        tier.starvation.record(System.nanoTime() - start, THREADS.getCurrentThreadCpuTime() - processorStart);
         onDuty();
     }
 

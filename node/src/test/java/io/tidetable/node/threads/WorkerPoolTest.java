@@ -93,7 +93,7 @@ class WorkerPoolTest {
     }
 
     @Test
-    void workGoesToTheReliefCrewOnceAWorkerGetsNoProcessor() {
+    void workGoesToTheReliefTierOnceAWorkerGetsNoProcessor() {
         CompletableFuture<String> next = new CompletableFuture<>();
         Supplier<Boolean> offTheCore = () -> new CompletableFuture<Boolean>()
                 .completeOnTimeout(true, 1, TimeUnit.SECONDS)
@@ -125,7 +125,7 @@ class WorkerPoolTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    void theLongestTaskRunsOutsideTheIdleClassWhicheverCrewIsOnDuty() throws InterruptedException {
+    void theLongestTaskRunsOutsideTheIdleClassWhicheverTierIsOnDuty() throws InterruptedException {
         WorkerPool idle = new WorkerPool(host, 1, 1, WorkerPriority.IDLE);
         BlockingQueue<String> policies = new LinkedBlockingQueue<>();
         // Until the relief of its start has passed.

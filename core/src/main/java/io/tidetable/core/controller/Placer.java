@@ -16,7 +16,7 @@ import java.util.Objects;
  * A working count of which member is in how many trios, for choosing owners and heirs. A failover waits for thousands of
  * these choices, in code that may never have run, so they are plain loops over arrays.
  */
-final class Seating {
+final class Placer {
     private static final double STANDBY_TOLERANCE = 1.25;
 
     /** The members in a fixed order, which the arrays below share. Hashing mixes the failure domains, which often follow the names. */
@@ -25,7 +25,7 @@ final class Seating {
     private final Map<String, Integer> indexes = new HashMap<>();
     private final boolean[] fit;
     private final int[] owned;
-    private final int[] seats;
+    private final int[] places;
 
     /** By owner and then by node: in how many of that owner's trios the node is. */
     private final int[][] shared;
@@ -35,14 +35,14 @@ final class Seating {
 
     private final int spread;
 
-    Seating(ClusterState state, int spread) {
+    Placer(ClusterState state, int spread) {
         this.spread = spread;
         ring = state.members().stream()
                 .sorted(Comparator.comparingLong(member -> hash(member.name())))
                 .toArray(Member[]::new);
         fit = new boolean[ring.length];
         owned = new int[ring.length];
-        seats = new int[ring.length];
+        places = new int[ring.length];
         shared = new int[ring.length][ring.length];
         standbys = new int[ring.length][ring.length];
         for (int node = 0; node < ring.length; node++) {
@@ -70,7 +70,7 @@ final class Seating {
         Integer owner = indexes.get(ownerName);
         Integer node = indexes.get(name);
         if (node == null) return;
-        seats[node] += change;
+        places[node] += change;
         if (place == 0) owned[node] += change;
         if (owner == null) return;
         shared[owner][node] += change;
@@ -81,8 +81,8 @@ final class Seating {
         return Objects.requireNonNull(indexes.get(member));
     }
 
-    int seats(String member) {
-        return seats[index(member)];
+    int places(String member) {
+        return places[index(member)];
     }
 
     Member member(String name) {
@@ -129,7 +129,7 @@ final class Seating {
         if (order == 0)
             order = Double.compare(
                     (shared[owner][one] + 1) / ring[one].weight(), (shared[owner][other] + 1) / ring[other].weight());
-        return order != 0 ? order < 0 : seats[one] / ring[one].weight() < seats[other] / ring[other].weight();
+        return order != 0 ? order < 0 : places[one] / ring[one].weight() < places[other] / ring[other].weight();
     }
 
     /**

@@ -16,9 +16,9 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What the controller's parts share during one term of office. Its state is the control log's, ahead of any member's. */
-final class Office {
-    private static final Logger LOG = LoggerFactory.getLogger(Office.class);
+/** What the controller's parts share for as long as it leads. Its state is the control log's, ahead of any member's. */
+final class LeaderContext {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderContext.class);
 
     private final NodeConfig config;
     private final Ports ports;
@@ -27,7 +27,7 @@ final class Office {
     private final long startNanos;
     private boolean left;
 
-    Office(NodeConfig config, Ports ports, ClusterState state) {
+    LeaderContext(NodeConfig config, Ports ports, ClusterState state) {
         this.config = config;
         this.ports = ports;
         this.state = state;
@@ -62,7 +62,7 @@ final class Office {
         return ports.host().nanos();
     }
 
-    /** For how long this office has been held. */
+    /** For how long this controller has led. */
     long sinceNanos() {
         return now() - startNanos;
     }
@@ -71,8 +71,8 @@ final class Office {
         left = true;
     }
 
-    /** Wraps a callback so that it does nothing after this term of office. */
-    <T> Consumer<T> whileHeld(Consumer<T> callback) {
+    /** Wraps a callback so that it does nothing once this controller no longer leads. */
+    <T> Consumer<T> whileLeading(Consumer<T> callback) {
         return value -> {
             if (!left) callback.accept(value);
         };

@@ -13,8 +13,8 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Chooses heirs' seats to move: off nodes that are unfit, and from nodes with more than their share to those with less. */
-record SeatMoves(ClusterState state, Seating seating, List<Member> fit, boolean forLoad, boolean standbys) {
+/** Chooses heirs to move: off nodes that are unfit, and from nodes with more than their share to those with less. */
+record HeirMoves(ClusterState state, Placer placer, List<Member> fit, boolean forLoad, boolean standbys) {
     static int mostAtOnce(ClusterState state) {
         return Math.max(4, state.partitions() / 16);
     }
@@ -35,12 +35,12 @@ record SeatMoves(ClusterState state, Seating seating, List<Member> fit, boolean 
                 if (moves.containsKey(partition) || placement.hasSuccessor() || !placement.fullyCopied()) continue;
                 Optional<List<String>> better = improve(placement.assigned().names(), takers, share, nearOnly);
                 if (better.isEmpty()) continue;
-                seating.count(placement.assigned().names(), -1);
+                placer.count(placement.assigned().names(), -1);
                 // If the standby leaves, either heir has to load the rows.
                 boolean keepsStandby =
                         better.get().get(1).equals(placement.standby().name());
-                List<String> trio = keepsStandby || !standbys ? better.get() : seating.withBetterStandby(better.get());
-                seating.count(trio, 1);
+                List<String> trio = keepsStandby || !standbys ? better.get() : placer.withBetterStandby(better.get());
+                placer.count(trio, 1);
                 moves.put(partition, new Decision.Assign(partition, trio));
                 takers = fit.stream().sorted(neediest).toList();
                 budget--;
@@ -55,9 +55,9 @@ record SeatMoves(ClusterState state, Seating seating, List<Member> fit, boolean 
                 .anyMatch(p -> state.placement(p).hasSuccessor())) return;
         for (int partition = 0; partition < state.partitions() && moves.size() < budget; partition++) {
             List<String> before = state.placement(partition).assigned().names();
-            seating.count(before, -1);
-            List<String> after = seating.withBetterStandby(before);
-            seating.count(after, 1);
+            placer.count(before, -1);
+            List<String> after = placer.withBetterStandby(before);
+            placer.count(after, 1);
             if (!after.equals(before)) moves.put(partition, new Decision.Assign(partition, after));
         }
     }
@@ -73,9 +73,9 @@ record SeatMoves(ClusterState state, Seating seating, List<Member> fit, boolean 
         for (Member taker : takers) {
             double margin = Math.max(2, share.getOrDefault(taker.name(), 0.0) / 10);
             if (!unfit && surplus(giver, share) - surplus(taker.name(), share) < margin) break;
-            if (trio.contains(taker.name()) || (nearOnly && !seating.near(trio.getFirst(), taker.name()))) continue;
+            if (trio.contains(taker.name()) || (nearOnly && !placer.near(trio.getFirst(), taker.name()))) continue;
             boolean narrows =
-                    seating.sharesDomain(taker, staying) && !seating.sharesDomain(seating.member(giver), staying);
+                    placer.sharesDomain(taker, staying) && !placer.sharesDomain(placer.member(giver), staying);
             if (narrows && (nearOnly || !unfit)) continue;
             return Optional.of(List.of(staying.get(0), staying.get(1), taker.name()));
         }
@@ -83,7 +83,7 @@ record SeatMoves(ClusterState state, Seating seating, List<Member> fit, boolean 
     }
 
     private double surplus(String node, Map<String, Double> share) {
-        return seating.seats(node) - share.getOrDefault(node, 0.0);
+        return placer.places(node) - share.getOrDefault(node, 0.0);
     }
 
     private Map<String, Double> shares() {
