@@ -26,8 +26,8 @@ final class BulkScenario {
     private static final int VIDEOS = 200_000;
     private static final int SCAN_THREADS = 4;
 
-    /** What a sender holds at the end of its turn still has to commit. */
-    private static final int DRAIN_SECONDS = 4;
+    /** Between two turns, so that each is measured by itself. */
+    private static final int REST_SECONDS = 2;
 
     static final Scenario BULK = Scenario.of(
                     "bulk", "An ingest, an import and scans of all tables, in turn and flat out.")
@@ -81,7 +81,7 @@ final class BulkScenario {
                 batch -> batch.setString(0, key(VIEWERS)).setFloats(model, vector));
 
         stage.sleepUntil(2 * third);
-        scan(stage.seconds() - DRAIN_SECONDS);
+        scan(stage.seconds() - REST_SECONDS);
     }
 
     private CharSequence key(int keys) {
@@ -89,7 +89,7 @@ final class BulkScenario {
         return key.append("bulk-").append(random.nextInt(keys));
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // A failed batch fails the flush.
+    @SuppressWarnings("FutureReturnValueIgnored") // What has not committed at the end is given up, and not counted.
     private void send(String verb, String source, double untilSecond, Consumer<EventBatch> fill)
             throws InterruptedException {
         var stretch = new Stretch(stage);
@@ -97,7 +97,7 @@ final class BulkScenario {
         try (Producer producer = client.producer(
                 ProducerOptions.of(source).withPendingBytes(100 << 20).asBulk())) {
             EventBatch batch = producer.newBatch();
-            while (stage.second() < untilSecond - DRAIN_SECONDS) {
+            while (stage.second() < untilSecond - REST_SECONDS) {
                 batch.clear();
                 while (batch.sizeBytes() < BATCH_BYTES) {
                     fill.accept(batch);
@@ -106,14 +106,14 @@ final class BulkScenario {
                 bytes += batch.sizeBytes();
                 producer.send(batch);
             }
-            producer.flush();
+            long events = producer.counters().committedOffset();
             stretch.note(String.format(
                     Locale.ROOT,
                     "%s %,d at %,.0f a second (%.0f MB/s)",
                     verb,
-                    producer.nextOffset(),
-                    producer.nextOffset() / stretch.seconds(),
-                    bytes / 1e6 / stretch.seconds()));
+                    events,
+                    events / stretch.seconds(),
+                    (bytes - producer.counters().pendingBytes()) / 1e6 / stretch.seconds()));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.core.serve;
 
+import java.util.function.Consumer;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.Rows;
@@ -64,11 +65,13 @@ public final class Scans {
 
     private final Context context;
     private final Reads reads;
+    private final EpochGate gate;
     private final Map<Long, Scan> scans = new LinkedHashMap<>();
 
     public Scans(Context context, Reads reads) {
         this.context = context;
         this.reads = reads;
+        gate = new EpochGate(context);
     }
 
     void pin(Request.Pin request, Caller caller) {
@@ -179,7 +182,7 @@ public final class Scans {
                 return Optional.empty();
             }
         };
-        context.workers().run(Workers.Urgency.BACKGROUND, read, page -> {
+        Consumer<Optional<Page>> answer = page -> {
             scan.reading--;
             if (page.isEmpty()) {
                 caller.reply(Reads.gone(request.id(), scan.epoch.epoch()));
@@ -188,15 +191,21 @@ public final class Scans {
             Rows.Cursor cursor = page.get().cursor;
             if (!cursor.done()) scan.cursors.put(id, new Position(cursor, request.page() + 1));
             caller.reply(new Reply.Page(request.id(), page.get().rows, cursor.done()));
-        });
+        };
+        gate.pass(() -> context.workers().run(Workers.Urgency.BACKGROUND, read, answer));
     }
 
     private static Reply.Refused ended(long id) {
         return new Reply.Refused(id, Refusal.EPOCH_GONE, "the scan's lease has ended on this node");
     }
 
+    public void epochOpened(long epoch) {
+        if (!scans.isEmpty()) gate.opened(epoch);
+    }
+
     /** Follows a new view, and ends the leases that have run out. */
     public void reconcile() {
+        gate.reconcile();
         long now = context.now();
         scans.values().removeIf(scan -> scan.reading == 0 && now - scan.usedNanos > scan.leaseNanos);
         scans.values().forEach(scan -> scan.adopt(reads.view()));
