@@ -90,7 +90,8 @@ final class Roles {
     void receive(Peer from, Envelope envelope) {
         switch (envelope.message()) {
             case ToRunner message -> {
-                if (message instanceof ToRunner.Opening opening) reading.scans.epochOpened(opening.epoch().epoch());
+                if (message instanceof ToRunner.Opening opening)
+                    reading.scans.epochOpened(opening.epoch().epoch());
                 if (envelope.generation() == context.state().generation()) epochs.receive(from, message);
             }
             case ToLog message -> log.receive(from, envelope.generation(), message);
