@@ -21,6 +21,7 @@ public final class RequestMeters {
             .toArray(Duration[]::new);
 
     private final Timer reads;
+    private final Timer standbyReads;
     private final Timer updates;
     private final Timer batches;
     private final Timer others;
@@ -28,6 +29,7 @@ public final class RequestMeters {
 
     public RequestMeters(MeterRegistry registry) {
         reads = timer(registry, "read");
+        standbyReads = timer(registry, "standby_read");
         updates = timer(registry, "update");
         batches = timer(registry, "produce");
         others = timer(registry, "other");
@@ -41,6 +43,7 @@ public final class RequestMeters {
 
     Timer timer(Request request) {
         return switch (request) {
+            case Request.ReadStandby _ -> standbyReads;
             case Request.RowRead _ -> reads;
             case Request.Update _ -> updates;
             case Request.Produce _ -> batches;
