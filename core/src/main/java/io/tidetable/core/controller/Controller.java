@@ -24,8 +24,8 @@ final class Controller {
     private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
     private static final Duration POLL = Duration.ofMillis(25);
 
-    /** Each record of new segments costs every node a pass over all partitions, so they are gathered for this long, or until the last has come. */
-    private static final Duration ACTIVATION_PERIOD = Duration.ofMillis(50);
+    /** Each record costs every node a pass over all partitions, so new segments and checkpoints are gathered for this long at most. */
+    private static final Duration GATHERING = Duration.ofMillis(50);
 
     private final LeaderContext context;
     private final ClusterState state;
@@ -48,6 +48,7 @@ final class Controller {
     private ToMember.@Nullable Decided inFlight;
     private ToMember.@Nullable State image;
     private long activationsDueNanos;
+    private long proposedNanos;
     private boolean installed;
 
     Controller(LeaderContext context) {
@@ -108,6 +109,7 @@ final class Controller {
 
     private void propose(List<Decision> decisions) {
         var proposal = new Proposal(state.version(), context.ports().host().randomLong(), decisions);
+        proposedNanos = context.now();
         inFlight = ToMember.Decided.of(proposal, state);
         outage.proposed(proposal);
         context.ports().controlLog().propose(Proposal.CODEC.encode(proposal));
@@ -174,7 +176,7 @@ final class Controller {
             case ToController.Ran ran -> barrier.ran(from, ran);
             case ToController.Prepared prepared -> barrier.prepared(from, prepared);
             case ToController.Activated activated -> {
-                if (activations.isEmpty()) activationsDueNanos = context.now() + ACTIVATION_PERIOD.toNanos();
+                if (activations.isEmpty()) activationsDueNanos = context.now() + GATHERING.toNanos();
                 activations.addAll(activated.segments());
             }
             case ToController.CopiesDamaged report -> damaged.reported(report);
@@ -211,8 +213,8 @@ final class Controller {
         barrier.commit().ifPresent(decisions::add);
         if (decisions.isEmpty()) decisions.addAll(repairs());
         if (decisions.isEmpty() && barrier.betweenEpochs()) decisions.addAll(balancer.moves());
-        // Checkpoints ride with the next commit, so that they cost no round of their own while epochs run.
-        if (!decisions.isEmpty() || barrier.idle()) {
+        // Checkpoints ride with the next commit, and without one they are gathered, since each record costs every node.
+        if (!decisions.isEmpty() || (barrier.idle() && context.now() - proposedNanos > GATHERING.toNanos())) {
             decisions.addAll(0, checkpoints);
             checkpoints.clear();
         }
