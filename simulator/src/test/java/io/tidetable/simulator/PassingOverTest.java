@@ -176,6 +176,17 @@ class PassingOverTest extends Script {
     }
 
     @Test
+    void whileAllAreShortOfProcessorTimeOneMayBeSilentForLonger() {
+        for (int turn = 0; turn < 50; turn++) {
+            pause(world.servers, 40 * MILLI);
+            world.timeline.runFor(60 * MILLI);
+        }
+        node.incarnation().holdUp(SECOND);
+        world.timeline.runFor(5 * SECOND);
+        assertNobodyBlamed();
+    }
+
+    @Test
     void aControllerThatHearsNobodyBlamesNobody() {
         followers(6).forEach(server -> server.incarnation().holdUp(20 * SECOND));
         world.timeline.runFor(30 * SECOND);

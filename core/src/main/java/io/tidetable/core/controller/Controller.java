@@ -24,8 +24,8 @@ final class Controller {
     private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
     private static final Duration POLL = Duration.ofMillis(25);
 
-    /** Each record costs every node a pass over all partitions, so new segments and checkpoints are gathered for this long at most. */
-    private static final Duration GATHERING = Duration.ofMillis(50);
+    /** Each record costs every node a pass over all partitions, so new segments and checkpoints are gathered for this long at most. The segment that ends a recovery goes at once. */
+    private static final Duration GATHERING = Duration.ofMillis(250);
 
     private final LeaderContext context;
     private final ClusterState state;

@@ -131,21 +131,30 @@ final class Detector {
     }
 
     private double limitNanos(Sign sign) {
-        long[] worst = watches.entrySet().stream()
+        long[] worst = worstOfFit(sign);
+        double allowed = sign.allowedNanos(tuning, state.intervalNanos());
+        if (worst.length == 0) return allowed;
+        // Where most nodes are short of processor time, any of them may be kept silent for as long again.
+        if (sign == Sign.SILENCE) allowed += 2 * median(worstOfFit(Sign.PAUSES));
+        int budget = Math.max(2, watches.size() / 3) - (watches.size() - worst.length);
+        double doubt = (double) sign.margin() * worst[Math.clamp(worst.length - 1 - budget, 0, worst.length - 1)];
+        double common = sign.margin() * median(worst);
+        // A disk's wide margin would let one that hangs among slow ones go on for minutes.
+        if (sign == Sign.DISK) common = Math.min(common, 2 * Math.max(MOST_DOUBT * allowed, median(worst)));
+        return Math.max(Math.max(allowed, common), sign.stops ? Math.min(doubt, MOST_DOUBT * allowed) : doubt);
+    }
+
+    /** In rising order. */
+    private long[] worstOfFit(Sign sign) {
+        return watches.entrySet().stream()
                 .filter(entry -> !sidelined(entry.getKey()))
                 .mapToLong(entry -> entry.getValue().worstNanos[sign.ordinal()])
                 .sorted()
                 .toArray();
-        double allowed = sign.allowedNanos(tuning, state.intervalNanos());
-        if (worst.length == 0) return allowed;
-        int budget = Math.max(2, watches.size() / 3) - (watches.size() - worst.length);
-        double doubt = (double) sign.margin() * worst[Math.clamp(worst.length - 1 - budget, 0, worst.length - 1)];
-        double median = (double) sign.margin() * worst[worst.length / 2];
-        // A disk's margin is wide enough for single syncs, which would let one that hangs among slow ones go on for
-        // minutes.
-        if (sign == Sign.DISK)
-            median = Math.min(median, 2 * Math.max(MOST_DOUBT * allowed, (double) worst[worst.length / 2]));
-        return Math.max(Math.max(allowed, median), sign.stops ? Math.min(doubt, MOST_DOUBT * allowed) : doubt);
+    }
+
+    private static double median(long[] sorted) {
+        return sorted[sorted.length / 2];
     }
 
     private void endRound(Peer member, Watch watch) {

@@ -82,11 +82,12 @@ final class Sidelines {
         Detector.Score score = detector.score(peer);
         if (!score.suspect()) return Optional.empty();
         Sign sign = score.sign();
-        if ((sign == Sign.PAUSES || sign == Sign.TASKS) && !context.tuning().balance()) return Optional.empty();
+        boolean ofProcessor = sign == Sign.PAUSES || sign == Sign.TASKS;
+        if (ofProcessor && !context.tuning().balance()) return Optional.empty();
         if (!canDoWithout(peer, out) || (sign == Sign.SILENCE && holdsLastTail(peer, out)))
             return expelIfDue(peer, score, neededForTail(peer) && !roster.inDoubt(peer));
-        // Nothing shows that a node with no tasks has become quick again, so it waits long.
-        begin(peer.name(), sign == Sign.TASKS ? REPLACE_STALLS : PROBATION_STALLS);
+        // A node that is short of processor time looks well once it has no work, so it waits long.
+        begin(peer.name(), ofProcessor ? REPLACE_STALLS : PROBATION_STALLS);
         LOG.warn("passing over {}: {}", peer.name(), sign.reason);
         return Optional.of(new Decision.PassOver(peer.name()));
     }
