@@ -22,3 +22,6 @@ Records of two stages that alternate in one input make runs of one or two, which
 ## What it broke
 
 The simulator's check of P1 looks for each write's token in the bytes that are synced. Tokens all began alike, so columns cut them in two. A token's text now starts with its own digits.
+
+Inputs of over 4 KB go to the heirs while the epoch still runs. At 1x a partition's input fell from 9.5 KB to 3.8, so all lineage waited for the epoch's end again, and took 45 ms there at 0.5x.
+The limit is now 1 KB.

@@ -16,7 +16,7 @@ import java.util.List;
  */
 final class EarlyLineage implements EpochRun.InputListener {
     /** The least input that gets a piece, as a part of a message. */
-    private static final int LEAST_DIVISOR = 256;
+    private static final int LEAST_DIVISOR = 1024;
 
     private record Input(int partition, byte[] bytes) {}
 
