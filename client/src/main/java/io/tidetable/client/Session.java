@@ -14,7 +14,7 @@ public interface Session {
     /** Rows of any tables, all at one epoch. */
     CompletableFuture<MultiReadResult> getAllAsync(List<RowKey> keys);
 
-    /** Completes once the update is on three disks. Fails with {@link RefusedException} or {@link OutcomeUnknownException}. */
+    /** Completes once the update is on three disks or, if it has conditions, has been applied. Fails with {@link RefusedException} or {@link OutcomeUnknownException}. */
     CompletableFuture<Saved> updateAsync(Update update);
 
     /** Moves this session to an epoch that holds everything that anyone had acknowledged before the call, and gives it. */

@@ -23,7 +23,13 @@ public final class Update {
      */
     public record Identity(long high, long low, long born, boolean doubtful) {}
 
-    private record Edit(String field, boolean add, Object value, boolean isText) {}
+    private enum Verb {
+        IF,
+        SET,
+        ADD
+    }
+
+    private record Edit(String field, Verb verb, Object value, boolean isText) {}
 
     private final RowKey row;
     private final boolean delete;
@@ -50,20 +56,32 @@ public final class Update {
 
     /** @param value any of the types of {@link Row#values} */
     public Update set(String field, Object value) {
-        return with(new Edit(field, false, value, false));
+        return with(new Edit(field, Verb.SET, value, false));
     }
 
     public Update add(String field, Number amount) {
-        return with(new Edit(field, true, amount, false));
+        return with(new Edit(field, Verb.ADD, amount, false));
     }
 
     /** Sets a value given as text, which is read by the field's type, as in {@link Values#parse}. */
     public Update setText(String field, String text) {
-        return with(new Edit(field, false, text, true));
+        return with(new Edit(field, Verb.SET, text, true));
     }
 
     public Update addText(String field, String text) {
-        return with(new Edit(field, true, text, true));
+        return with(new Edit(field, Verb.ADD, text, true));
+    }
+
+    /**
+     * Makes the update apply only if the field has that value when its turn comes in the row's log. A missing row has its
+     * defaults. Such an update is answered once its epoch has committed, with {@link UnmetConditionException} if it did not apply.
+     */
+    public Update onlyIf(String field, Object value) {
+        return with(new Edit(field, Verb.IF, value, false));
+    }
+
+    public Update onlyIfText(String field, String text) {
+        return with(new Edit(field, Verb.IF, text, true));
     }
 
     public Update delete() {
@@ -127,7 +145,10 @@ public final class Update {
             Catalog.Field field = table.fields().get(number);
             out.clear();
             out.put(field, edit.isText ? Values.parse(field, (String) edit.value) : edit.value);
-            resolved.add(new RowUpdate.Edit(number, edit.add, out.toBytes()));
+            resolved.add(
+                    edit.verb == Verb.IF
+                            ? RowUpdate.Edit.condition(number, out.toBytes())
+                            : new RowUpdate.Edit(number, edit.verb == Verb.ADD, out.toBytes()));
         }
         resolved.sort(Comparator.comparingInt(RowUpdate.Edit::field));
         return new RowUpdate(table.number(), row.key(), delete, resolved);

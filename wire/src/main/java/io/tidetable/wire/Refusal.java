@@ -21,5 +21,7 @@ public enum Refusal {
     /** That epoch is not readable here: start again at a newer one. */
     EPOCH_GONE,
     /** The key was made up so long ago that nobody knows whether its update was applied. It is never applied again. */
-    KEY_EXPIRED
+    KEY_EXPIRED,
+    /** A conditional update was judged, and did not apply. Nodes say so by {@link Reply.Judged}. */
+    UNMET_CONDITION
 }

@@ -45,6 +45,14 @@ public sealed interface Reply {
     }
 
     /**
+     * The answer to a conditional update, once its epoch has committed.
+     *
+     * @param epoch a committed epoch, no earlier than the one that judged it
+     * @param remembered for how many epochs after the stamp a repeat gets this verdict again
+     */
+    record Judged(long id, boolean applied, long epoch, long stamp, long position, long remembered) implements Reply {}
+
+    /**
      * The whole batch is committed.
      *
      * @param epoch a committed epoch that holds it

@@ -4,12 +4,31 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 
-/** A point update: a delete, or edits that take effect together. */
+/** A point update: a delete, or edits that take effect together. Either may have conditions, which stand among the edits. */
 public record RowUpdate(int table, byte[] key, boolean delete, List<Edit> edits) {
     public static final Codec<RowUpdate> CODEC = Codec.of(RowUpdate.class);
 
     /** Sets a field to a {@link Packed} value, or adds that value to an integer or double. */
-    public record Edit(int field, boolean add, byte[] value) {}
+    public record Edit(int field, boolean add, byte[] value) {
+        /** The update applies only if the field has that value. It is told from a change by its negative number. */
+        public static Edit condition(int field, byte[] value) {
+            return new Edit(~field, false, value);
+        }
+
+        public boolean isCondition() {
+            return field < 0;
+        }
+
+        /** The number of the field that it changes or tests. */
+        public int subject() {
+            return isCondition() ? ~field : field;
+        }
+    }
+
+    public boolean isConditional() {
+        for (Edit edit : edits) if (edit.isCondition()) return true;
+        return false;
+    }
 
     /**
      * After this passes, applying the update fails only if a sum does not fit in 64 bits.
@@ -18,20 +37,24 @@ public record RowUpdate(int table, byte[] key, boolean delete, List<Edit> edits)
      */
     public void check(Catalog catalog) {
         checkKey(catalog, table, key);
-        if (delete != edits.isEmpty())
-            throw new MalformedException("an update either deletes the row or changes at least one field");
         List<Catalog.Field> fields = catalog.tables().get(table).fields();
         BitSet named = new BitSet();
+        boolean changes = false;
         for (Edit edit : edits) {
-            if (edit.field < 0 || edit.field >= fields.size())
+            if (edit.subject() >= fields.size() || (edit.isCondition() && edit.add))
                 throw new MalformedException("unknown field number " + edit.field);
-            Catalog.Field field = fields.get(edit.field);
-            if (named.get(edit.field)) throw invalid(field, "is named twice");
-            named.set(edit.field);
+            Catalog.Field field = fields.get(edit.subject());
+            // A field may be both tested and changed.
+            int name = 2 * edit.subject() + (edit.isCondition() ? 1 : 0);
+            if (named.get(name)) throw invalid(field, "is named twice");
+            named.set(name);
+            changes |= !edit.isCondition();
             if (edit.add && field.type() != FieldType.INTEGER && field.type() != FieldType.DOUBLE)
                 throw invalid(field, "is not a number, so nothing can be added to it");
             checkValue(field, edit.value);
         }
+        if (delete == changes)
+            throw new MalformedException("an update either deletes the row or changes at least one field");
     }
 
     /** @throws MalformedException if the table is unknown or the key is empty or too long */

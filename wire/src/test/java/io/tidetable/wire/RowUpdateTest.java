@@ -22,11 +22,11 @@ class RowUpdateTest {
             .toList();
     private static final Catalog CATALOG = new Catalog(1, List.of(new Catalog.Table("t", FIELDS, 0)), List.of());
 
-    @Property(seed = "1", tries = 20_000)
+    @Property(seed = "1", tries = 60_000)
     void passesJustTheUpdatesThatCanBeApplied(
             @ForAll("edits") List<RowUpdate.Edit> edits, @ForAll @IntRange(max = 9) int dice) {
         RowUpdate update = new RowUpdate(0, new byte[1], dice == 0, edits);
-        boolean valid = update.delete() == edits.isEmpty()
+        boolean valid = update.delete() == edits.stream().allMatch(edit -> edit.field() < 0)
                 && edits.stream().map(RowUpdate.Edit::field).distinct().count() == edits.size()
                 && edits.stream().allMatch(RowUpdateTest::isValid);
 
@@ -50,7 +50,9 @@ class RowUpdateTest {
                 .array(byte[].class)
                 .ofMaxSize(9);
         return Combinators.combine(
-                        Arbitraries.integers().between(-1, FIELDS.size()), Arbitraries.of(true, false), values)
+                        Arbitraries.integers().between(-1 - FIELDS.size(), FIELDS.size()),
+                        Arbitraries.of(true, false),
+                        values)
                 .as(RowUpdate.Edit::new)
                 .list()
                 .ofMaxSize(2);
@@ -66,7 +68,8 @@ class RowUpdateTest {
     }
 
     private static boolean isValid(RowUpdate.Edit edit) {
-        if (edit.field() < 0 || edit.field() >= FIELDS.size()) return false;
+        if (edit.field() < 0) return !edit.add() && isValid(new RowUpdate.Edit(-1 - edit.field(), false, edit.value()));
+        if (edit.field() >= FIELDS.size()) return false;
         FieldType type = FIELDS.get(edit.field()).type();
         if (edit.add() && type != FieldType.INTEGER && type != FieldType.DOUBLE) return false;
         String hex = switch (type) {

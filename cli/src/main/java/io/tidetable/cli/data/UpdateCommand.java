@@ -36,6 +36,13 @@ public final class UpdateCommand extends DataCommand {
     @Option(names = "--add", paramLabel = "FIELD=NUMBER", description = "The number may be negative.")
     private List<String> adds = new ArrayList<>();
 
+    @Option(
+            names = "--if",
+            paramLabel = "FIELD=VALUE",
+            description =
+                    "Change the row only if the field has this value, and fail otherwise. A missing row has its defaults.")
+    private List<String> conditions = new ArrayList<>();
+
     @Option(names = "--delete", description = "Delete the row.")
     private boolean delete;
 
@@ -54,6 +61,7 @@ public final class UpdateCommand extends DataCommand {
         Update update = Update.of(table, key).withKey(identity);
         for (String edit : sets) update = with(edit, update::setText);
         for (String edit : adds) update = with(edit, update::addText);
+        for (String condition : conditions) update = with(condition, update::onlyIfText);
         Session session = client.session();
         Saved saved;
         try {

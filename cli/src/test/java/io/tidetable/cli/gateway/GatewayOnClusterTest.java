@@ -27,6 +27,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -93,6 +94,31 @@ class GatewayOnClusterTest {
         assertThat(call(0, events + 9, view).statusCode()).isEqualTo(409);
         assertThat(call(1, events + 1, (view + view).replace("cats", "dogs")).statusCode())
                 .isEqualTo(409);
+    }
+
+    @Test
+    void ofModeratorsWhoBanIfNotBannedOneWinsAndEachRetryAgrees() {
+        String ban = "{\"if\": {\"banned\": false}, \"set\": {\"banned\": true}, \"add\": {\"strikes\": 1}}";
+        List<HttpResponse<String>> answers = IntStream.range(0, 5)
+                .mapToObj(node -> CompletableFuture.supplyAsync(
+                        () -> call(node, VIEWERS + "raced", ban, KEY, "ban-" + node), Thread::startVirtualThread))
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
+
+        assertThat(answers).extracting(HttpResponse::statusCode).containsExactlyInAnyOrder(200, 412, 412, 412, 412);
+        for (int node = 0; node < answers.size(); node++) {
+            HttpResponse<String> again = call(0, VIEWERS + "raced", ban, KEY, "ban-" + node);
+            assertThat(again.statusCode()).isEqualTo(answers.get(node).statusCode());
+            if (again.statusCode() == 412) assertThat(again.body()).contains("\"strikes\":1,\"banned\":true");
+        }
+        try (Jedis jedis = redis(1)) {
+            assertThatThrownBy(() -> send(jedis, "TT.UPDATE", "viewers:raced", "no", "IF", "banned", "false", "DELETE"))
+                    .hasMessageStartingWith("UNMET");
+            send(jedis, "TT.UPDATE", "viewers:raced", "yes", "IF", "banned", "true", "ADD", "strikes", "1");
+            assertThat(strikes(jedis, "raced")).isEqualTo("2");
+        }
     }
 
     @Test

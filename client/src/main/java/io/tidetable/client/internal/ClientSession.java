@@ -212,6 +212,11 @@ final class ClientSession implements Session {
     private CompletableFuture<Saved> write(Update update, boolean async) {
         var call = new UpdateCall(dispatcher, update) {
             @Override
+            void onJudged(long epoch) {
+                state.onRead(epoch);
+            }
+
+            @Override
             void onSaved(RowUpdate body, Saved saved) {
                 state.onSaved(
                         new SessionState.Own(update.row(), body, saved),

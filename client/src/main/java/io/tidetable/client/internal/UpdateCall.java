@@ -4,6 +4,7 @@ import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Saved;
 import io.tidetable.client.Schema;
+import io.tidetable.client.UnmetConditionException;
 import io.tidetable.client.Update;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
@@ -37,6 +38,17 @@ abstract class UpdateCall extends RowCall<Saved> {
 
     /** Runs before the caller hears of it. */
     abstract void onSaved(RowUpdate body, Saved saved);
+
+    /** In place of that, for a conditional update: this committed epoch shows its effect, if it had any. */
+    abstract void onJudged(long epoch);
+
+    /** A verdict waits for the next epoch to open, and then to commit. */
+    @Override
+    public final boolean late(long waitedNanos) {
+        boolean judged = resolved != null && resolved.isConditional();
+        return super.late(
+                waitedNanos - (judged ? 2 * dispatcher.view().topology().intervalNanos() : 0));
+    }
 
     @Override
     final @Nullable String route(long now) {
@@ -73,6 +85,12 @@ abstract class UpdateCall extends RowCall<Saved> {
 
     @Override
     final void onAnswer(Reply reply) {
+        if (reply instanceof Reply.Judged judged) {
+            onJudged(judged.epoch());
+            if (judged.applied()) succeed(saved(judged.stamp(), judged.position(), judged.remembered()));
+            else finish(new UnmetConditionException(judged.epoch()));
+            return;
+        }
         Saved saved = saved(reply);
         onSaved(Objects.requireNonNull(resolved), saved);
         succeed(saved);
@@ -88,8 +106,12 @@ abstract class UpdateCall extends RowCall<Saved> {
     private Saved saved(Reply reply) {
         if (reply instanceof Reply.Saved plain) return new Saved(plain.stamp(), plain.position());
         Reply.SavedFor answer = (Reply.SavedFor) reply;
+        return saved(answer.stamp(), answer.position(), answer.epochs());
+    }
+
+    private Saved saved(long stamp, long position, long rememberedEpochs) {
         Duration interval = Duration.ofNanos(dispatcher.view().topology().intervalNanos());
-        return new Saved(answer.stamp(), answer.position(), interval.multipliedBy(answer.epochs()));
+        return new Saved(stamp, position, interval.multipliedBy(rememberedEpochs));
     }
 
     private static RowUpdate checked(RowUpdate body, Topology topology) {

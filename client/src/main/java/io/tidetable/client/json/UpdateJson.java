@@ -14,7 +14,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** Reads {@code {"set": {…}, "add": {…}}} or {@code {"delete": true}}. */
+/** Reads {@code {"set": {…}, "add": {…}}} or {@code {"delete": true}}, each with or without {@code "if": {…}}. */
 public final class UpdateJson {
     private UpdateJson() {}
 
@@ -28,14 +28,15 @@ public final class UpdateJson {
                 if (!parts.add(part)) throw RefusedException.invalid("'" + part + "' is named twice");
                 in.nextToken();
                 update = switch (part) {
-                    case "set", "add" -> edits(in, update, part);
+                    case "if", "set", "add" -> edits(in, update, part);
                     case "delete" -> {
                         if (!in.currentToken().isBoolean())
                             throw RefusedException.invalid("'delete' takes true or false");
                         yield in.getBooleanValue() ? update.delete() : update;
                     }
                     default ->
-                        throw new UnknownNameException("part of an update", part, List.of("set", "add", "delete"));
+                        throw new UnknownNameException(
+                                "part of an update", part, List.of("if", "set", "add", "delete"));
                 };
             }
             Json.expectEnd(in);
@@ -61,6 +62,7 @@ public final class UpdateJson {
             in.nextToken();
             Object value = value(in, field);
             if (part.equals("set")) update = update.set(field, value);
+            else if (part.equals("if")) update = update.onlyIf(field, value);
             else if (value instanceof Number amount) update = update.add(field, amount);
             else if (value instanceof String text && Values.isNonFinite(text)) update = update.addText(field, text);
             else throw RefusedException.invalid("only a number can be added to field '" + field + "'");

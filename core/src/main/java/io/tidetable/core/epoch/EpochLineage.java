@@ -28,7 +28,7 @@ record EpochLineage(CommittedEpoch epoch, int jobVersion, Cut updates) {
         List<Written> written = new ArrayList<>(changes.size());
         for (Change change : changes) {
             EpochRun.Outcome outcome = change.outcome;
-            List<LogEntry> applied = updates.entries(outcome.partition());
+            List<LogEntry> applied = withVerdicts(outcome);
             var id = new PieceId(
                     outcome.partition(),
                     change.term,
@@ -48,6 +48,16 @@ record EpochLineage(CommittedEpoch epoch, int jobVersion, Cut updates) {
             written.add(new Written(change.replica, piece, RequestLedger.Applied.of(applied), busyNanos, bytes));
         }
         return written;
+    }
+
+    /** R7: lineage says which updates did not apply, so that whoever inherits the partition gives the same answers. */
+    private List<LogEntry> withVerdicts(EpochRun.Outcome outcome) {
+        List<LogEntry> entries = updates.entries(outcome.partition());
+        if (outcome.unapplied().isEmpty()) return entries;
+        List<LogEntry> judged = new ArrayList<>(entries);
+        for (int place : outcome.unapplied())
+            judged.set(place, entries.get(place).unapplied());
+        return judged;
     }
 
     /** The median over the partitions, because a task that lost its core for a while says nothing of what a replay would take. */

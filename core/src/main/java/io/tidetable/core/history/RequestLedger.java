@@ -15,7 +15,16 @@ import org.jspecify.annotations.Nullable;
  * whole, so nothing is ever rehashed at length and a checkpoint can read them beside the writer.
  */
 public final class RequestLedger {
-    public record Answer(long bodyHash, long stamp, long position, long expires) {}
+    /** @param storedPosition as in {@link LogEntry#unapplied} */
+    public record Answer(long bodyHash, long stamp, long storedPosition, long expires) {
+        public boolean applied() {
+            return storedPosition >= 0;
+        }
+
+        public long position() {
+            return applied() ? storedPosition : ~storedPosition;
+        }
+    }
 
     /** The first entries of a page, which never change. */
     record Slice(long[] entries, int count) {

@@ -9,6 +9,7 @@ import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -27,13 +28,21 @@ public final class Updates {
 
     /** An update that has been checked against the schema. */
     public record Checked(
-            Request.Update request, RequestId id, int partition, boolean deletes, Caller caller, long rowKey) {
-        public Checked(Request.Update request, int partition, boolean deletes, Caller caller) {
+            Request.Update request,
+            RequestId id,
+            int partition,
+            boolean deletes,
+            boolean conditional,
+            Caller caller,
+            long rowKey) {
+        /** @param change the request's body */
+        public Checked(Request.Update request, RowUpdate change, int partitions, Caller caller) {
             this(
                     request,
                     RequestId.of(request, caller.account()),
-                    partition,
-                    deletes,
+                    Partitioning.of(change.table(), change.key(), partitions),
+                    change.delete(),
+                    change.isConditional(),
                     caller,
                     PendingRows.key(caller.account(), RowUpdate.rowHash(request.body())));
         }
@@ -51,6 +60,7 @@ public final class Updates {
     private final OwnedLogs logs;
     private final GroupCommit groupCommit;
     private final UpdateInbox inbox;
+    private final Verdicts verdicts;
     private List<Parked> parked = new ArrayList<>();
     private long parkedBytes;
     private long lastCut;
@@ -66,6 +76,7 @@ public final class Updates {
         this.logs = logs;
         this.groupCommit = groupCommit;
         context.every(MEMORY_PERIOD, this::followMemory);
+        verdicts = new Verdicts(replicas);
         inbox = new UpdateInbox(context, this::takeRound);
     }
 
@@ -106,8 +117,9 @@ public final class Updates {
         parkedBytes += update.request.body().length;
     }
 
-    /** Tries the parked updates again, and refuses those that have waited too long. */
+    /** Answers what a commit has judged, tries the parked updates again, and refuses those that have waited too long. */
     public void reconcile() {
+        verdicts.reconcile(state.committed());
         if (parked.isEmpty()) return;
         List<Parked> waiting = parked;
         parked = new ArrayList<>();
@@ -160,16 +172,21 @@ public final class Updates {
         Request.Update request = update.request;
         PendingUpdate pending = logs.pending().find(update.partition, id);
         if (pending != null) {
-            if (Arrays.equals(pending.entry.body(), request.body())) pending.await(update.caller, request.id());
+            if (Arrays.equals(pending.entry.body(), request.body())) await(update, pending);
             else refuseReuse(update);
             return true;
         }
         RequestLedger.Answer first = ledger.find(id.high(), id.low(), leastExpiry);
         if (first == null) return false;
-        if (first.bodyHash() == RequestLedger.bodyHash(request.body()))
-            update.caller.saved(request.id(), first.stamp(), first.position(), first.expires() - first.stamp());
-        else refuseReuse(update);
+        if (first.bodyHash() != RequestLedger.bodyHash(request.body())) refuseReuse(update);
+        else if (update.conditional) update.caller.reply(Verdicts.judged(request.id(), first, state.committed()));
+        else update.caller.saved(request.id(), first.stamp(), first.position(), first.expires() - first.stamp());
         return true;
+    }
+
+    private void await(Checked update, PendingUpdate pending) {
+        if (update.conditional) verdicts.await(update, pending.entry.stamp());
+        else pending.await(update.caller, update.request.id());
     }
 
     /** For how many epochs the request id is remembered. */
@@ -211,7 +228,7 @@ public final class Updates {
                     expires,
                     update.caller.account(),
                     request.body()));
-            pending.await(update.caller, request.id());
+            await(update, pending);
             logs.add(pending, update.rowKey);
             groupCommit.add(log, pending);
         }

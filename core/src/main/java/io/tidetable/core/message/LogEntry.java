@@ -15,6 +15,11 @@ public record LogEntry(
         long expires,
         String account,
         byte[] body) {
+    /** As lineage and the ledger keep an update that did not apply: with the complement of its position. */
+    public LogEntry unapplied() {
+        return new LogEntry(partition, ~position, stamp, requestHigh, requestLow, expires, account, body);
+    }
+
     /** About what it takes in memory. */
     public int weight() {
         return 160 + body.length;

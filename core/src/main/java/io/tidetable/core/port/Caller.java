@@ -11,6 +11,11 @@ public interface Caller {
 
     String account();
 
+    /** A conditional update tells its caller about the row, so it needs this right too. On the thread that brought it. */
+    default boolean mayRead() {
+        return true;
+    }
+
     /** Why this caller may not send that batch to the source of that name, if it may not. On the thread that brought it. */
     default Optional<String> forbids(Request.Produce batch, String source) {
         return Optional.empty();

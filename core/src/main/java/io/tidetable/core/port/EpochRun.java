@@ -10,9 +10,16 @@ public interface EpochRun {
      * What it takes to run one partition's task again.
      *
      * @param digests for each table by number, a digest of what the task wrote
+     * @param unapplied the places among the task's updates of those that a condition or an overflow kept from applying
      * @param busyNanos the time that went on work which a replay does too
      */
-    record Outcome(int partition, List<byte[]> inputs, List<Long> digests, long records, long busyNanos) {}
+    record Outcome(
+            int partition,
+            List<byte[]> inputs,
+            List<Long> digests,
+            List<Integer> unapplied,
+            long records,
+            long busyNanos) {}
 
     /** @param outcomes for each partition that had an update or a record; the others did not change */
     record Result(List<Outcome> outcomes, long deadLetters, List<Status.HotKey> hotKeys) {}

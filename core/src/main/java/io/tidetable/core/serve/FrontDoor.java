@@ -13,7 +13,6 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Packed;
-import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -83,7 +82,7 @@ public final class FrontDoor {
                 if (own) ownReads.readAnyCopy(read, account, caller);
                 else reads.readAnyCopy(read, caller);
             } else if (request instanceof Request.Update update) {
-                updates.submit(check(update, view, caller));
+                submit(check(update, view, caller));
             } else {
                 context.host().execute(checked(request, view, caller));
             }
@@ -141,6 +140,16 @@ public final class FrontDoor {
         };
     }
 
+    private void submit(Updates.Checked update) {
+        if (!update.conditional() || update.caller().mayRead()) updates.submit(update);
+        else
+            update.caller()
+                    .reply(new Reply.Refused(
+                            update.request().id(),
+                            Refusal.FORBIDDEN,
+                            "a condition tells what the row holds, so it needs the read right too"));
+    }
+
     private static Updates.Checked check(Request.Update update, View view, Caller caller) {
         require(
                 update.body().length <= Limits.UPDATE_BYTES,
@@ -150,8 +159,7 @@ public final class FrontDoor {
                 "a request id names an impossible epoch");
         RowUpdate change = RowUpdate.CODEC.decode(update.body());
         change.check(view.catalog());
-        return new Updates.Checked(
-                update, Partitioning.of(change.table(), change.key(), view.served().length), change.delete(), caller);
+        return new Updates.Checked(update, change, view.served().length, caller);
     }
 
     private static void checkLive(int source, Catalog catalog) {

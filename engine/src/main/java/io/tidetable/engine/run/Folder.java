@@ -102,10 +102,11 @@ final class Folder {
         for (int i = 0; i < updates.length; i++) {
             RowEditor row = open(task, probes.probe(i), updates[i].key());
             try {
-                row.apply(updates[i], saturating);
+                if (!row.apply(updates[i], saturating)) task.unapplied.add(from + i);
                 row.commit();
             } catch (ArithmeticException overflow) {
                 row.rollBack();
+                task.unapplied.add(from + i);
                 if (!task.replaying) failedUpdates.add(updates[i], overflow);
             }
         }

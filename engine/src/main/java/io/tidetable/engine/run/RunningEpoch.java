@@ -86,7 +86,12 @@ final class RunningEpoch implements EpochRun {
             deadLetters += task.deadLetters;
             if (task.records > 0 || !task.updates.isEmpty())
                 outcomes.add(new Outcome(
-                        task.partition.partition(), task.inputs, task.digests(), task.records, task.busyNanos));
+                        task.partition.partition(),
+                        task.inputs,
+                        task.digests(),
+                        task.unapplied,
+                        task.records,
+                        task.busyNanos));
         }
         return new Result(
                 outcomes, deadLetters, hotKeys.report(program.plan, (double) tasks.size() / program.partitions));

@@ -27,6 +27,9 @@ final class TaskState {
 
     final long[] digests;
     final List<byte[]> inputs = new ArrayList<>();
+    /** The places among the updates of those that changed nothing. */
+    final List<Integer> unapplied = new ArrayList<>(0);
+
     long records;
     long deadLetters;
 

@@ -93,13 +93,16 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
 
     /**
      * Applies an update that has passed {@link RowUpdate#check}, perhaps under a newer catalog than the job's.
+     * Returns false, having changed nothing, if one of its conditions does not hold.
      *
      * @param saturating whether a sum stops at the limits of 64 bits, as it did in earlier releases
      * @throws ArithmeticException if it passes them otherwise; the caller must then roll back
      */
-    public void apply(RowUpdate update, boolean saturating) {
+    public boolean apply(RowUpdate update, boolean saturating) {
+        for (RowUpdate.Edit edit : update.edits()) if (edit.isCondition() && !holds(edit)) return false;
         if (update.delete()) delete();
-        for (RowUpdate.Edit edit : update.edits()) apply(edit, saturating);
+        for (RowUpdate.Edit edit : update.edits()) if (!edit.isCondition()) apply(edit, saturating);
+        return true;
     }
 
     @Override
@@ -207,11 +210,45 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         return intAt(offset(field.id(), field));
     }
 
-    private void apply(RowUpdate.Edit edit, boolean saturating) {
-        if (edit.field() >= layout.count)
+    /** A missing row has its defaults. Numbers are compared by value, and NaN equals itself. */
+    private boolean holds(RowUpdate.Edit condition) {
+        int offset = offsetOf(condition);
+        long value = transfer.offHeap(condition.value());
+        return switch (layout.shape.type(condition.subject())) {
+            case INTEGER -> longAt(offset) == Packed.unzigzag(Varints.get(value));
+            case DOUBLE ->
+                same(Double.longBitsToDouble(longAt(offset)), Double.longBitsToDouble(Memory.getLong(value)));
+            case BOOLEAN -> (offset < fixedBytes ? Memory.getByte(fields + offset) : 0) == Memory.getByte(value);
+            case CHOICE -> intAt(offset) == Varints.get(value);
+            case STRING, BYTES -> {
+                int length = intAt(offset);
+                yield length == Varints.get(value)
+                        && (length == 0 || Memory.equal(tail(offset), Varints.after(value), length));
+            }
+            case FLOATS -> {
+                boolean zeros = Varints.get(value) == 0;
+                for (int at = 0; offset + at < layout.offset(condition.subject() + 1); at += Float.BYTES) {
+                    int given = zeros ? 0 : Memory.getInt(Varints.after(value) + at);
+                    if (!same(Float.intBitsToFloat(intAt(offset + at)), Float.intBitsToFloat(given))) yield false;
+                }
+                yield true;
+            }
+        };
+    }
+
+    private static boolean same(double a, double b) {
+        return a == b || (Double.isNaN(a) && Double.isNaN(b));
+    }
+
+    private int offsetOf(RowUpdate.Edit edit) {
+        if (edit.subject() >= layout.count)
             throw new IllegalStateException(
-                    "field " + edit.field() + " of '" + shape.name() + "' is in no catalog loaded here");
-        int offset = layout.offset(edit.field());
+                    "field " + edit.subject() + " of '" + shape.name() + "' is in no catalog loaded here");
+        return layout.offset(edit.subject());
+    }
+
+    private void apply(RowUpdate.Edit edit, boolean saturating) {
+        int offset = offsetOf(edit);
         long value = transfer.offHeap(edit.value());
         switch (layout.shape.type(edit.field())) {
             case INTEGER -> {

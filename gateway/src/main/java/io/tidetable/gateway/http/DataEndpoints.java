@@ -3,10 +3,12 @@ package io.tidetable.gateway.http;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OverlapException;
+import io.tidetable.client.ReadResult;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.UnmetConditionException;
 import io.tidetable.client.json.EventJson;
 import io.tidetable.client.json.JsonText;
 import io.tidetable.client.json.UpdateJson;
@@ -17,16 +19,20 @@ import io.tidetable.wire.Limits;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /** Reads, updates and events. */
 record DataEndpoints(HeavyWork work, PostedBatches posted) {
     CompletableFuture<Response> get(Tidetable client, Exchange request, RowKey key) {
-        return request.openSession(client)
-                .getAsync(key)
+        return show(request.openSession(client), key, read -> read.row() == null ? 404 : 200);
+    }
+
+    private CompletableFuture<Response> show(Session session, RowKey key, ToIntFunction<ReadResult> status) {
+        return session.getAsync(key)
                 .thenCompose(read -> work.format(
                         Collections.singletonList(read.row()),
                         () -> Response.json(
-                                read.row() == null ? 404 : 200,
+                                status.applyAsInt(read),
                                 out -> atEpoch(out, read.epoch(), read.stale())
                                         .name("row")
                                         .row(read.row()))));
@@ -55,7 +61,12 @@ record DataEndpoints(HeavyWork work, PostedBatches posted) {
                         request.hasLargeBody(),
                         () -> UpdateJson.parse(key, request.takeBody()).withKey(identity)))
                 .thenCompose(session::updateAsync)
-                .thenApply(saved -> Response.json(200, out -> UpdateJson.describe(saved, out)));
+                .thenApply(saved -> Response.json(200, out -> UpdateJson.describe(saved, out)))
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof UnmetConditionException
+                        // The verdict stands even if the row cannot be read just now, and is then a plain error.
+                        ? show(session, key, _ -> 412)
+                                .exceptionallyCompose(_ -> CompletableFuture.failedFuture(failure))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** The body goes as one batch, so it commits whole or not at all. */

@@ -22,7 +22,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** TT.UPDATE. */
 record UpdateCommands(Connection connection, HeavyWork work) {
-    private static final String USAGE = "TT.UPDATE TABLE:KEY ID [JSON] (SET FIELD VALUE | ADD FIELD N | DELETE)...";
+    private static final String USAGE =
+            "TT.UPDATE TABLE:KEY ID [JSON] (IF FIELD VALUE | SET FIELD VALUE | ADD FIELD N | DELETE)...";
 
     Plan update(Command command) {
         if (command.count() < 3) throw Failure.Kind.INVALID.because("wrong number of arguments: use " + USAGE);
@@ -65,11 +66,12 @@ record UpdateCommands(Connection connection, HeavyWork work) {
                 edits.add(Update::delete);
                 continue;
             }
-            if (!(verb.equals("SET") || verb.equals("ADD")) || at + 2 > command.count())
+            if (!List.of("IF", "SET", "ADD").contains(verb) || at + 2 > command.count())
                 throw Failure.Kind.INVALID.because("syntax error at argument " + at + ": use " + USAGE);
             Catalog.Field field = table.fields().get(table.field(command.text(at++)));
             byte[] given = command.arguments().get(at++);
             if (verb.equals("ADD")) edits.add(update -> update.addText(field.name(), text(field, given)));
+            else if (verb.equals("IF")) edits.add(update -> update.onlyIf(field.name(), value(field, given)));
             else edits.add(update -> update.set(field.name(), value(field, given)));
         }
         return edits;

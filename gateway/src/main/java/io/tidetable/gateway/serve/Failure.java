@@ -25,6 +25,7 @@ public final class Failure extends RuntimeException {
         NOT_FOUND(404, "ERR"),
         METHOD_NOT_ALLOWED(405, "ERR"),
         CONFLICT(409, "ERR"),
+        UNMET_CONDITION(412, "UNMET"),
         TOO_LARGE(413, "ERR"),
         ID_REUSED(422, "IDREUSED"),
         KEY_EXPIRED(422, "IDEXPIRED"),
@@ -104,6 +105,7 @@ public final class Failure extends RuntimeException {
             case INVALID -> Kind.INVALID;
             case ID_REUSED -> Kind.ID_REUSED;
             case KEY_EXPIRED -> Kind.KEY_EXPIRED;
+            case UNMET_CONDITION -> Kind.UNMET_CONDITION;
             case OTHER_CLUSTER -> Kind.OTHER_CLUSTER;
             case UNAUTHENTICATED -> Kind.UNAUTHENTICATED;
             case FORBIDDEN -> Kind.FORBIDDEN;

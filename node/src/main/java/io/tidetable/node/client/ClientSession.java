@@ -85,6 +85,11 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     @Override
+    public boolean mayRead() {
+        return Objects.requireNonNull(account).may(Right.READ);
+    }
+
+    @Override
     public void saved(long id, long stamp, long position, long remembered) {
         reply(
                 wireVersion >= Reply.SavedFor.WIRE_VERSION

@@ -21,8 +21,10 @@ public final class P1Saved implements Invariant {
 
     @Override
     public void answered(Server server, Request request, Reply reply) {
-        if (!(reply instanceof Reply.Saved || reply instanceof Reply.Committed || reply instanceof Reply.Uncompared))
-            return;
+        if (!(reply instanceof Reply.Saved
+                || reply instanceof Reply.Judged
+                || reply instanceof Reply.Committed
+                || reply instanceof Reply.Uncompared)) return;
         for (int token : Tokens.of(request)) {
             require(
                     holdersOf(token).cardinality() >= COPIES,

@@ -16,19 +16,16 @@ import java.util.Map;
 
 /** Each acknowledged write counts exactly once, a refused one never, and a retry gets the first answer. */
 public final class P2Once implements Invariant {
-    private final Map<Integer, List<Long>> firstAnswers = new HashMap<>();
+    private final Map<Integer, List<?>> firstAnswers = new HashMap<>();
     private final Map<Write.Event.Place, Long> epochOfOffset = new HashMap<>();
 
     @Override
     public void answered(Server server, Request request, Reply reply) {
         List<Integer> tokens = Tokens.of(request);
-        if (reply instanceof Reply.Saved saved) {
-            List<Long> answer = List.of(saved.stamp(), saved.position());
-            List<Long> first = firstAnswers.computeIfAbsent(tokens.getFirst(), _ -> answer);
-            require(
-                    first.equals(answer),
-                    () -> Tokens.text(tokens.getFirst()) + " was saved at " + first + " and again at " + answer);
-        }
+        if (reply instanceof Reply.Saved saved)
+            requireSame(tokens.getFirst(), List.of(saved.stamp(), saved.position()));
+        if (reply instanceof Reply.Judged judged)
+            requireSame(tokens.getFirst(), List.of(judged.stamp(), judged.position(), judged.applied()));
         if (reply instanceof Reply.Committed committed && request instanceof Request.Produce batch)
             committed.marks().forEach(mark -> check(batch.stream(), mark));
         boolean honest = !tokens.isEmpty();
@@ -44,7 +41,13 @@ public final class P2Once implements Invariant {
             require(difference.isEmpty(), () -> "in a scan, " + difference);
             checkDeadLetters(history, scan);
         }
+        require(model.misjudged().isEmpty(), () -> "the wrong verdict was given for " + model.misjudged());
         for (Write.Event event : history.all(Write.Event.class)) checkVersion(history, event, model);
+    }
+
+    private void requireSame(int token, List<?> answer) {
+        List<?> first = firstAnswers.computeIfAbsent(token, _ -> answer);
+        require(first.equals(answer), () -> Tokens.text(token) + " was saved at " + first + " and again at " + answer);
     }
 
     private void check(String stream, Reply.Mark mark) {

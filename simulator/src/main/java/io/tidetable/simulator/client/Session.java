@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 
 /** A client that reads and updates, and keeps the two things of a session token: its highest epoch, and its stamps. */
@@ -23,6 +24,7 @@ final class Session {
     private final boolean unruly;
     private final long paceNanos;
     private final Map<Ledger.Key, Long> stamps = new HashMap<>();
+    private final Map<Ledger.Key, Long> lastCounts = new HashMap<>();
     private long highestEpoch;
 
     Session(Clients clients, boolean unruly) {
@@ -51,6 +53,7 @@ final class Session {
         Write.Update.Kind kind =
                 dice.chance(0.7) ? Write.Update.Kind.ADD : dice.pick(List.of(Write.Update.Kind.values()));
         var update = new Write.Update(clients.history, key, clients.world.now(), kind, dice.between(1, 999));
+        if (dice.chance(0.15)) update.onlyIfCount = OptionalLong.of(lastCounts.getOrDefault(key, 0L));
         new UpdateTries(clients, connections, update, unruly).start(() -> {
             stamps.merge(key, update.epoch, Math::max);
             if (dice.chance(0.2)) read(key, needed(key), false, _ -> {});
@@ -100,6 +103,7 @@ final class Session {
                         return;
                     }
                     long[] fields = row.found() ? Ledger.row(row.row(), 0, row.row().length) : null;
+                    lastCounts.put(key, fields == null ? 0 : fields[Ledger.COUNT]);
                     // A read that names its epoch asks for no freshness: that comes with the read that chose the epoch.
                     boolean stale = row.stale() || exact;
                     clients.history.reads.add(new History.Read(key, row.epoch(), fields, stale, answer.sentAt()));

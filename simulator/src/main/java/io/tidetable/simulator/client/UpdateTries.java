@@ -69,6 +69,13 @@ final class UpdateTries {
                         update.position = saved.position();
                         update.acknowledge(answer.arrivedAt(), clients.world.now());
                     }
+                    if (answer.reply() instanceof Reply.Judged judged) {
+                        update.epoch = judged.stamp();
+                        update.position = judged.position();
+                        update.applied = judged.applied();
+                        update.acknowledge(answer.arrivedAt(), clients.world.now());
+                        clients.history.sawEpoch(judged.epoch());
+                    }
                     then.accept(answer.reply());
                 });
     }

@@ -24,6 +24,7 @@ public final class Model {
     private final Map<Ledger.Key, Long> uncertainFrom = new HashMap<>();
     private final Map<Ledger.Key, long[]> receipts = new HashMap<>();
     private final Map<Long, Long> jobVersionOfEpoch = new HashMap<>();
+    private final List<Write.Update> misjudged = new ArrayList<>();
     private final boolean deploys;
 
     public Model(History history) {
@@ -47,6 +48,11 @@ public final class Model {
     public long epochOf(Write write) {
         long[] receipt = write instanceof Write.Event event ? receipts.get(event.receipt()) : null;
         return write.epoch == 0 && receipt != null ? receipt[Ledger.EPOCH] : write.epoch;
+    }
+
+    /** The conditional updates whose senders were told another verdict than the model reaches. */
+    public List<Write.Update> misjudged() {
+        return misjudged;
     }
 
     public long jobVersion(long epoch) {
@@ -105,6 +111,11 @@ public final class Model {
     }
 
     private void apply(Write.Update update, long epoch) {
+        long[] before = row(update.key, epoch);
+        boolean applies = update.onlyIfCount.isEmpty()
+                || update.onlyIfCount.getAsLong() == (before == null ? 0 : before[Ledger.COUNT]);
+        if (applies != update.applied && certain(update.key, epoch)) misjudged.add(update);
+        if (!applies) return;
         switch (update.kind) {
             case SET -> edit(update.key, epoch)[Ledger.CHAIN] = update.value;
             case ADD -> edit(update.key, epoch)[Ledger.CHAIN] += update.value;

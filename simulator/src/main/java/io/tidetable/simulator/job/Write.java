@@ -2,7 +2,9 @@ package io.tidetable.simulator.job;
 
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.RowUpdate;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** An update or an event, and what its sender has learned of its fate. */
 public abstract sealed class Write {
@@ -56,6 +58,12 @@ public abstract sealed class Write {
         public final long value;
         public long position;
 
+        /** The count that the row must have for this to apply, if it is conditional. */
+        public OptionalLong onlyIfCount = OptionalLong.empty();
+
+        /** The verdict that a conditional update's sender got. */
+        public boolean applied = true;
+
         public Update(History history, Ledger.Key key, long now, Kind kind, long value) {
             super(history, key, now);
             this.kind = kind;
@@ -65,8 +73,11 @@ public abstract sealed class Write {
         public byte[] body() {
             var edit = new RowUpdate.Edit(Ledger.CHAIN, kind == Kind.ADD, Ledger.varint(Packed.zigzag(value)));
             boolean delete = kind == Kind.DELETE;
-            return RowUpdate.CODEC.encode(
-                    new RowUpdate(key.table(), key.bytes(), delete, delete ? List.of() : List.of(edit)));
+            List<RowUpdate.Edit> edits = new ArrayList<>();
+            onlyIfCount.ifPresent(
+                    count -> edits.add(RowUpdate.Edit.condition(Ledger.COUNT, Ledger.varint(Packed.zigzag(count)))));
+            if (!delete) edits.add(edit);
+            return RowUpdate.CODEC.encode(new RowUpdate(key.table(), key.bytes(), delete, edits));
         }
     }
 

@@ -130,7 +130,8 @@ final class SteadyEngine implements Engine {
 
         private static Outcome steady(Outcome real) {
             long busyNanos = (1 + real.records()) * NANOS_PER_RECORD;
-            return new Outcome(real.partition(), real.inputs(), real.digests(), real.records(), busyNanos);
+            return new Outcome(
+                    real.partition(), real.inputs(), real.digests(), real.unapplied(), real.records(), busyNanos);
         }
     }
 }

@@ -1,0 +1,18 @@
+package io.tidetable.client;
+
+import io.tidetable.wire.Refusal;
+
+/** A conditional update was judged, and changed nothing. Sending it again under the same identity gives the same answer. */
+public final class UnmetConditionException extends RefusedException {
+    private final long epoch;
+
+    public UnmetConditionException(long epoch) {
+        super(Refusal.UNMET_CONDITION, "the update was not applied: a condition did not hold, or a sum did not fit");
+        this.epoch = epoch;
+    }
+
+    /** A committed epoch, no earlier than the one that judged it. The session's later reads show it or a newer one. */
+    public long epoch() {
+        return epoch;
+    }
+}

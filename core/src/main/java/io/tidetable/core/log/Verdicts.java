@@ -1,0 +1,63 @@
+package io.tidetable.core.log;
+
+import io.tidetable.core.history.Replica;
+import io.tidetable.core.history.Replicas;
+import io.tidetable.core.history.RequestLedger;
+import io.tidetable.wire.Reply;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Answers conditional updates. Whether one applies is known only once its epoch has committed, and is then in its
+ * partition's ledger, where a retry finds it too.
+ */
+final class Verdicts {
+    private record Waiter(Updates.Checked update, long stamp) {}
+
+    private final Replicas replicas;
+    private final List<Waiter> waiters = new ArrayList<>();
+
+    Verdicts(Replicas replicas) {
+        this.replicas = replicas;
+    }
+
+    /** For an update that has been logged with that stamp, by this request or an earlier try. */
+    void await(Updates.Checked update, long stamp) {
+        waiters.add(new Waiter(update, stamp));
+    }
+
+    /** Call after the ledgers have taken in that epoch. */
+    void reconcile(long committed) {
+        waiters.removeIf(waiter -> {
+            if (waiter.update.caller().gone()) return true;
+            Replica replica = replicas.serving(waiter.update.partition());
+            if (replica != null && waiter.stamp > committed) return false;
+            RequestId id = waiter.update.id();
+            RequestLedger.Answer answer =
+                    replica == null ? null : replica.ledger().find(id.high(), id.low(), 0);
+            long requestId = waiter.update.request().id();
+            // R7: once logged, it is never refused. If this node's log lost it, the id may since stand for another
+            // update.
+            boolean found = answer != null
+                    && answer.bodyHash()
+                            == RequestLedger.bodyHash(waiter.update.request().body());
+            waiter.update
+                    .caller()
+                    .reply(
+                            answer != null && found
+                                    ? judged(requestId, answer, committed)
+                                    : new Reply.Unknown(requestId, "the partition moved before the update was judged"));
+            return true;
+        });
+    }
+
+    static Reply.Judged judged(long requestId, RequestLedger.Answer answer, long committed) {
+        return new Reply.Judged(
+                requestId,
+                answer.applied(),
+                committed,
+                answer.stamp(),
+                answer.position(),
+                answer.expires() - answer.stamp());
+    }
+}
