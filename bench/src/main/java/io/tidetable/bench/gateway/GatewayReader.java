@@ -25,6 +25,7 @@ final class GatewayReader extends ByteToMessageDecoder {
     private final int stride;
     private final Outcomes outcomes;
     private boolean awaitsGreeting;
+    private boolean gaveUp;
     private long nextToSend;
     private long nextToSettle;
 
@@ -63,8 +64,9 @@ final class GatewayReader extends ByteToMessageDecoder {
         return nextToSettle >= end;
     }
 
-    /** Counts what is still unanswered as failed. */
+    /** Counts what is still unanswered as failed. Replies that come later are dropped, or they would be checked as other reads'. */
     void giveUp(long end) {
+        gaveUp = true;
         while (nextToSettle < end) settle(false);
     }
 
@@ -73,7 +75,7 @@ final class GatewayReader extends ByteToMessageDecoder {
         int end = dialect.endOfReply(in, in.readerIndex());
         if (end < 0) return;
         ByteBuf reply = in.readSlice(end - in.readerIndex());
-        if (awaitsGreeting) {
+        if (awaitsGreeting || gaveUp) {
             awaitsGreeting = false;
             return;
         }

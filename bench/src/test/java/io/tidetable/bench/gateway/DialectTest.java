@@ -61,6 +61,18 @@ class DialectTest implements GatewayReader.Outcomes {
         assertThat(samples).containsExactly(whole, whole, new Dialect.Sample(7, Map.of()));
     }
 
+    @Test
+    void aReplyThatComesAfterItsReadWasGivenUpIsNotTakenForAnother() {
+        var reader = new GatewayReader(new RespDialect(Credentials.NONE), 0, GatewayReader.SAMPLE_ONE_IN, this);
+        var channel = new EmbeddedChannel(reader);
+
+        reader.giveUp(1);
+        channel.writeInbound(Unpooled.copiedBuffer("*3\r\n:7\r\n:0\r\n*1\r\n$-1\r\n", StandardCharsets.UTF_8));
+
+        assertThat(served).containsExactly(false);
+        assertThat(samples).isEmpty();
+    }
+
     @Override
     public void settled(long number, boolean wasServed) {
         served.add(wasServed);
