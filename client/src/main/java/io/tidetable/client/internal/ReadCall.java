@@ -20,6 +20,8 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
     private final long epoch;
     private final boolean exact;
     private final @Nullable String writer;
+    private @Nullable Topology lookedUpIn;
+    private @Nullable Schema lookedUp;
     private int table;
     private long waitNanos;
     private boolean expectsWait;
@@ -49,7 +51,7 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
     @Override
     final String route(long now) {
         Topology topology = dispatcher.view().topology();
-        Schema schema = topology.table(row.table());
+        Schema schema = schemaIn(topology);
         table = schema.number();
         waitNanos = Math.min(remainingNanos(now), WAIT_INTERVALS * topology.intervalNanos());
         expectsWait = epoch > dispatcher.view().epoch();
@@ -66,6 +68,13 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
                 && dispatcher.hotRows().count(row, topology.addresses().size(), now)
                 && !isHome(owner);
         return ofCopy ? ownerOf(dispatcher.hotRows().borrowersPartition(topology.partitions()), topology) : owner;
+    }
+
+    /** The map seldom changes between a read and its answer. */
+    private Schema schemaIn(Topology topology) {
+        if (lookedUp == null || !topology.equals(lookedUpIn)) lookedUp = topology.table(row.table());
+        lookedUpIn = topology;
+        return lookedUp;
     }
 
     private boolean isHome(String node) {
@@ -104,7 +113,7 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
         else dispatcher.view().sawEpoch(answer.epoch(), now);
         if (answer.catalogVersion() > topology.map().catalog().version()) retryWithFreshMap();
         else {
-            Row found = answer.found() ? new Row(topology.table(row.table()), answer.row()) : null;
+            Row found = answer.found() ? new Row(schemaIn(topology), answer.row()) : null;
             succeed(present(new ReadResult(answer.epoch(), answer.stale(), false, found)));
         }
     }

@@ -104,6 +104,16 @@ public final class JsonText {
         }
     }
 
+    /** Writes a float's shortest text, and returns where that ends. */
+    public static int putFloat(float value, byte[] bytes, int at) {
+        // Vectors are mostly zeros, and formatting a float is slow.
+        if (Float.floatToRawIntBits(value) != 0) return NumberOutput.outputFloat(value, bytes, at);
+        bytes[at] = '0';
+        bytes[at + 1] = '.';
+        bytes[at + 2] = '0';
+        return at + 3;
+    }
+
     private void real(double value) {
         reserve(NUMBER_BYTES);
         if (Double.isFinite(value)) size = NumberOutput.outputDouble(value, bytes, size);
@@ -115,13 +125,7 @@ public final class JsonText {
         for (int i = 0; i < values.length; i++) {
             reserve(1 + NUMBER_BYTES);
             if (i > 0) bytes[size++] = ',';
-            // Vectors are mostly zeros, and formatting a float is slow.
-            if (Float.floatToRawIntBits(values[i]) == 0) {
-                bytes[size] = '0';
-                bytes[size + 1] = '.';
-                bytes[size + 2] = '0';
-                size += 3;
-            } else if (Float.isFinite(values[i])) size = NumberOutput.outputFloat(values[i], bytes, size);
+            if (Float.isFinite(values[i])) size = putFloat(values[i], bytes, size);
             else string(Float.toString(values[i]));
         }
         put(']');

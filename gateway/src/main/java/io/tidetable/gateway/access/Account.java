@@ -1,5 +1,7 @@
 package io.tidetable.gateway.access;
 
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.Set;
 
 /** A caller whose credentials have been checked. */
@@ -11,7 +13,8 @@ public record Account(String name, Set<Right> rights) {
     public static final Account SOURCES = new Account("(sources)", Set.of(Right.INGEST));
 
     public Account {
-        rights = Set.copyOf(rights);
+        // Each request asks it, and an enum set answers with one bit.
+        rights = Collections.unmodifiableSet(rights.isEmpty() ? EnumSet.noneOf(Right.class) : EnumSet.copyOf(rights));
     }
 
     public boolean may(Right right) {

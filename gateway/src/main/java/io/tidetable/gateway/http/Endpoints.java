@@ -3,13 +3,14 @@ package io.tidetable.gateway.http;
 import io.tidetable.client.Operator;
 import io.tidetable.client.Tidetable;
 import io.tidetable.gateway.serve.Clients;
+import io.tidetable.gateway.serve.Stages;
 import java.util.concurrent.CompletableFuture;
 
 /** Hands each request to the code for its route. */
 record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
     CompletableFuture<Response> serve(Exchange request) {
         return switch (request.route()) {
-            case Route.GetRow get -> client(request).thenCompose(client -> data.get(client, request, get.row()));
+            case Route.GetRow get -> Stages.then(client(request), client -> data.get(client, request, get.row()));
             case Route.ReadRows _ -> client(request).thenCompose(client -> data.read(client, request));
             case Route.UpdateRow update ->
                 client(request).thenCompose(client -> data.update(client, request, update.row()));

@@ -9,9 +9,11 @@ import io.tidetable.gateway.serve.Failure;
 import io.tidetable.gateway.serve.Footprint;
 import io.tidetable.gateway.serve.HeavyWork;
 import io.tidetable.gateway.serve.Operation;
+import io.tidetable.gateway.serve.Stages;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The commands that read rows, and TT.SESSION. */
 record ReadCommands(Connection connection, HeavyWork work) {
@@ -19,13 +21,14 @@ record ReadCommands(Connection connection, HeavyWork work) {
         return new Plan(new Footprint(Footprint.Kind.READ, query.keys()), Operation.READ, () -> {
             RespWriter out = connection.reply();
             boolean takesStale = query.statesAge() || connection.isReadOnly();
-            return caughtUp(takesStale)
-                    .thenCompose(open -> fetch(open, query.keys()).thenCompose(read -> {
+            return Stages.then(
+                    caughtUp(takesStale),
+                    open -> fetch(open, query.keys(), read -> {
                         if (read.stale() && !takesStale) throw tooOld(read).wrapped();
                         // The caller's next read may come through another node, which knows nothing of this one.
-                        return open.client()
-                                .whenEverywhere(read.epoch())
-                                .thenCompose(_ -> work.format(read.rows(), () -> {
+                        return Stages.then(
+                                open.client().whenEverywhere(read.epoch()),
+                                _ -> work.format(read.rows(), () -> {
                                     query.format().write(open.client(), read, out);
                                     return new Answer.AtEpoch(read.epoch(), out);
                                 }));
@@ -56,11 +59,12 @@ record ReadCommands(Connection connection, HeavyWork work) {
                         + " may be more than two intervals old; try again, or take it with TT.GET, the field _epoch or READONLY");
     }
 
-    private static CompletableFuture<MultiReadResult> fetch(Open open, List<RowKey> keys) {
-        if (keys.size() > 1) return open.session().getAllAsync(keys);
+    private static CompletableFuture<Answer> fetch(
+            Open open, List<RowKey> keys, Function<MultiReadResult, CompletableFuture<Answer>> answer) {
+        if (keys.size() > 1) return open.session().getAllAsync(keys).thenCompose(answer);
         return open.session()
                 .getAsync(keys.getFirst())
-                .thenApply(one -> new MultiReadResult(
-                        one.epoch(), one.stale(), one.overlaid(), Collections.singletonList(one.row())));
+                .thenCompose(one -> answer.apply(new MultiReadResult(
+                        one.epoch(), one.stale(), one.overlaid(), Collections.singletonList(one.row()))));
     }
 }

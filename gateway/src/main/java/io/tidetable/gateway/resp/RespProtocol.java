@@ -32,7 +32,7 @@ public final class RespProtocol implements Protocol {
     @Override
     public List<ChannelHandler> handlers(Channel channel, Budget uploads) {
         Connection connection = new Connection(connectionIds.incrementAndGet(), channel, accounts, sessions);
-        return List.of(new CommandDecoder(uploads), new Dispatcher(connection, work));
+        return List.of(new ReplyGatherer(), new CommandDecoder(uploads), new Dispatcher(connection, work));
     }
 
     @Override

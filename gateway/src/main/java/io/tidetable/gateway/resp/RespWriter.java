@@ -1,9 +1,16 @@
 package io.tidetable.gateway.resp;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.tidetable.client.Row;
+import io.tidetable.client.Values;
+import io.tidetable.client.json.JsonText;
 import io.tidetable.gateway.serve.Answer;
 import io.tidetable.gateway.serve.Failure;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +21,10 @@ import tools.jackson.core.io.NumberOutput;
 final class RespWriter implements Answer {
     private static final int LINE_CHARACTERS = 4000;
 
+    /** "$9" and the end of its line. */
+    private static final int SHORTEST_HEAD_BYTES = 4;
+
+    private static final int MOST_HEAD_BYTES = 13;
     private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
 
     private final boolean resp3;
@@ -70,17 +81,23 @@ final class RespWriter implements Answer {
     RespWriter value(Object value) {
         return switch (value) {
             case byte[] raw -> bulk(raw);
-            case float[] floats -> bulk(vector(floats));
+            case float[] floats -> vector(floats);
             default -> bulk(value.toString());
         };
     }
 
     RespWriter row(Row row) {
-        List<Object> values = row.values();
-        reserve(32 * values.size());
-        map(values.size());
-        for (int i = 0; i < values.size(); i++)
-            bulk(row.schema().fields().get(i).name()).value(values.get(i));
+        List<Catalog.Field> fields = row.schema().fields();
+        byte[] packed = row.packed();
+        PackedReader in = new PackedReader(packed, 0, packed.length);
+        reserve(32 * fields.size() + 2 * packed.length);
+        map(fields.size());
+        for (int i = 0; i < fields.size(); i++) {
+            Catalog.Field field = fields.get(i);
+            name(field.name());
+            if (field.type() == FieldType.INTEGER) number(in.hasMore() ? Packed.unzigzag(in.varint()) : 0);
+            else value(Values.read(field, packed, in));
+        }
         return this;
     }
 
@@ -95,19 +112,51 @@ final class RespWriter implements Answer {
 
     @Override
     public void write(ChannelHandlerContext context) {
-        var _ = context.write(context.alloc().ioBuffer(size).writeBytes(bytes, 0, size));
+        var _ = context.write(this, context.voidPromise()); // to the ReplyGatherer
     }
 
-    private static byte[] vector(float[] floats) {
-        byte[] text = new byte[2 + floats.length * (NumberOutput.MAX_FLOAT_BYTES + 1)];
-        int end = 0;
-        text[end++] = '[';
-        for (float element : floats) {
-            if (end > 1) text[end++] = ',';
-            end = NumberOutput.outputFloat(element, text, end);
+    void copyTo(ByteBuf out) {
+        out.writeBytes(bytes, 0, size);
+    }
+
+    @SuppressWarnings("deprecation") // It takes each character's low byte, which is right for a field's name.
+    private void name(String ascii) {
+        line('$', ascii.length()).reserve(ascii.length());
+        ascii.getBytes(0, ascii.length(), bytes, size);
+        size += ascii.length();
+        endLine();
+    }
+
+    private void number(long value) {
+        int start = beginBulk(NumberOutput.MAX_DOUBLE_BYTES);
+        endBulk(start, NumberOutput.outputLong(value, bytes, start));
+    }
+
+    private RespWriter vector(float[] floats) {
+        int start = beginBulk(2 + floats.length * (NumberOutput.MAX_FLOAT_BYTES + 1));
+        int end = start;
+        bytes[end++] = '[';
+        for (int i = 0; i < floats.length; i++) {
+            if (i > 0) bytes[end++] = ',';
+            end = JsonText.putFloat(floats[i], bytes, end);
         }
-        text[end++] = ']';
-        return Arrays.copyOf(text, end);
+        bytes[end++] = ']';
+        return endBulk(start, end);
+    }
+
+    /** Makes room for a bulk string whose length is not yet known, and says where its text is to be written. */
+    private int beginBulk(int mostBytes) {
+        reserve(MOST_HEAD_BYTES + mostBytes);
+        return size + SHORTEST_HEAD_BYTES;
+    }
+
+    private RespWriter endBulk(int start, int end) {
+        int length = end - start;
+        int shift = 0;
+        for (int rest = length / 10; rest > 0; rest /= 10) shift++;
+        if (shift > 0) System.arraycopy(bytes, start, bytes, start + shift, length);
+        line('$', length).size += length;
+        return endLine();
     }
 
     private RespWriter line(char type, String text) {
@@ -116,13 +165,10 @@ final class RespWriter implements Answer {
         return append(text.getBytes(StandardCharsets.UTF_8)).endLine();
     }
 
-    /** A row has some thirty lengths, nearly all of one or two digits, which need no string. */
     private RespWriter line(char type, long number) {
-        if (number < 0 || number > 99) return line(type, Long.toString(number));
-        reserve(3);
+        reserve(NumberOutput.MAX_DOUBLE_BYTES);
         bytes[size++] = (byte) type;
-        if (number > 9) bytes[size++] = (byte) ('0' + number / 10);
-        bytes[size++] = (byte) ('0' + number % 10);
+        size = NumberOutput.outputLong(number, bytes, size);
         return endLine();
     }
 
