@@ -39,9 +39,9 @@ final class Sweeper {
         earliestTombstone = Math.min(earliestTombstone, changed);
     }
 
-    /** After an abort, which may have brought back rows that a pass saw replaced. */
+    /** After an abort, which may have brought back rows that the aborted epoch's inspection had swept away. */
     void lookAgain() {
-        noteDeadline(Long.MIN_VALUE);
+        if (inspecting) noteDeadline(Long.MIN_VALUE);
     }
 
     void step(long epoch, long timeMillis, long floor, long checkpointed) {
