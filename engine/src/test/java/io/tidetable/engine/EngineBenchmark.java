@@ -45,6 +45,9 @@ public final class EngineBenchmark {
             new Routing(IntStream.range(0, PARTITIONS).map(p -> p % NODES).toArray(), NODES);
     private final Rows[] rows =
             IntStream.range(0, PARTITIONS).mapToObj(engine::create).toArray(Rows[]::new);
+    /** One node's standbys. */
+    private final Map<Integer, Rows> standbys = new HashMap<>();
+
     private final List<Rig.Lineage> lineage = new ArrayList<>();
     private final String load;
     private final int viewers;
@@ -54,6 +57,7 @@ public final class EngineBenchmark {
     private final Program program;
     private long epoch;
     private long slowestNanos;
+    private long followedNanos;
 
     private EngineBenchmark(String load) {
         this.load = load;
@@ -64,6 +68,7 @@ public final class EngineBenchmark {
         JobSpec spec = new JobSpec(new byte[0], List.of(new JobSpec.Parameter("N", "" + floats)));
         catalog = engine.describe(spec, null);
         program = engine.load(spec, catalog, PARTITIONS);
+        for (int p = 0; p < PARTITIONS; p += NODES) standbys.put(p, engine.create(p));
     }
 
     public static void main(String[] args) {
@@ -71,13 +76,7 @@ public final class EngineBenchmark {
     }
 
     private void run() {
-        List<Float> model = Collections.nCopies(floats, 1f);
-        preload(
-                "viewers",
-                viewers,
-                id -> Packing.pack(
-                        "viewer-" + id, 0L, 0L, 0L, 0L, 0L, 0L, 0L, 0L, id % 1000 == 999, 0L, 0L, 0L, "", model));
-        preload("videos", VIDEOS, id -> Packing.pack("video-" + id));
+        preload();
         report("import, ns a row", viewers + VIDEOS);
         System.out.printf("memory after the preload: %d MB%n", engine.memoryBytes() >> 20);
         runEvents(EPOCHS / 2);
@@ -100,13 +99,17 @@ public final class EngineBenchmark {
 
     private void measure() {
         long[] costs = new long[EPOCHS - EPOCHS / 2];
+        long[] followed = new long[costs.length];
         for (int i = 0; i < costs.length; i++) {
             long before = spentNanos();
             runEvents(1);
             costs[i] = (spentNanos() - before) / events;
+            followed[i] = followedNanos * NODES / events;
         }
         Arrays.sort(costs);
+        Arrays.sort(followed);
         System.out.printf("epochs, ns an event: least %d, median %d%n", costs[0], costs[costs.length / 2]);
+        System.out.printf("followed, ns an event: least %d, median %d%n", followed[0], followed[costs.length / 2]);
     }
 
     private long spentNanos() {
@@ -184,6 +187,16 @@ public final class EngineBenchmark {
         }
     }
 
+    private void preload() {
+        List<Float> model = Collections.nCopies(floats, 1f);
+        preload(
+                "viewers",
+                viewers,
+                id -> Packing.pack(
+                        "viewer-" + id, 0L, 0L, 0L, 0L, 0L, 0L, 0L, 0L, id % 1000 == 999, 0L, 0L, 0L, "", model));
+        preload("videos", VIDEOS, id -> Packing.pack("video-" + id));
+    }
+
     private void preload(String table, int count, IntFunction<byte[]> row) {
         int step = events / 2;
         for (int from = 0; from < count; from += step) {
@@ -234,6 +247,27 @@ public final class EngineBenchmark {
                 .max()
                 .orElse(0);
         for (Rows partition : rows) partition.retain(epoch - 1, new long[0], 0);
+        follow();
+    }
+
+    private void follow() {
+        long start = processorNanos();
+        for (Rig.Lineage entry : lineage) {
+            Rows standby = standbys.get(entry.outcome().partition());
+            if (standby == null) continue;
+            List<Long> digests = program.follow(
+                    epoch,
+                    0,
+                    new Program.Task(standby, entry.updates()),
+                    entry.outcome().inputs());
+            if (!digests.equals(entry.outcome().digests())) throw new AssertionError("a standby differs");
+        }
+        followedNanos = processorNanos() - start;
+        for (Rows standby : standbys.values()) standby.retain(epoch - 1, new long[0], 0);
+    }
+
+    private static long processorNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     private List<List<byte[]>> round(List<EpochRun> runs, int round, List<List<byte[]>> sent) {
@@ -270,9 +304,9 @@ public final class EngineBenchmark {
     }
 
     private <T> T time(String phase, Supplier<T> work) {
-        long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        long start = processorNanos();
         T result = work.get();
-        nanos.merge(phase, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start, Long::sum);
+        nanos.merge(phase, processorNanos() - start, Long::sum);
         return result;
     }
 

@@ -36,9 +36,10 @@ final class Editors {
         touched.clear();
         for (int i = 0; i < (mixed ? count : 1); i++) {
             int table = ProbeBatch.table(probes.probe(i));
-            if (!touched.get(table)) probes.touch(of(task, table), table, count);
+            if (!touched.get(table)) probes.use(table, of(task, table));
             touched.set(table);
         }
+        probes.start(count);
     }
 
     /** Leaves the partition, keeping its digests. */
