@@ -52,7 +52,7 @@ public record Tuning(
             64L << 20,
             Duration.ofSeconds(700),
             2,
-            Duration.ofSeconds(4),
+            Duration.ofSeconds(8),
             Duration.ofMinutes(10),
             2L << 30,
             1 << 20,

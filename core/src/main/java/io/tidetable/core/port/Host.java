@@ -20,6 +20,11 @@ public interface Host {
     /** Runs a task on the protocol thread, in order of submission. Any thread. */
     void execute(Runnable task);
 
+    /** The same, in the same order, but it wakes nobody: the task waits until the thread next runs, some milliseconds at most. */
+    default void executeSoon(Runnable task) {
+        execute(task);
+    }
+
     void after(long delayNanos, Runnable task);
 
     /** If this process was kept from running until moments ago, how long ago that began; else 0. Input may be unread since. */

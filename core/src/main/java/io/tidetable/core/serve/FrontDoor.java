@@ -83,6 +83,9 @@ public final class FrontDoor {
                 else reads.readAnyCopy(read, caller);
             } else if (request instanceof Request.Update update) {
                 submit(check(update, view, caller));
+            } else if (request instanceof Request.Produce || request instanceof Request.Watermark) {
+                // Producers send hundreds of these a second, and each only waits for the next tick.
+                context.host().executeSoon(checked(request, view, caller));
             } else {
                 context.host().execute(checked(request, view, caller));
             }

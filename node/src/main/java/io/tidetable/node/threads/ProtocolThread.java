@@ -2,6 +2,7 @@ package io.tidetable.node.threads;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.AbstractEventExecutor;
 import io.tidetable.core.port.Host;
 import io.tidetable.node.net.Transport;
 import java.security.SecureRandom;
@@ -82,6 +83,12 @@ public final class ProtocolThread implements Host, AutoCloseable {
     @Override
     public void execute(Runnable task) {
         Transport.submit(loop, () -> run(task));
+    }
+
+    /** The probe wakes the thread, if nothing else does. */
+    @Override
+    public void executeSoon(Runnable task) {
+        Transport.submit(((AbstractEventExecutor) loop)::lazyExecute, () -> run(task));
     }
 
     @Override
