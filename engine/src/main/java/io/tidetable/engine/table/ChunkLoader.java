@@ -14,7 +14,8 @@ import io.tidetable.wire.PackedReader;
  */
 final class ChunkLoader {
 
-    private static final int BATCH_ROWS = 256;
+    /** With fewer, threads that load narrow rows spend longer on taking turns than they save. */
+    private static final int BATCH_ROWS = 2048;
 
     private final Partition partition;
     private final long epoch;
