@@ -4,10 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
@@ -34,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP request, from its headers to its answer. */
 final class Exchange implements Call {
+    private static final byte[] NO_BODY = {};
     private static final AsciiString SESSION = AsciiString.cached("Tidetable-Session");
     private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
 
@@ -183,7 +182,10 @@ final class Exchange implements Call {
         return new Answer() {
             @Override
             public void write(ChannelHandlerContext context) {
-                var _ = context.write(message(response));
+                byte[] body = head.method().equals(HttpMethod.HEAD) ? NO_BODY : response.body();
+                byte[] headers = headOf(response).toBytes();
+                ByteBuf whole = context.alloc().ioBuffer(headers.length + body.length);
+                var _ = context.write(whole.writeBytes(headers).writeBytes(body), context.voidPromise());
             }
 
             @Override
@@ -193,18 +195,17 @@ final class Exchange implements Call {
         };
     }
 
-    private FullHttpResponse message(Response response) {
-        FullHttpResponse message = response.toMessage(head.method().equals(HttpMethod.HEAD));
-        HttpHeaders headers = message.headers();
+    private ResponseHead headOf(Response response) {
+        ResponseHead headers = response.head();
         // A failure adds nothing to what the caller has seen, so its own tokens stay good.
         String token = session == null || (response.isFailure() && !tokens().isEmpty()) ? tokens() : session.token();
-        if (!token.isEmpty()) headers.set(SESSION, token);
-        if (madeUpKey != null) headers.set(IDEMPOTENCY_KEY, madeUpKey);
+        if (!token.isEmpty()) headers.echo(SESSION, token);
+        if (madeUpKey != null) headers.add(IDEMPOTENCY_KEY, madeUpKey);
         if (response.status() == Failure.Kind.METHOD_NOT_ALLOWED.status())
-            headers.set(HttpHeaderNames.ALLOW, Router.allowed(head.uri()));
-        if (!keepAlive) headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+            headers.add(HttpHeaderNames.ALLOW, Router.allowed(head.uri()));
+        if (!keepAlive) headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
         else if (!head.protocolVersion().isKeepAliveDefault())
-            headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
-        return message;
+            headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+        return headers;
     }
 }

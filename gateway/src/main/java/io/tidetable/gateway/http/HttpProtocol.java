@@ -1,11 +1,13 @@
 package io.tidetable.gateway.http;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.tidetable.gateway.access.Accounts;
 import io.tidetable.gateway.serve.Budget;
@@ -14,7 +16,6 @@ import io.tidetable.gateway.serve.Failure;
 import io.tidetable.gateway.serve.GatewayLimits;
 import io.tidetable.gateway.serve.HeavyWork;
 import io.tidetable.gateway.serve.Protocol;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -40,15 +41,15 @@ public final class HttpProtocol implements Protocol {
                 new HttpRequestDecoder(new HttpDecoderConfig()
                         .setMaxInitialLineLength(GatewayLimits.HEADER_BYTES)
                         .setMaxHeaderSize(GatewayLimits.HEADER_BYTES)),
-                new HttpResponseEncoder(),
                 new RequestReader(admission, endpoints, uploads));
     }
 
     @Override
     public byte[] turnAway(Failure failure) {
         Response response = Response.of(failure);
-        String head = "HTTP/1.1 %s\r\nconnection: close\r\ncontent-type: %s\r\ncontent-length: %d\r\n\r\n"
-                .formatted(HttpResponseStatus.valueOf(response.status()), response.type(), response.body().length);
-        return (head + new String(response.body(), StandardCharsets.UTF_8)).getBytes(StandardCharsets.UTF_8);
+        byte[] head = response.head()
+                .add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+                .toBytes();
+        return ByteBufUtil.getBytes(Unpooled.wrappedBuffer(head, response.body()));
     }
 }

@@ -1,18 +1,17 @@
 package io.tidetable.gateway.http;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.tidetable.client.RefusedException;
 import io.tidetable.gateway.access.Right;
@@ -127,7 +126,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     /** Goes through the pipeline, so that it follows the answers to earlier requests. */
     private static final class Continue implements Call {
         private static final Answer ANSWER = context -> {
-            var _ = context.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            var _ = context.write(Unpooled.wrappedBuffer(new ResponseHead(HttpResponseStatus.CONTINUE).toBytes()));
         };
 
         @Override

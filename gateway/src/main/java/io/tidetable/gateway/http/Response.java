@@ -1,15 +1,8 @@
 package io.tidetable.gateway.http;
 
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.json.JsonText;
@@ -22,7 +15,6 @@ record Response(int status, CharSequence type, byte[] body, boolean isFailure) {
     private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
     private static final String PAGE_POLICY =
             "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
-    private static final HttpHeadersFactory HEADERS = DefaultHttpHeadersFactory.headersFactory();
 
     static Response ok(CharSequence type, byte[] body) {
         return new Response(200, type, body, false);
@@ -43,23 +35,18 @@ record Response(int status, CharSequence type, byte[] body, boolean isFailure) {
         return new Response(failure.kind().status(), HttpHeaderValues.APPLICATION_JSON, body, true);
     }
 
-    FullHttpResponse toMessage(boolean headersOnly) {
-        FullHttpResponse message = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(status),
-                headersOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body),
-                HEADERS,
-                HEADERS);
-        HttpHeaders headers = message.headers()
+    /** The status line, and the headers that follow from this response alone. */
+    ResponseHead head() {
+        ResponseHead head = new ResponseHead(HttpResponseStatus.valueOf(status))
                 .add(HttpHeaderNames.CONTENT_TYPE, type)
-                .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+                .add(HttpHeaderNames.CONTENT_LENGTH, Integer.toString(body.length))
                 .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .add(CONTENT_TYPE_OPTIONS, NO_SNIFF);
         if (!HttpHeaderValues.APPLICATION_JSON.contentEquals(type))
-            headers.add(HttpHeaderNames.CONTENT_SECURITY_POLICY, PAGE_POLICY);
+            head.add(HttpHeaderNames.CONTENT_SECURITY_POLICY, PAGE_POLICY);
         if (status == Failure.Kind.UNAUTHENTICATED.status())
-            headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Tidetable\"");
-        return message;
+            head.add(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Tidetable\"");
+        return head;
     }
 
     private static byte[] object(Consumer<JsonText> properties) {

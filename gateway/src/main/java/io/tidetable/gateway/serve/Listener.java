@@ -16,7 +16,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
@@ -30,7 +29,6 @@ import java.util.concurrent.TimeUnit;
 /** Opens the gateway's ports, which share its threads and its budgets. */
 public final class Listener {
     private static final int READ_BYTES = 16 << 10;
-    private static final int ANSWERS_PER_FLUSH = 256;
 
     private final EventLoopGroup loops;
     private final Duration round;
@@ -103,8 +101,7 @@ public final class Listener {
         ChannelPipeline handlers = channel.pipeline();
         Intake intake = new Intake();
         tls.ifPresent(context -> handlers.addLast(context.newHandler(channel.alloc())));
-        handlers.addLast(
-                new FlushConsolidationHandler(ANSWERS_PER_FLUSH, true), new UnreadReplies(budgets.unread()), intake);
+        handlers.addLast(new UnreadReplies(budgets.unread()), intake);
         protocol.handlers(channel, budgets.uploads()).forEach(handlers::addLast);
         Rounds turns = rounds.computeIfAbsent(channel.eventLoop(), this::newRounds);
         handlers.addLast(new Pipeline(intake, turns, budgets, meters));

@@ -65,8 +65,9 @@ final class Rounds implements Turns {
 
     @Override
     public void flush(ChannelHandlerContext connection) {
-        if (turning) unflushed.add(connection);
-        else connection.flush();
+        // Between rounds too, the answers that one turn of the loop finds for a connection share a packet.
+        if (!turning && unflushed.isEmpty()) loop.execute(this::flushAll);
+        unflushed.add(connection);
     }
 
     private void step() {
@@ -74,9 +75,10 @@ final class Rounds implements Turns {
         long now = System.nanoTime();
         if (now - nextRoundNanos >= 0) {
             awaited.clear();
-            turning = !held.isEmpty();
-            flushAll();
-            if (!turning) return;
+            boolean idle = held.isEmpty();
+            turning = !idle;
+            flushAll(); // which may start calls, and so the rounds anew
+            if (idle) return;
             nextRoundNanos = now + roundNanos;
             startHeld();
         }
@@ -103,7 +105,10 @@ final class Rounds implements Turns {
     /** A thread that waited on its sockets would be woken by each packet. A scheduled task runs after they have been read. */
     private void sleep() {
         long left = nextRoundNanos - System.nanoTime();
-        LockSupport.parkNanos(awaited.isEmpty() ? left : Math.min(left, roundNanos / STEPS));
+        long stepNanos = roundNanos / STEPS;
+        // Busy owners take a turn every third of a round, so a look after one step would seldom find all their answers.
+        long untilLook = Math.max(stepNanos, left - (STEPS - 2) * stepNanos);
+        LockSupport.parkNanos(awaited.isEmpty() ? left : Math.min(left, untilLook));
         var _ = loop.schedule(this::step, 0, TimeUnit.NANOSECONDS);
     }
 }
