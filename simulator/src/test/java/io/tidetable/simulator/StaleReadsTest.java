@@ -121,6 +121,17 @@ class StaleReadsTest extends Script {
     }
 
     @Test
+    void oneThatHangsUpWhileItIsBehindCountsUntilItIsGivenUp() {
+        var producer = new MarkingProducer();
+        producer.give();
+        assertThat(staleShare(producer::answer)).isOne();
+        ask(taker, new Request.Watermark(0, 0, 1, move(0).source(), "s", false, producer.givenNanos), true);
+        assertThat(staleShare()).isOne();
+        world.timeline.runFor(2 * SECOND);
+        assertThat(staleShare()).isZero();
+    }
+
+    @Test
     void aProducerThatLeavesCountsUntilAnotherNodeHasCommittedItsEvents() {
         var producer = new MarkingProducer();
         assertThat(staleShare(producer::answer)).isZero();

@@ -40,6 +40,9 @@ final class Watermarks {
         long askedNanos;
         long askedRound;
 
+        /** Whether its last answer told of old events. If it hangs up then, it may be on its way to another node with them. */
+        boolean behind;
+
         /** Set once it sends through another node, which speaks only for the events from this offset on. */
         OptionalLong leftAt = OptionalLong.empty();
 
@@ -84,6 +87,7 @@ final class Watermarks {
             return;
         }
         boolean answers = producer != null && producer.askedRound == round;
+        if (producer != null) producer.behind = !producer.bulk && mark.nanos() < producer.askedNanos - context.state().intervalNanos();
         if (producer == null) producer = new Producer(new StreamId(mark.source(), mark.stream()), mark.bulk(), caller);
         else ask(producer); // A second request under one id must not leave the first unanswered.
         producers.put(mark.producer(), producer);
@@ -134,7 +138,7 @@ final class Watermarks {
         if (producer.held == null && context.now() - producer.askedNanos > DEAD_AFTER_NANOS) return true;
         return producer.leftAt.isPresent()
                 ? producer.leftAt.getAsLong() <= covered.applyAsLong(producer.stream)
-                : producer.caller.gone();
+                : producer.caller.gone() && !producer.behind;
     }
 
     private void ask(Producer producer) {
