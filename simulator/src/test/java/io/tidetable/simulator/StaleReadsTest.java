@@ -78,18 +78,36 @@ class StaleReadsTest extends Script {
         assertThat(staleShare()).isZero();
     }
 
-    /** The node reports as it wakes, and only then reads the batch. */
+    /** The node wakes as the tick comes, and reads the batch some time later, if there is one. */
     @ParameterizedTest
-    @CsvSource({"true", "false"})
-    void afterAStallWhatLayInASocketCountsFromItsStart(boolean anyLay) {
+    @CsvSource({"10, true, false", "70, false, true", ", false, false"})
+    void afterAStallWhatLayInASocketIsWaitedForOrCountsFromItsStart(Integer readMillis, boolean found, boolean stale) {
         taker.handicaps.stalledNanos = 725 * MILLI;
         untilSent(ToRunner.Tick.class, () -> {});
-        world.timeline.runFor(10 * MILLI);
-        if (anyLay) ask(taker, move(0));
-        world.timeline.runFor(480 * MILLI);
+        if (readMillis != null) world.timeline.after(readMillis * MILLI, () -> ask(taker, move(0)));
+        world.timeline.runFor(490 * MILLI);
+
+        assertThat(read().found()).isEqualTo(found);
+        assertThat(read().stale()).isEqualTo(stale);
+    }
+
+    /** Its last batch is not routed in time. That is as old as it is, and not older by the tick's wait for the node. */
+    @Test
+    void aPauseThatBeginsAtATickDoesNotAgeWhatTheNodeLeavesBehind() {
+        untilSent(ToRunner.Tick.class, () -> {});
+        world.timeline.runFor(490 * MILLI);
+        taker.handicaps.workSlowdown = 10_000;
+        ask(taker, move(0));
+        world.timeline.runFor(5 * MILLI);
+        taker.setPaused(true);
+        world.timeline.runFor(200 * MILLI);
+        taker.setPaused(false);
+        world.timeline.runFor(700 * MILLI);
 
         assertThat(read().found()).isFalse();
-        assertThat(read().stale()).isEqualTo(anyLay);
+        assertThat(read().stale()).isFalse();
+        world.timeline.runFor(100 * MILLI);
+        assertThat(read().stale()).isTrue();
     }
 
     @Test

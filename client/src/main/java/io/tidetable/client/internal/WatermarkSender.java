@@ -3,6 +3,7 @@ package io.tidetable.client.internal;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
+import io.tidetable.wire.RemoteClock;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
@@ -32,9 +33,6 @@ final class WatermarkSender {
     }
 
     private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.WATERMARK_HOLD_MILLIS * 3 / 2);
-
-    /** Two machines' monotonic clocks drift apart by less than one part in this many. */
-    private static final int DRIFT_DIVISOR = 1000;
 
     private final Dispatcher dispatcher;
     private final int source;
@@ -79,12 +77,7 @@ final class WatermarkSender {
         final String node;
         final long producer = ThreadLocalRandom.current().nextLong();
         boolean mayBeKnown = true;
-        boolean asked;
-
-        /** The node's clock less ours, or a little under. A question's time on the way can only make it smaller. */
-        long clockOffsetNanos;
-
-        long comparedNanos;
+        final RemoteClock clock = new RemoteClock();
 
         Contact(String node) {
             this.node = node;
@@ -107,15 +100,12 @@ final class WatermarkSender {
 
         void answer(Reply.WantWatermark question) {
             long now = System.nanoTime();
-            long seen = question.clockNanos() - now;
-            clockOffsetNanos = asked ? Math.max(seen, clockOffsetNanos - (now - comparedNanos) / DRIFT_DIVISOR) : seen;
-            comparedNanos = now;
-            asked = true;
+            clock.heard(question.clockNanos(), now);
             // Batches that callers handed over before now are in the loop's queue, ahead of this task.
             dispatcher.loop().execute(() -> {
                 if (current != this) return;
                 leaveFormer(stream.end());
-                send(stream.givenNanos(question.offset(), now) + clockOffsetNanos);
+                send(clock.remoteAt(stream.givenNanos(question.offset(), now)));
                 stream.limit(question.windowBytes());
             });
         }
@@ -145,7 +135,7 @@ final class WatermarkSender {
                 contact.answer(question);
                 return;
             }
-            contact.mayBeKnown = contact.asked;
+            contact.mayBeKnown = contact.clock.known();
             // Any other refusal is left to the batches: an older node refuses watermarks, and takes events all the
             // same.
             if (reply instanceof Reply.Refused refused && refused.reason() == Refusal.UNAVAILABLE)
@@ -159,7 +149,7 @@ final class WatermarkSender {
         @Override
         public void onLost(boolean written, String why) {
             if (!matters()) return;
-            contact.mayBeKnown = contact.asked || written;
+            contact.mayBeKnown = contact.clock.known() || written;
             stream.moveOn(why);
         }
 

@@ -120,7 +120,7 @@ final class Barrier {
         reports.clear();
         tasks.ticked();
         freshness.ticked(now);
-        var message = new ToRunner.Tick(++tick, state.version(), sizer.shares());
+        var message = new ToRunner.Tick(++tick, state.version(), now, sizer.shares());
         state.participants().forEach(member -> context.send(member.peer(), message));
         closingNanos = now + 2 * state.intervalNanos();
         context.after(dueNanos - now, wake);

@@ -19,7 +19,7 @@ import java.util.Set;
  */
 final class InputLag {
     /** After a stall, the client loops get this part of an interval to read what lay in their sockets. */
-    private static final int CATCH_UP_DIVISOR = 10;
+    static final int CATCH_UP_DIVISOR = 10;
 
     private final Context context;
     private final Map<StreamId, Backlog> streams;
@@ -45,7 +45,7 @@ final class InputLag {
     }
 
     /**
-     * @param tickNanos when this node saw the tick
+     * @param tickNanos by when the tick had been sent
      * @return the lag for the report
      */
     long report(long tick, long tickNanos, List<ToController.Range> ranges) {

@@ -7,6 +7,7 @@ import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.StreamId;
+import io.tidetable.wire.RemoteClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,6 +25,8 @@ final class Reporter {
     /** The point of the interval at which busy streams are routed ahead of the tick. */
     private static final double ROUTING_AHEAD = 0.8;
 
+    private static final long NOT_YET = -1;
+
     private final Context context;
     private final ClusterState state;
     private final Collection<Backlog> streams;
@@ -31,8 +34,12 @@ final class Reporter {
     private final ReadTasks tasks;
     private final InputLag lag;
     private Shares shares;
+    private RemoteClock controllersClock = new RemoteClock();
     private ToRunner.@Nullable Tick tick;
+
+    /** By when the controller had sent it. Its arrival would age all input by as long as this node was paused. */
     private long tickNanos;
+
     private long startedByTick;
 
     Reporter(
@@ -54,6 +61,7 @@ final class Reporter {
     void rewind() {
         tick = null;
         shares = shares.afterOutage();
+        controllersClock = new RemoteClock();
     }
 
     void reconcile() {
@@ -67,11 +75,23 @@ final class Reporter {
 
     void tick(ToRunner.Tick tick) {
         if (tick.version() > state.version()) return;
+        long now = context.now();
+        controllersClock.heard(tick.sentNanos(), now);
         this.tick = tick;
-        tickNanos = context.now();
+        tickNanos = controllersClock.localAt(tick.sentNanos());
+        startedByTick = NOT_YET;
+        long intervalNanos = state.intervalNanos();
+        context.host().after(tickNanos - now + (long) (intervalNanos * ROUTING_AHEAD), this::routeAhead);
+        // Input that has lain unread since long before the tick would cost more freshness than waiting for it does.
+        if (now - context.host().stalledNanos() < tickNanos - intervalNanos / 4)
+            context.host().after(intervalNanos / InputLag.CATCH_UP_DIVISOR, () -> cut(tick));
+        else cut(tick);
+    }
+
+    private void cut(ToRunner.Tick tick) {
+        if (!tick.equals(this.tick)) return;
         streams.forEach(stream -> tasks.start(stream, true));
         startedByTick = tasks.nextNumber();
-        context.host().after((long) (state.intervalNanos() * ROUTING_AHEAD), this::routeAhead);
         reportIfRouted();
         if (this.tick == null) return;
         context.host().after(ROUTING_GRACE.toNanos(), () -> {
@@ -91,7 +111,7 @@ final class Reporter {
     }
 
     private void reportIfRouted() {
-        if (tick != null && !tasks.liveRunningBefore(startedByTick)) report(tick);
+        if (tick != null && startedByTick != NOT_YET && !tasks.liveRunningBefore(startedByTick)) report(tick);
     }
 
     private void report(ToRunner.Tick answered) {

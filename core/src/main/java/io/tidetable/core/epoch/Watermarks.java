@@ -87,7 +87,9 @@ final class Watermarks {
             return;
         }
         boolean answers = producer != null && producer.askedRound == round;
-        if (producer != null) producer.behind = !producer.bulk && mark.nanos() < producer.askedNanos - context.state().intervalNanos();
+        if (producer != null)
+            producer.behind = !producer.bulk
+                    && mark.nanos() < producer.askedNanos - context.state().intervalNanos();
         if (producer == null) producer = new Producer(new StreamId(mark.source(), mark.stream()), mark.bulk(), caller);
         else ask(producer); // A second request under one id must not leave the first unanswered.
         producers.put(mark.producer(), producer);

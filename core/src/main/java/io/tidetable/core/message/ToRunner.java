@@ -8,7 +8,7 @@ import java.util.List;
 /** The messages of an epoch. Each counts only in the generation of its envelope. */
 public sealed interface ToRunner extends Message {
     /** Asks for a report, if the receiver knows the state of that version. The shares hold from that report on. */
-    record Tick(long tick, long version, Shares shares) implements ToRunner {}
+    record Tick(long tick, long version, long sentNanos, Shares shares) implements ToRunner {}
 
     /** @param manifest the admitted attempts, in the order in which their records are folded */
     record Open(long version, CommittedEpoch epoch, List<AttemptId> manifest) {}
