@@ -7,16 +7,17 @@ import io.tidetable.engine.tuple.Slots;
  * One record's changes to one row, which take effect together or not at all.
  *
  * <p>A row is changed in place. An epoch's first record for it saves the old version, which readers go on with, and
- * which undoes a failure. Later records, and those of a replay, keep a backup just for that. A row that is new, or
+ * which undoes a failure. Later records, and those of a replay, keep a backup just for that. Of a wide row,
+ * only what is overwritten is saved: in a {@link Patch} for readers, and word by word for a failure. A row that is new, or
  * changes its form or outgrows its slot, is written to another slot, which {@link #commit} publishes.
  */
 public class RowDraft {
     // Not an enum, since storing a reference for every record would cost a write barrier.
     private static final int READING = 0;
     private static final int WRITING = 1;
-    private static final int WRITING_WITH_UNDO = 2;
+    private static final int WRITING_WIDE = 2;
 
-    /** Above this, noting each word that is overwritten is cheaper than a backup of the row. */
+    /** A row in a larger slot is wide: saving what is overwritten is cheaper than a copy of it. */
     private static final int MOST_BACKUP_BYTES = 512;
 
     /** The address of the visible version's fields, and the size of their fixed part: 0 while the row is missing. */
@@ -50,7 +51,11 @@ public class RowDraft {
     private int keyLength;
     private int head;
     private int copy;
+    /** A saved version that is not in its chain yet. */
     private long saved;
+    /** Where a wide row's old sections go, or 0 if no reader needs them. */
+    private long patch;
+
     private boolean probesStand;
     private long row;
     private long limit;
@@ -107,7 +112,7 @@ public class RowDraft {
     /** Returns the address of bytes at that offset from the fields, ready to be overwritten. */
     final long writable(int offset, int length) {
         if (mode == READING) startWriting();
-        if (mode == WRITING_WITH_UNDO) undo.note(fields + offset, length);
+        if (mode == WRITING_WIDE) saveWide(fields + offset, length);
         return fields + offset;
     }
 
@@ -159,7 +164,6 @@ public class RowDraft {
 
     public void commit() {
         undo.forget();
-        saved = 0;
         if (copy != 0 || deleted) publish();
     }
 
@@ -167,8 +171,7 @@ public class RowDraft {
     public void rollBack() {
         dropCopy();
         // The stack may have overflowed half way through.
-        if (saved != 0) Chains.takeOver(heap.address(head), log.reference(saved), epoch);
-        saved = 0;
+        if (saved != 0) takeOver(heap.address(head));
         undo.apply();
     }
 
@@ -191,6 +194,8 @@ public class RowDraft {
             Memory.zero(fields, fixedBytes);
         } else if (Version.form(row) != (newForm | keyLength)) {
             startCopy(0);
+        } else if (limit - row > MOST_BACKUP_BYTES) {
+            startWide();
         } else {
             startInPlace();
         }
@@ -199,21 +204,41 @@ public class RowDraft {
     private void startInPlace() {
         // In whole units of a slot, for which copying is quickest.
         int bytes = (int) (tail(fixedBytes) - row) + Memory.TWO_WORDS - 1 & -Memory.TWO_WORDS;
-        int next = WRITING;
         if (!overwrites && Version.epoch(row) != epoch) {
             saved = log.save(row, bytes);
             undo.relyOn(row, saved, bytes);
-            Chains.takeOver(row, log.reference(saved), epoch);
+            takeOver(row);
         } else {
-            if (bytes <= MOST_BACKUP_BYTES) undo.backUp(row, bytes);
-            else next = WRITING_WITH_UNDO;
+            undo.backUp(row, bytes);
             Version.setEpoch(row, epoch);
         }
+        if (deadline != Long.MAX_VALUE) setDeadline();
+        mode = WRITING;
+    }
+
+    private void startWide() {
+        if (overwrites) {
+            Version.setEpoch(row, epoch);
+        } else if (Version.epoch(row) != epoch) {
+            saved = Patch.start(log, row);
+            takeOver(row);
+        }
+        patch = overwrites ? 0 : Patch.behind(heap, row);
         if (deadline != Long.MAX_VALUE) {
-            if (next == WRITING_WITH_UNDO) undo.note(fields - Long.BYTES, Long.BYTES);
+            saveWide(fields - Long.BYTES, Long.BYTES);
             setDeadline();
         }
-        mode = next;
+        mode = WRITING_WIDE;
+    }
+
+    private void saveWide(long from, int length) {
+        if (patch != 0) Patch.cover(log, patch, row, (int) (limit - row), (int) (from - row), length);
+        undo.note(from, length);
+    }
+
+    private void takeOver(long newest) {
+        Chains.takeOver(newest, log.reference(saved), epoch);
+        saved = 0;
     }
 
     /** Moves on to a copy of the visible version, in the newest layout, with room for at least that long a tail. */

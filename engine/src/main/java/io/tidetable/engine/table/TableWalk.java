@@ -77,6 +77,8 @@ final class TableWalk {
             int version = Chains.asOf(table.heap, (int) entries.get(i), epoch);
             // One that a later epoch has just taken over passes for new, which only makes a delta longer.
             if (version == 0 || Version.epoch(table.heap.address(version)) <= since) continue;
+            // A patch is read through the versions before it.
+            if (Version.isPatch(table.heap.address(version))) version = (int) entries.get(i);
             versions.add(KeyIndex.entry(KeyIndex.hash(entries.get(i)), version) ^ Long.MIN_VALUE);
             size += table.heap.capacity((int) entries.get(i));
         }

@@ -8,20 +8,23 @@ import io.tidetable.engine.memory.Memory;
  * <pre>
  *  0  epoch that wrote it
  *  8  reference to the version before, or 0
- * 12  form: | fields: 16 | unused: 2 | saved: 1 | tombstone: 1 | marked: 1 | key length: 11 |
+ * 12  form: | fields: 16 | excerpt: 1 | patch: 1 | saved: 1 | tombstone: 1 | marked: 1 | key length: 11 |
  * 16  key
  *     mark, if marked: when the row expires; for a tombstone, the last epoch that changed the row
  *     fields, as {@link RowLayout} places them
  * </pre>
  *
  * A version changes only while it bears the running epoch, when readers pass it by. They then read just its first 16
- * bytes and key. A saved one lies in the {@link VersionLog}, and only its reference ever changes.
+ * bytes and key. A saved one lies in the {@link VersionLog}, and only its reference ever changes, unless it is
+ * a {@link Patch}.
  */
 final class Version {
     static final int HEADER_BYTES = 16;
     static final int MARKED = 1 << 11;
     static final int TOMBSTONE = 1 << 12;
     static final int SAVED = 1 << 13;
+    static final int PATCH = 1 << 14;
+    static final int EXCERPT = 1 << 15;
     static final int FIELDS_SHIFT = 16;
 
     private static final int PREVIOUS = 8;
@@ -67,6 +70,10 @@ final class Version {
 
     static boolean isSaved(long row) {
         return (form(row) & SAVED) != 0;
+    }
+
+    static boolean isPatch(long row) {
+        return (form(row) & PATCH) != 0;
     }
 
     static boolean hasKey(long row, long key, int length) {

@@ -42,20 +42,29 @@ final class VersionLog {
 
     /** Returns the address of a copy of the version, which has that many bytes. */
     long save(long row, int bytes) {
-        if (limit - end < bytes) turnPage(bytes);
-        long copy = end;
+        long copy = reserve(bytes);
         Memory.copy(row, copy, bytes);
         Version.setForm(copy, Version.form(row) | Version.SAVED);
-        end = copy + (units(bytes, unitShift) << unitShift);
+        keep(bytes);
         return copy;
     }
 
-    /** The reference to the last copy. */
+    /** Returns the address of room for an entry, which counts once {@link #keep} has been called. */
+    long reserve(int bytes) {
+        if (limit - end < bytes) turnPage(bytes);
+        return end;
+    }
+
+    void keep(int bytes) {
+        end += units(bytes, unitShift) << unitShift;
+    }
+
+    /** The reference to the last entry. */
     int reference(long copy) {
         return (int) page + (int) ((copy - start) >>> unitShift);
     }
 
-    /** Adds an index entry for each copy on an epoch's pages, which count as empty from then on. */
+    /** Adds an index entry for each copy and patch on an epoch's pages, which count as empty from then on. */
     void takeEntries(Longs epochPages, RowLayout layout, Longs entries) {
         leavePage();
         for (int i = 0; i < epochPages.size(); i++) {
@@ -64,9 +73,13 @@ final class VersionLog {
             long used = epochPages.get(i) >>> USED_SHIFT >>> shift;
             for (int unit = 0; unit < used; ) {
                 long row = heap.address(first + unit);
-                long hash = KeyHash.of(row + Version.HEADER_BYTES, Version.keyLength(Version.form(row)));
-                entries.add(KeyIndex.entry((int) hash, first + unit));
-                unit += (int) units(layout.versionBytes(row), shift);
+                int form = Version.form(row);
+                if (form != Version.EXCERPT) {
+                    long hash = KeyHash.of(row + Version.HEADER_BYTES, Version.keyLength(form));
+                    entries.add(KeyIndex.entry((int) hash, first + unit));
+                }
+                boolean whole = (form & (Version.PATCH | Version.EXCERPT)) == 0;
+                unit += (int) units(whole ? layout.versionBytes(row) : Patch.bytes(row), shift);
             }
             epochPages.set(i, epochPages.get(i) & PAGE);
         }

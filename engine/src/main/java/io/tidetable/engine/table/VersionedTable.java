@@ -1,6 +1,7 @@
 package io.tidetable.engine.table;
 
 import io.tidetable.engine.memory.BlockPool;
+import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
 import java.lang.invoke.VarHandle;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One table in one partition: each key has a chain of versions, newest first. An epoch changes the newest in place,
- * having saved a copy in the {@link VersionLog}, or else puts another before it.
+ * having saved a copy or a {@link Patch} in the {@link VersionLog}, or else puts another before it.
  *
  * <p>Each epoch notes the versions that it replaced, so they are freed later without being touched, or put back if it
  * aborts. A chain may therefore end in a dangling reference, which only a read below the retained epochs would follow.
@@ -80,7 +81,8 @@ final class VersionedTable {
         } else {
             long old = heap.address(head);
             rows -= weight(old);
-            if (Version.epoch(old) == epoch) {
+            // A version of this epoch is shown to nobody, but a patch cannot be read without it.
+            if (Version.epoch(old) == epoch && (overwrite || Patch.behind(heap, old) == 0)) {
                 Version.setPrevious(row, Version.previous(old));
                 keepsHead = false;
             }
@@ -167,7 +169,11 @@ final class VersionedTable {
                 long row = heap.address(head);
                 if (Version.epoch(row) != epoch) continue;
                 int previous = Version.previous(row);
-                if (previous != 0 && Version.isSaved(heap.address(previous))) previous = intoSlot(previous);
+                if (previous != 0 && Version.epoch(heap.address(previous)) == epoch) {
+                    limbo.addVersion(previous);
+                    previous = Version.previous(heap.address(previous));
+                }
+                if (previous != 0 && Version.isSaved(heap.address(previous))) previous = intoSlot(head, previous);
                 rows += (previous == 0 ? 0 : weight(heap.address(previous))) - weight(row);
                 swap(hash, head, previous);
             }
@@ -177,6 +183,8 @@ final class VersionedTable {
     /** Returns whether none of the versions is still pinned. Those that are must outlive the log's pages, and so move. */
     private boolean retire(Replaced replaced, Retention retention) {
         boolean pinsBelow = retention.floor() < replaced.epoch;
+        // First, while the versions that patches need are still in their chains.
+        if (pinsBelow) moveOutPinned(replaced, retention);
         Longs slots = replaced.inSlots;
         int kept = 0;
         for (int i = 0; i < slots.size(); i++) {
@@ -186,7 +194,6 @@ final class VersionedTable {
             else limbo.addVersion((int) entry);
         }
         slots.truncate(kept);
-        if (pinsBelow) moveOutPinned(replaced, retention);
         while (!replaced.logPages.isEmpty()) limbo.addPage(replaced.logPages.removeLast());
         if (slots.isEmpty()) return true;
         slots.trim();
@@ -197,7 +204,7 @@ final class VersionedTable {
         for (Longs saved = takeSaved(replaced); !saved.isEmpty(); ) {
             long entry = saved.removeLast();
             if (!stays(entry, replaced.epoch, retention)) continue;
-            int moved = intoSlot((int) entry);
+            int moved = intoSlot(headOf(entry), (int) entry);
             relink(entry, moved);
             replaced.inSlots.add(KeyIndex.entry(KeyIndex.hash(entry), moved));
         }
@@ -220,17 +227,27 @@ final class VersionedTable {
 
     /** Has the version before which an entry's lies lead to another. */
     private void relink(long entry, int other) {
-        long row = heap.address((int) entry);
-        int keyLength = Version.keyLength(Version.form(row));
-        long newer = heap.address(index.find(KeyIndex.hash(entry), row + Version.HEADER_BYTES, keyLength));
+        long newer = heap.address(headOf(entry));
         while (Version.previous(newer) != (int) entry) newer = heap.address(Version.previous(newer));
         VarHandle.releaseFence();
         Version.setPrevious(newer, other);
     }
 
-    private int intoSlot(int saved) {
+    private int headOf(long entry) {
+        long row = heap.address((int) entry);
+        return index.find(KeyIndex.hash(entry), row + Version.HEADER_BYTES, Version.keyLength(Version.form(row)));
+    }
+
+    /** A patch gives a whole slot's bytes, all of which older patches may rely on. */
+    private int intoSlot(int head, int saved) {
         long row = heap.address(saved);
-        int bytes = layout.get().versionBytes(row);
+        if (!Version.isPatch(row)) return copyToSlot(row, layout.get().versionBytes(row));
+        Buffer whole = Scratch.emptied().row;
+        long patched = Chains.steadyAsOf(heap, head, Version.epoch(row), whole);
+        return copyToSlot(patched, whole.size());
+    }
+
+    private int copyToSlot(long row, int bytes) {
         int version = heap.allocate(bytes);
         Memory.copy(row, heap.address(version), bytes);
         Version.setForm(heap.address(version), Version.form(row) & ~Version.SAVED);
