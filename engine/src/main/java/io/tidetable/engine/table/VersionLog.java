@@ -14,7 +14,6 @@ final class VersionLog {
     private static final int LEAST_UNIT_BYTES = 16;
     private static final int USED_SHIFT = 40;
     private static final long PAGE = (1L << USED_SHIFT) - 1;
-    private static final int KEPT_PAGES = 1;
     private static final int FULL_PAGE_BYTES = 16 << 10;
 
     private final RowHeap heap;
@@ -90,9 +89,10 @@ final class VersionLog {
         sparePages.add(entry & PAGE);
     }
 
-    /** Once an epoch, before pages are taken back: gives up some of those that the last one did not need. */
+    /** Once an epoch, before pages are taken back: gives up spare ones, beyond as many as the last epoch filled.
+     * Pages come back unevenly, none in one epoch and twice as many in the next. */
     void shrink() {
-        int kept = limit == 0 ? 0 : KEPT_PAGES + sparePages.size() / 2;
+        int kept = limit == 0 ? 0 : Math.max(pages.size(), sparePages.size() / 2);
         leavePage();
         while (sparePages.size() > kept) heap.closePage((int) sparePages.removeLast());
     }
