@@ -28,31 +28,24 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(80)
 class ConcurrencyTest {
     private static final int KEYS = 300;
 
-    /** Writes the epoch twice into each row, over two events and with a text whose length and letter follow from it. */
-    private static final Job STAMPING = job -> {
-        Source events = job.source("events");
-        Table rows = job.table("rows");
-        IntegerField first = rows.integer("first");
-        IntegerField second = rows.integer("second");
-        StringField text = rows.string("text");
-        events.keyBy(events.key("key")).fold("stamp", rows, (_, row, context) -> {
-            row.set(row.get(first) == context.epoch() ? second : first, context.epoch());
-            row.set(text, text(row.get(second)));
-        });
-    };
+    private static final Job STAMPING = stamping(0);
 
     private volatile long committed;
 
-    @Test
-    void readersSeeWholeEpochsWhileRowsMoveTheIndexGrowsAndEpochsAbort() throws Exception {
+    /** Rows without padding are saved whole, and the others as patches. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200})
+    void readersSeeWholeEpochsWhileRowsMoveTheIndexGrowsAndEpochsAbort(int paddingFloats) throws Exception {
         AtomicBoolean writing = new AtomicBoolean(true);
         LongAdder checked = new LongAdder();
-        try (Rig rig = new Rig(STAMPING, 2, 1);
+        try (Rig rig = new Rig(stamping(paddingFloats), 2, 1);
                 ExecutorService threads = Executors.newFixedThreadPool(5)) {
             rig.workers = new QueuedWorkers(2, threads);
             committed = stamp(rig, 0).commit();
@@ -175,6 +168,22 @@ class ConcurrencyTest {
         }
     }
 
+    /** Writes the epoch twice into each row, over two events and with a text whose length and letter follow from it. */
+    private static Job stamping(int paddingFloats) {
+        return job -> {
+            Source events = job.source("events");
+            Table rows = job.table("rows");
+            IntegerField first = rows.integer("first");
+            IntegerField second = rows.integer("second");
+            StringField text = rows.string("text");
+            if (paddingFloats > 0) rows.floats("padding", paddingFloats);
+            events.keyBy(events.key("key")).fold("stamp", rows, (_, row, context) -> {
+                row.set(row.get(first) == context.epoch() ? second : first, context.epoch());
+                row.set(text, text(row.get(second)));
+            });
+        };
+    }
+
     private static Rig stamp(Rig rig, int step) {
         byte[][] events = Stream.concat(
                         IntStream.range(0, KEYS).mapToObj(i -> "key-" + i),
@@ -201,11 +210,11 @@ class ConcurrencyTest {
 
     private static void read(Rig rig, long epoch) {
         for (int i = 0; i < KEYS; i += 7)
-            assertThat(rig.read("rows", "key-" + i, epoch)).isEqualTo(List.of(epoch, epoch, text(epoch)));
+            assertThat(rig.read("rows", "key-" + i, epoch)).startsWith(epoch, epoch, text(epoch));
     }
 
     private static void scan(Rig rig, long epoch) {
         Map<String, List<Object>> rows = rig.scan("rows", epoch);
-        for (int i = 0; i < KEYS; i++) assertThat(rows.get("key-" + i)).isEqualTo(List.of(epoch, epoch, text(epoch)));
+        for (int i = 0; i < KEYS; i++) assertThat(rows.get("key-" + i)).startsWith(epoch, epoch, text(epoch));
     }
 }
