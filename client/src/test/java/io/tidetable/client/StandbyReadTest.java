@@ -7,8 +7,10 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 
 /** Node 0 owns the row, and node 2 is its standby. */
@@ -53,6 +55,19 @@ class StandbyReadTest {
         cluster.stopListening(0);
 
         assertThat(session.get(ROW).epoch()).isEqualTo(11);
+    }
+
+    /** Each client picks its borrower by a partition, which need not be the row's. */
+    @RepeatedTest(8)
+    void aHotRowsOwnStandbyAnswersForItsBorrower() {
+        cluster.keepStandbys(2, 0);
+        cluster.script = got -> {
+            if (got.request() instanceof Request.ReadStandby && got.node() == 2) got.row(11, new byte[0]);
+        };
+
+        var reads = Stream.generate(() -> session.getAsync(ROW)).limit(50).toList();
+
+        assertThat(reads).allMatch(read -> await(read).epoch() == 11);
     }
 
     @Test

@@ -26,9 +26,9 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
     private long waitNanos;
     private boolean expectsWait;
     private boolean ofCopy;
+    private int partition = -1;
     private String owner = "";
     private long routedNanos;
-    private boolean routed;
 
     /** Whether the standby has been asked since the owner last failed, and whether its answer is still to come. */
     private boolean hedged;
@@ -57,9 +57,10 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
         expectsWait = epoch > dispatcher.view().epoch();
         dispatcher.standbys().keepUpWith(topology, now);
         routedNanos = now;
-        routed = true;
+        partition = topology.partitionOf(schema, row);
+        // A partition without an owner makes the next line throw, and its standby is asked all the same.
         owner = "";
-        owner = owner(topology, schema);
+        owner = ownerOf(partition, topology);
         // A retry goes to the owner, so hot rows depend on no more nodes than others.
         // Only the owner knows of updates that have not committed.
         ofCopy = !exact
@@ -146,7 +147,8 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
 
     @Override
     public final boolean canHedge() {
-        String standby = routed && !hedged && !ended() ? dispatcher.standbys().of(partition()) : null;
+        String standby =
+                partition >= 0 && !hedged && !ended() ? dispatcher.standbys().of(partition) : null;
         return standby != null && !standby.equals(owner);
     }
 
@@ -157,7 +159,7 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
                 id -> new Request.ReadStandby(read(id), writer != null, Objects.requireNonNullElse(writer, "")),
                 this::onStandby,
                 now + waitNanos);
-        dispatcher.send(Objects.requireNonNull(dispatcher.standbys().of(partition())), Links.Lane.POINT, ask, now);
+        dispatcher.send(Objects.requireNonNull(dispatcher.standbys().of(partition)), Links.Lane.POINT, ask, now);
     }
 
     /** A standby is a cache, so whatever it lacks is left to the owner. */

@@ -6,7 +6,7 @@ import io.tidetable.client.Schema;
 /** A call that goes to the owner of a row. */
 abstract class RowCall<T> extends Call<T> {
     final RowKey row;
-    private int partition;
+    private int routedBy;
 
     RowCall(Dispatcher dispatcher, RowKey row) {
         super(dispatcher);
@@ -18,16 +18,12 @@ abstract class RowCall<T> extends Call<T> {
     }
 
     final String ownerOf(int asked, Topology topology) {
-        partition = asked;
+        routedBy = asked;
         return topology.owner(asked);
-    }
-
-    final int partition() {
-        return partition;
     }
 
     @Override
     final boolean leaves(String node) {
-        return !dispatcher.view().topology().owns(node, partition);
+        return !dispatcher.view().topology().owns(node, routedBy);
     }
 }
