@@ -167,7 +167,8 @@ final class Rig implements AutoCloseable {
         byte[] request = Request.CODEC.encode(new Request.Read(1, 0, table, key, epoch, true, 0));
         if (!batch.requests.add(Unpooled.wrappedBuffer(request), 0, request.length))
             return partition.read(table, key, epoch, time(epoch));
-        batch.direct(0, partition, Partitioning.hash(key, 0, key.length));
+        batch.hashKey(0);
+        batch.direct(0, partition);
         batch.replies.begin(epoch, false, 0);
         engine.read(batch, epoch, time(epoch));
         byte[] alone = partition.read(table, key, epoch, time(epoch));

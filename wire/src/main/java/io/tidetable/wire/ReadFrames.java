@@ -14,7 +14,8 @@ import java.util.Arrays;
  * </pre>
  */
 public final class ReadFrames {
-    public static final int CAPACITY = 64;
+    /** A set of them fits the bits of a long. */
+    public static final int CAPACITY = Long.SIZE;
 
     private static final short READ = Codec.tag(Request.Read.class);
     private static final short READ_OWN = Codec.tag(Request.ReadOwn.class);

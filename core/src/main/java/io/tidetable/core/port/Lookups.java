@@ -1,5 +1,6 @@
 package io.tidetable.core.port;
 
+import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.ReadFrames;
 import io.tidetable.wire.RowFrames;
 import java.util.Arrays;
@@ -15,16 +16,22 @@ public final class Lookups {
     public final RowFrames replies = new RowFrames();
 
     private final @Nullable Rows[] rows = new Rows[ReadFrames.CAPACITY];
-    private final int[] hashes = new int[ReadFrames.CAPACITY];
+    private final long[] hashes = new long[ReadFrames.CAPACITY];
     private final int[] replyEnds = new int[ReadFrames.CAPACITY];
 
     public int size() {
         return requests.size();
     }
 
-    public void direct(int read, Rows partition, long keyHash) {
+    /** Works out the key's hash, which {@link #hash} gives from then on. */
+    public long hashKey(int read) {
+        hashes[read] = Partitioning.hash(requests.bytes(), requests.keyStart(read), requests.keyLength(read));
+        return hashes[read];
+    }
+
+    /** Says which rows are to answer a read whose key has been hashed. */
+    public void direct(int read, Rows partition) {
         rows[read] = partition;
-        hashes[read] = (int) keyHash;
     }
 
     /** Null unless the read has been directed to a partition. */
@@ -32,8 +39,7 @@ public final class Lookups {
         return rows[read];
     }
 
-    /** The low half of the key's hash. */
-    public int hash(int read) {
+    public long hash(int read) {
         return hashes[read];
     }
 

@@ -6,6 +6,7 @@ import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.ReadFrames;
 import io.tidetable.wire.RowUpdate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a batch's usual reads together: those of this node's own rows that its newest epoch satisfies. It never
@@ -26,24 +27,37 @@ final class PlainReads {
     void answer(Lookups batch) {
         View seen = reads.view();
         CommittedEpoch newest = seen.newest();
-        for (int read = 0; read < batch.size(); read++) direct(batch, read, seen, newest.epoch());
+        direct(batch, select(batch, seen, newest.epoch()), seen.served(), newest.epoch());
         batch.replies.begin(
                 newest.epoch(), reads.stale(seen, newest), seen.catalog().version());
         engine.read(batch, newest.epoch(), newest.timeMillis());
     }
 
-    private void direct(Lookups batch, int read, View seen, long newest) {
+    /** Hashes the keys of the reads that the newest epoch may answer, and returns a bit for each of those reads. */
+    private long select(Lookups batch, View seen, long newest) {
         ReadFrames asked = batch.requests;
-        int table = asked.table(read);
-        // Table 0 has the dead letters, which are not placed by their hash.
-        if (table <= 0 || table >= seen.catalog().tables().size() || asked.cluster(read) != seen.cluster()) return;
-        if (asked.exact(read) ? asked.epoch(read) != newest : asked.epoch(read) > newest) return;
-        long hash = Partitioning.hash(asked.bytes(), asked.keyStart(read), asked.keyLength(read));
-        int partition = Partitioning.ofHash(hash, seen.served().length);
-        View.Served here = seen.served()[partition];
-        if (here == null || here.from() > newest) return;
-        if (!asked.own(read)
-                || ownReads.surelyHolds(newest, partition, asked.account(read), RowUpdate.rowHash(table, hash)))
-            batch.direct(read, here.rows(), hash);
+        int tables = seen.catalog().tables().size();
+        long selected = 0;
+        for (int read = 0; read < batch.size(); read++) {
+            int table = asked.table(read);
+            // Table 0 has the dead letters, which are not placed by their hash.
+            if (table <= 0 || table >= tables || asked.cluster(read) != seen.cluster()) continue;
+            if (asked.exact(read) ? asked.epoch(read) != newest : asked.epoch(read) > newest) continue;
+            long hash = batch.hashKey(read);
+            int partition = Partitioning.ofHash(hash, seen.served().length);
+            if (!asked.own(read)
+                    || ownReads.surelyHolds(newest, partition, asked.account(read), RowUpdate.rowHash(table, hash)))
+                selected |= 1L << read;
+        }
+        return selected;
+    }
+
+    /** Each read misses the cache three times here. The loop does nothing else, so that the misses of several overlap. */
+    private static void direct(Lookups batch, long selected, View.@Nullable Served[] served, long newest) {
+        for (long left = selected; left != 0; left &= left - 1) {
+            int read = Long.numberOfTrailingZeros(left);
+            View.Served here = served[Partitioning.ofHash(batch.hash(read), served.length)];
+            if (here != null && here.from() <= newest) batch.direct(read, here.rows());
+        }
     }
 }

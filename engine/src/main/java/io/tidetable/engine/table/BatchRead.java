@@ -68,7 +68,7 @@ public final class BatchRead {
         int slots = 0;
         for (int i = 0; i < count; i++) {
             KeyIndex index = indexes[i];
-            if (index != null) warmer.set(slots++, index.homeSlot(batch.hash(reads[i])));
+            if (index != null) warmer.set(slots++, index.homeSlot((int) batch.hash(reads[i])));
         }
         warmer.load(slots, 1);
     }
@@ -76,7 +76,7 @@ public final class BatchRead {
     private void loadRows(Lookups batch) {
         for (int i = 0; i < count; i++) {
             KeyIndex index = indexes[i];
-            heads[i] = index == null ? 0 : index.guess(batch.hash(reads[i]));
+            heads[i] = index == null ? 0 : index.guess((int) batch.hash(reads[i]));
         }
         long sum = 0;
         for (int i = 0; i < count; i++) {
@@ -97,7 +97,7 @@ public final class BatchRead {
         int read = reads[turn];
         ReadFrames asked = batch.requests;
         scratch.out.fill(asked.bytes(), asked.keyStart(read), asked.keyLength(read));
-        Buffer row = partition.find(asked.table(read), batch.hash(read), scratch, epoch, timeMillis);
+        Buffer row = partition.find(asked.table(read), (int) batch.hash(read), scratch, epoch, timeMillis);
         int size = row == null ? 0 : row.size();
         if (partition.holds(epoch) && batch.answer(read, row != null, size) && row != null)
             Memory.read(row.start(), batch.replies.bytes(), batch.replies.end() - size, size);
