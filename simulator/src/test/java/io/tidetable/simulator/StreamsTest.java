@@ -5,6 +5,7 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.simulator.job.Ledger;
@@ -12,10 +13,15 @@ import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a producer is told about offsets that are taken. Each letter of a batch is one event. */
 class StreamsTest extends Script {
@@ -140,6 +146,45 @@ class StreamsTest extends Script {
         assertThat(state.stream(id("s")).next()).isEqualTo(23);
         Request.Produce one = batch("s", 0, "X");
         assertUncompared(answer(leader(), new Request.Produce(0, 0, one.source(), "s", 5, 9, 1, one.events())), 5, 9);
+    }
+
+    /** A client of the first release takes an uncompared overlap for a success, so only a conflict can tell it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void consecutiveBatchesAreComparedTogetherAndNoneBehindADifferenceIsApplied(boolean same) {
+        send(0, "s", 0, "a".repeat(30));
+        restartAll();
+
+        List<Reply> replies = new ArrayList<>();
+        Caller connection = connection(replies::add);
+        var node = Objects.requireNonNull(leader().incarnation()).node();
+        node.handle(batch("s", 0, "a".repeat(10)), connection);
+        node.handle(batch("s", 10, (same ? "a" : "X") + "a".repeat(9)), connection);
+        node.handle(batch("s", 20, "a".repeat(10)), connection);
+        node.handle(batch("s", 30, "b"), connection);
+        within(5, () -> replies.size() == 4);
+        world.timeline.runFor(2000 * MILLI);
+
+        assertThat(replies).filteredOn(Reply.Conflict.class::isInstance).hasSize(same ? 0 : 1);
+        assertThat(state.stream(id("s")).next()).isEqualTo(same ? 31 : 30);
+
+        node.handle(batch("s", 30, "b"), connection);
+        within(5, () -> replies.size() == 5);
+        assertThat(replies.getLast()).as("a sender that has heard goes on").isInstanceOf(Reply.Committed.class);
+    }
+
+    private static Caller connection(Consumer<Reply> replies) {
+        return new Caller() {
+            @Override
+            public void reply(Reply reply) {
+                replies.accept(reply);
+            }
+
+            @Override
+            public String account() {
+                return "";
+            }
+        };
     }
 
     @Test

@@ -189,7 +189,7 @@ final class Backlog {
         } else if ((asksPosition && !upToDate) || submission.inDoubt(committed)) {
             return false;
         } else if (submission.differs()) {
-            submission.conflict(committed, "differ from the events that were committed there");
+            submission.conflict(committed, submission.overlap.difference());
         } else if (submission.to() <= committed) {
             submission.covered(epoch, position);
         } else if (submission.from() < committed && !submission.dense()) {

@@ -32,6 +32,7 @@ public final class Intake {
     private final ClusterState state;
     private final Lease lease;
     private final Witness witness;
+    private final Resends resends = new Resends();
     private final Reporter reporter;
     private final InputLag lag;
     private final Map<StreamId, Backlog> streams = new LinkedHashMap<>();
@@ -58,13 +59,18 @@ public final class Intake {
         var submission =
                 new Submission(request, caller, arrivalNanos, context.host().stalledNanos());
         submission.restored = restored;
-        Optional<Reply.Refused> refusal = refusal(request, position, stream);
+        Optional<Reply.Refused> refusal = resends.followsRefused(request, caller, position.stream())
+                ? Optional.of(new Reply.Refused(request.id(), Refusal.BUSY, "the batch before this one was refused"))
+                : refusal(request, position, stream);
         if (refusal.isPresent()) {
             if (refusal.get().reason() != Refusal.INVALID) lag.answered(position.stream(), submission.queuedNanos());
             caller.reply(refusal.get());
             return;
         }
         stream.compare(submission, position);
+        if (submission.dense() && !submission.differs() && resends.differs(request, caller, position))
+            submission.overlap.differsWithEarlierBatches();
+        if (submission.differs()) resends.refused(request, caller, position.stream());
         if (request.from() < position.next() && stream.answer(submission, position, state.committed(), false)) {
             if (request.to() <= position.next() && !submission.differs())
                 lag.answered(position.stream(), submission.queuedNanos());
@@ -93,6 +99,7 @@ public final class Intake {
     public void review() {
         unavailable().ifPresent(lag::turnAway);
         lag.review();
+        resends.review();
     }
 
     /** Why this node takes no input, if it takes none. */

@@ -17,6 +17,7 @@ final class Overlap {
     private long checkedTo;
 
     private boolean differs;
+    private boolean withEarlier;
     private Optional<Span> uncompared = Optional.empty();
 
     /** @param dense whether each offset has an event. A batch that skips offsets cannot be compared. */
@@ -37,6 +38,18 @@ final class Overlap {
             while (!agreeing.isEmpty() && agreeing.firstKey() <= checkedTo)
                 checkedTo = Math.max(checkedTo, agreeing.pollFirstEntry().getValue());
         }
+    }
+
+    /** A span that ends in this batch differs, in it or in its sender's batches before it. */
+    void differsWithEarlierBatches() {
+        differs = true;
+        withEarlier = true;
+    }
+
+    /** What to say of its offsets, if it differs. */
+    String difference() {
+        return (withEarlier ? "and those sent just before them " : "")
+                + "differ from the events that were committed there";
     }
 
     /** The rest of this very batch has been committed. */
