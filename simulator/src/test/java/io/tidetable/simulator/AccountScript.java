@@ -1,6 +1,8 @@
 package io.tidetable.simulator;
 
 import io.tidetable.core.port.Caller;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Setup;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
@@ -10,10 +12,20 @@ import java.util.Objects;
 
 /** Steps for tests in which it matters which account calls. */
 abstract class AccountScript extends Script {
+    AccountScript() {}
+
+    AccountScript(Setup setup) {
+        super(Mode.FAULTS, setup);
+    }
+
     /** Asks the owner of {@link #ACCOUNT}. */
     List<Reply> askAs(String account, Request request) {
+        return askAs(owner(partition(ACCOUNT)), account, request);
+    }
+
+    List<Reply> askAs(Server server, String account, Request request) {
         List<Reply> replies = new ArrayList<>();
-        Objects.requireNonNull(owner(partition(ACCOUNT)).incarnation()).node().handle(request, new Caller() {
+        Objects.requireNonNull(server.incarnation()).node().handle(request, new Caller() {
             @Override
             public void reply(Reply reply) {
                 replies.add(reply);

@@ -93,7 +93,7 @@ public final class OwnedLogs {
             return false;
         }
         inactive.remove(log);
-        OwnedLog next = owned ? new OwnedLog(partition, placement) : null;
+        OwnedLog next = owned ? new OwnedLog(partition, placement, context.now()) : null;
         logs[partition] = next;
         rows.setComplete(partition, next != null && next.phase != OwnedLog.Phase.FENCING);
         if (next != null) inactive.add(next);
@@ -114,7 +114,9 @@ public final class OwnedLogs {
                         fences.computeIfAbsent(member.peer(), _ -> new ArrayList<>())
                                 .add(log.takeover());
                 }
-            } else if (log.phase == OwnedLog.Phase.LOADING && replicas.serving(log.partition) != null) {
+            } else if (log.phase == OwnedLog.Phase.LOADING
+                    && replicas.serving(log.partition) != null
+                    && !log.awaitsFormerOwner(state, context.now())) {
                 loaded.add(log);
             }
         }
@@ -148,6 +150,7 @@ public final class OwnedLogs {
 
     private void fenced(Peer from, ToLog.Takeover takeover, @Nullable Tail tail) {
         OwnedLog log = logs[takeover.partition()];
+        if (log != null && takeover.activeTerm() == log.source.term()) log.heardFrom(from);
         if (log != null && log.phase == OwnedLog.Phase.FENCING && log.takeover().equals(takeover))
             log.fenced(from, tail).ifPresent(whole -> adopt(log, whole));
     }

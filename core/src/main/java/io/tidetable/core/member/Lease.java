@@ -37,6 +37,14 @@ public final class Lease {
         return context.now() < untilNanos;
     }
 
+    /** Whether the controller has heard this node too lately to have given its partitions away for silence. Any thread. */
+    public boolean heardLately() {
+        return context.now()
+                < untilNanos
+                        - LENGTH.toNanos()
+                        + context.tuning().suspectAfter().toNanos();
+    }
+
     /** All input that reached the cluster before this moment is in the committed epoch. */
     public long horizonNanos() {
         return horizonNanos;

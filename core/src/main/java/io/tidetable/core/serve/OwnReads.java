@@ -32,7 +32,9 @@ public final class OwnReads {
     }
 
     /** Any thread. A row with no such update is read at once. */
-    void read(Request.Read read, String account, Caller caller) {
+    void read(Request.Read read, String account, Caller asker) {
+        // Another node may own the row by now, and have acknowledged updates that this one has not seen.
+        Caller caller = read.exact() || lease.heardLately() ? asker : new MarkingStale(asker);
         View seen = reads.view();
         int partition = Partitioning.of(read.table(), read.key(), seen.served().length);
         long row = RowUpdate.rowHash(read.table(), read.key());
@@ -60,13 +62,28 @@ public final class OwnReads {
     }
 
     private void readAsStandby(Request.Read read, int partition, String account, Caller caller) {
-        // Without a lease, the log may have gone on without this node.
-        OptionalLong needed = lease.held()
+        // Without a recent lease, the log may have gone on without this node.
+        OptionalLong needed = lease.held() && lease.heardLately()
                 ? copies.epochHolding(partition, account, RowUpdate.rowHash(read.table(), read.key()))
                 : OptionalLong.empty();
         if (needed.isPresent()) reads.readAnyCopy(atLeast(needed.getAsLong(), read), caller);
         else
             caller.reply(new Reply.Refused(read.id(), Refusal.NOT_OWNER, "this node has no copy of the row's updates"));
+    }
+
+    private record MarkingStale(Caller caller) implements Caller {
+        @Override
+        public void reply(Reply reply) {
+            caller.reply(
+                    reply instanceof Reply.Row row
+                            ? new Reply.Row(row.id(), row.epoch(), true, row.catalogVersion(), row.found(), row.row())
+                            : reply);
+        }
+
+        @Override
+        public String account() {
+            return caller.account();
+        }
     }
 
     private static Request.Read atLeast(long epoch, Request.Read read) {

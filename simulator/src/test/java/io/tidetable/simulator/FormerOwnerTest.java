@@ -1,0 +1,81 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** P4 for a pool: one connection updates a row at its new owner, and another reads it at an owner that has not heard of the change. */
+class FormerOwnerTest extends AccountScript {
+    private static final String SERVICE = "moderation";
+
+    private Server former;
+
+    FormerOwnerTest() {
+        super(withoutStandbys(8, 16, 2));
+    }
+
+    @BeforeEach
+    void begin() {
+        serve();
+        world.timeline.runFor(2 * SECOND);
+        former = owner(partition(ACCOUNT));
+        assertThat(former).isNotEqualTo(leader());
+    }
+
+    @AfterEach
+    void end() {
+        trial.close();
+    }
+
+    @Test
+    void afterAPlannedMove() {
+        ask(leader(), new Request.Drain(0, former.name, true));
+        within(30, () -> !owner(partition(ACCOUNT)).equals(former));
+        cutOffFormer();
+
+        assertNoFreshReadLacksTheUpdate();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200, 300, 400})
+    void afterItIsCutOff(int millisIntoInterval) {
+        world.timeline.runFor(millisIntoInterval * MILLI);
+        cutOffFormer();
+        within(5, () -> !owner(partition(ACCOUNT)).equals(former));
+
+        assertNoFreshReadLacksTheUpdate();
+    }
+
+    private void cutOffFormer() {
+        for (Server other : world.servers) {
+            if (other.equals(former)) continue;
+            world.network.cut(other, former);
+            world.network.cut(former, other);
+        }
+    }
+
+    private void assertNoFreshReadLacksTheUpdate() {
+        List<List<Reply>> tries = new ArrayList<>();
+        while (tries.stream().flatMap(List::stream).noneMatch(Reply.Saved.class::isInstance)) {
+            assertThat(tries).hasSizeLessThan(1000);
+            tries.add(askAs(SERVICE, addOne(Request.Update.CALLER_KEY)));
+            world.timeline.runFor(5 * MILLI);
+        }
+
+        var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
+        List<Reply> replies = askAs(former, SERVICE, new Request.ReadOwn(read, SERVICE));
+        within(5, () -> !replies.isEmpty());
+        assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && !row.found() && !row.stale());
+    }
+}
