@@ -87,4 +87,11 @@ public interface Tidetable extends Operator {
 
     /** Runs the reader on a snapshot, and again on a newer one whenever the loss of a node cuts it off, five times at most. */
     <T, E extends Exception> T withSnapshot(Snapshot.Reader<T, E> reader) throws E;
+
+    /** {@link Producer#close Closes} the producers that are still open, so it waits for their events and throws if any may be lost. */
+    @Override
+    void close();
+
+    /** Closes at once, and {@link Producer#abort aborts} the producers that are still open. */
+    void abort();
 }

@@ -176,7 +176,7 @@ public final class FakeCluster implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        clients.forEach(Tidetable::close);
+        clients.forEach(Tidetable::abort);
         for (ServerSocket server : servers) server.close();
         for (Socket socket : sockets) socket.close();
     }

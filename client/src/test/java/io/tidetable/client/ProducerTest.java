@@ -239,7 +239,7 @@ class ProducerTest {
                 id -> new Reply.WantWatermark(id, 0, 0, 2L * first.produce().events().length));
         assertThat(cluster.next().produce().from()).isEqualTo(2);
 
-        producer.close();
+        producer.abort();
         assertThatThrownBy(() -> await(unused.get(1))).isInstanceOf(OutcomeUnknownException.class);
         assertThatThrownBy(() -> await(unused.get(2))).as("never sent").isInstanceOf(RefusedException.class);
     }
@@ -284,6 +284,20 @@ class ProducerTest {
     private static void commit(FakeCluster.Got got, Reply.Mark... history) {
         Reply.Mark last = history[history.length - 1];
         got.reply(id -> new Reply.Committed(id, last.epoch(), last.to(), List.of(history)));
+    }
+
+    @Test
+    void closingAClientWaitsForItsOpenProducersAndReportsTheirLoss() throws Exception {
+        Tidetable client = cluster.connect();
+        var lost = send(client.producer(options));
+        cluster.next().refuse(Refusal.FORBIDDEN);
+        var epoch = send(client.producer(options));
+        var closed = CompletableFuture.runAsync(client::close);
+        commit(cluster.next(), new Reply.Mark(11, 0, 2));
+
+        assertThatThrownBy(() -> await(closed)).isInstanceOf(RefusedException.class);
+        assertThat(await(epoch)).isEqualTo(11);
+        assertThat(lost).isCompletedExceptionally();
     }
 
     @Test

@@ -168,6 +168,8 @@ final class Feed implements AutoCloseable {
             }
         } finally {
             stopReading();
+            // Whoever reads next goes on from the committed offsets, so nothing is worth waiting for.
+            cluster.abort();
             var _ = Thread.interrupted();
         }
     }

@@ -153,6 +153,21 @@ public final class Client implements Tidetable {
 
     @Override
     public void close() {
+        RuntimeException first = null;
+        for (Producer producer : dispatcher.loop().isShuttingDown() ? Set.<Producer>of() : producers) {
+            try {
+                producer.close();
+            } catch (RuntimeException e) {
+                if (first == null) first = e;
+                else first.addSuppressed(e);
+            }
+        }
+        abort();
+        if (first != null) throw first;
+    }
+
+    @Override
+    public void abort() {
         if (closed.getAndSet(true) || dispatcher.loop().isShuttingDown()) return;
         producers.forEach(Producer::abort);
         dispatcher.close();
