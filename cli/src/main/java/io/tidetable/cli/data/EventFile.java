@@ -34,12 +34,8 @@ final class EventFile {
         return options.remarks(say);
     }
 
-    /**
-     * Returns the content's hash.
-     *
-     * @param growing whether its last line may still be being written
-     */
-    String read(String file, boolean growing, Spool spool, Remarks remarks) throws IOException {
+    /** @param growing whether its last line may still be being written */
+    Fingerprint read(String file, boolean growing, Spool spool, Remarks remarks) throws IOException {
         Schema names = asNamedInFile(spool.source());
         EventJson json = options.json(remarks);
         JsonLinesReader.LineFormat events = (text, from, to, batch) -> json.add(text, from, to, names, batch);

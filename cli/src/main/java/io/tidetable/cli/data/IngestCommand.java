@@ -7,6 +7,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
 import io.tidetable.wire.Catalog;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Parameters;
         name = "ingest",
         description = {
             "Sends JSON Lines or CSV, gzipped or not, as one stream, and returns once all of it is committed.",
-            "The whole input is checked before any of it is sent. A file's stream is named by its content, so running this again applies nothing twice."
+            "The whole input is checked before any of it is sent. A file's stream is named by its content, so running this again applies nothing twice, also if the file has grown."
         })
 public final class IngestCommand extends DataCommand {
     @Parameters(paramLabel = "FILE", description = "A file, or - for standard input, which is a new stream each time.")
@@ -49,16 +50,26 @@ public final class IngestCommand extends DataCommand {
                 sourceName != null ? sourceName : onlySource(client.map().catalog()));
         Remarks remarks = events.remarks(this::remark);
         try (Spool spool = new Spool(source)) {
-            String hash = events.read(file, streamName != null && !finished, spool, remarks);
-            String stream = streamName != null
-                    ? streamName
-                    : file.equals(Input.STANDARD) ? ProducerOptions.newStreamName("stdin") : "file-" + hash;
-            long before = Futures.await(client.position(source.name(), stream));
-            var resumption = new Resumption(stream, before, streamName != null, remarks.skipsBadLines());
+            Fingerprint content = events.read(file, streamName != null && !finished, spool, remarks);
+            FileStreams.Found found = findStream(client, source, content);
+            String stream = found.stream();
+            long before = found.committed();
+            if (found.grown())
+                remark("this file begins with the whole of one that was sent earlier, so it goes on with that stream."
+                        + " To apply all of it again, give --stream a new name");
+            var resumption =
+                    new Resumption(stream, before, streamName != null || found.grown(), remarks.skipsBadLines());
             long uncompared = assumeSame ? Math.min(before, spool.records()) : resumption.check(client, spool);
             send(client, spool, stream, before);
             summarize(stream, spool.records(), Math.min(before, spool.records()), uncompared, remarks);
         }
+    }
+
+    private FileStreams.Found findStream(Tidetable client, Schema source, Fingerprint content) throws IOException {
+        if (streamName == null && !file.equals(Input.STANDARD))
+            return new FileStreams(client, source, Path.of(file), content).find();
+        String stream = streamName != null ? streamName : ProducerOptions.newStreamName("stdin");
+        return new FileStreams.Found(stream, Futures.await(client.position(source.name(), stream)), false);
     }
 
     private void send(Tidetable client, Spool spool, String stream, long committed) throws IOException {

@@ -9,10 +9,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestInputStream;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
+import java.util.TreeSet;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
@@ -30,12 +27,12 @@ final class Input implements AutoCloseable {
 
     private final boolean growing;
     private final Progress progress;
-    private final MessageDigest digest = sha256();
+    private final Fingerprint.Taker content;
     private final BufferedInputStream text;
 
     /**
      * @param encoding that of a file without a byte-order mark
-     * @param hashed whether {@link #contentHash} is wanted; it takes much of the reading thread's time
+     * @param hashed whether {@link #fingerprint} is wanted; it takes much of the reading thread's time
      * @param growing whether its last line may still be being written
      */
     Input(String file, Charset encoding, boolean hashed, boolean growing) throws IOException {
@@ -44,9 +41,9 @@ final class Input implements AutoCloseable {
         if (Files.isDirectory(path)) throw new IOException(file + " is a folder, not a file");
         InputStream raw = file.equals(STANDARD) ? System.in : Files.newInputStream(path);
         progress = Progress.ofBytes("Checking", Files.isRegularFile(path) ? Files.size(path) : Progress.UNKNOWN);
-        var content = new DigestInputStream(
-                Unzipped.ifZipped(new BufferedInputStream(new Counted(raw, progress), BUFFER_BYTES)), digest);
-        content.on(hashed);
+        content = new Fingerprint.Taker(
+                Unzipped.ifZipped(new BufferedInputStream(new Counted(raw, progress), BUFFER_BYTES)),
+                hashed ? Fingerprint.standardLengths() : new TreeSet<>());
         BOMInputStream marked = BOMInputStream.builder()
                 .setInputStream(content)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
@@ -72,9 +69,9 @@ final class Input implements AutoCloseable {
         return new String(head, StandardCharsets.UTF_8);
     }
 
-    /** The SHA-256 of the unzipped content. Ask once, when all of it has been read. */
-    String contentHash() {
-        return HexFormat.of().formatHex(digest.digest());
+    /** Ask when all has been read. */
+    Fingerprint fingerprint() {
+        return content.result();
     }
 
     @Override
@@ -88,14 +85,6 @@ final class Input implements AutoCloseable {
                 .setReader(new InputStreamReader(in, charset.newDecoder()))
                 .setCharset(StandardCharsets.UTF_8)
                 .get();
-    }
-
-    private static MessageDigest sha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError("every JDK has SHA-256", e);
-        }
     }
 
     private static final class Counted extends ProxyInputStream {

@@ -44,15 +44,14 @@ final class InputOptions {
         read(file, false, false, reading);
     }
 
-    /** Returns the content's hash. */
-    String readAndHash(String file, boolean growing, Reading reading) throws IOException {
+    Fingerprint readAndHash(String file, boolean growing, Reading reading) throws IOException {
         return read(file, true, growing, reading);
     }
 
-    private String read(String file, boolean hashed, boolean growing, Reading reading) throws IOException {
+    private Fingerprint read(String file, boolean hashed, boolean growing, Reading reading) throws IOException {
         try (Input input = new Input(file, encoding, hashed, growing)) {
             reading.read(input);
-            return input.contentHash();
+            return input.fingerprint();
         } catch (RefusedException e) {
             throw unread(file, String.valueOf(e.getMessage()), e);
         } catch (CharacterCodingException e) {

@@ -39,21 +39,17 @@ public final class RestoreCommand extends DataCommand {
     void run(Tidetable client) throws IOException {
         BackupManifest manifest = BackupManifest.read(folder);
         JobSpec job = manifest.job(folder);
-        String stream = "restore-" + manifest.id();
         Catalog catalog = BackupCatalog.read(folder, manifest);
         var checksums = BackupStreams.readChecksums(folder);
-        boolean begun = client.withSnapshot(snapshot -> requireEmpty(snapshot, manifest, stream));
+        boolean begun = client.withSnapshot(snapshot -> requireEmpty(snapshot, manifest));
         // Kafka must not be read before the rows and offsets are back.
-        if (!begun) {
-            client.admin().restoreJob(withoutKafka(job), catalog);
-            awaitJob(client);
-        }
+        if (!begun) replaceJob(client, withoutKafka(job), catalog, manifest);
         var sources = new RestoredSources(catalog.sources(), client.map().catalog());
         List<Spool> spools = new ArrayList<>();
         try {
             for (int i = 0; i < manifest.tables().size(); i++)
                 check(client, manifest.tables().get(i), BackupManifest.tableFile(folder, i), sources, spools);
-            for (Spool spool : spools) spool.sendRows(client, stream, false);
+            for (Spool spool : spools) spool.sendRows(client, ownStream(manifest), false);
         } finally {
             for (Spool spool : spools) spool.close();
         }
@@ -62,14 +58,25 @@ public final class RestoreCommand extends DataCommand {
         report("restored " + manifest.summary(), manifest.summaryJson());
     }
 
+    /** A row that was written since the cluster was found empty may now lie in a replaced table, where nobody would see it. */
+    static void replaceJob(Tidetable client, JobSpec job, Catalog catalog, BackupManifest manifest) {
+        client.admin().restoreJob(job, catalog);
+        awaitJob(client);
+        client.withSnapshot(snapshot -> requireEmpty(snapshot, manifest));
+    }
+
+    private static String ownStream(BackupManifest manifest) {
+        return "restore-" + manifest.id();
+    }
+
     /** Only what an earlier run of this same restore left may be there. Returns whether there was one. */
-    private static boolean requireEmpty(Snapshot snapshot, BackupManifest manifest, String ownStream) {
+    private static boolean requireEmpty(Snapshot snapshot, BackupManifest manifest) {
         Set<BackupManifest.Offset> restored = new HashSet<>(manifest.streams());
         boolean begun = false;
         for (Reply.StreamOffset stream : snapshot.streams()) {
             String source = RestoredSources.role(
                     snapshot.catalog().sources().get(stream.source()).name());
-            if (stream.stream().startsWith(ownStream)) begun = true;
+            if (stream.stream().startsWith(ownStream(manifest))) begun = true;
             else if (!restored.contains(new BackupManifest.Offset(source, stream.stream(), stream.nextOffset())))
                 throw notEmpty("it has taken events from stream '" + printable(stream.stream()) + "'");
         }

@@ -10,17 +10,17 @@ import java.io.IOException;
  * may not: an offset counts events, and another option or job can make an event of a line that was skipped. Going on
  * by the count alone would then lose some lines and apply others twice.
  *
- * @param named whether the user chose the stream's name, which then says nothing of the content
+ * @param named whether the stream's name is not that of the input's content, as when the user chose it
  * @param skipping whether bad lines are being skipped
  */
 record Resumption(String stream, long committed, boolean named, boolean skipping) {
     private static final String ADVICE = ". Nothing was applied. If an earlier run skipped other lines or had other"
             + " options, use those, and send the skipped lines from a file of their own. If the events are the same,"
-            + " as when a deploy has only added a field, go on with --assume-same.";
+            + " as when a deploy has only added a field, go on with --assume-same. To apply the whole input, give --stream a new name.";
 
     /** Returns how many events are passed over without proof. Earlier releases kept no checksum of a whole stream. */
     long check(Tidetable client, Spool spool) throws IOException {
-        if (committed == 0 || (!named && !skipping && committed == spool.records())) return 0;
+        if (committed == 0 || (!named && !skipping && committed >= spool.records())) return 0;
         try {
             spool.compareEvents(client, stream, committed);
             return 0;

@@ -2,10 +2,13 @@ package io.tidetable.cli.data;
 
 import static java.nio.charset.StandardCharsets.*;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.TidetableException;
+import io.tidetable.client.Update;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import java.io.ByteArrayOutputStream;
@@ -63,12 +66,25 @@ class DataCommandsTest {
                 .isEqualTo(60_000);
         assertThat(run("ingest", file(zipped(lines))).json().get("applied").asInt())
                 .isZero();
-        assertThat(run("ingest", file(lines + payment("once", 5)))
+        assertThat(run("ingest", file(lines.substring(payment("once", 1).length()) + payment("once", 5)))
                         .json()
                         .get("applied")
                         .asInt())
-                .isEqualTo(60_001);
-        assertThat(row("once").get("sum").asInt()).isEqualTo(120_005);
+                .isEqualTo(60_000);
+        assertThat(row("once").get("sum").asInt()).isEqualTo(120_004);
+    }
+
+    @Test
+    void aFileThatHasGrownGoesOnWithItsStreamThoughNoneIsNamed() throws IOException {
+        String first = "user,amount_cents\ngrown,1\n";
+        String second = first + "grown,10\n".repeat(20_000);
+        run("ingest", file(first)).json();
+        assertThat(run("ingest", file(zipped(second))).err()).contains("goes on with that stream");
+        run("ingest", file(second + "grown,1000000\n")).json();
+        run("ingest", file(first)).json();
+        assertThat(run("ingest", file(first + "grown,7\n".repeat(30_000))).error())
+                .contains("holds other events");
+        assertThat(row("grown").get("sum").asInt()).isEqualTo(1_200_001);
     }
 
     @Test
@@ -380,6 +396,36 @@ class DataCommandsTest {
         assertThat(after.tables()).isEqualTo(before.tables());
         assertThat(after.sources()).containsExactlyInAnyOrderElementsOf(before.sources());
         assertThat(BackupManifest.read(again).rows()).isEqualTo(2);
+    }
+
+    @Test
+    void aRestoreHidesNoRowThatIsWrittenMeanwhile() throws IOException {
+        Path backup = folder.resolve("raced");
+        run("backup", backup).json();
+        BackupManifest manifest = BackupManifest.read(backup);
+        Catalog catalog = BackupCatalog.read(backup, manifest);
+        try (var target = LocalCluster.start(
+                        folder.resolve("sixth"), LocalCluster.Options.DEFAULTS.with("partitions", 8));
+                Tidetable restorer = target.connect();
+                Tidetable service = target.connect()) {
+            Update like = Update.of("videos", "v").add("likes", 1);
+            service.session().update(like);
+
+            assertThatThrownBy(() -> RestoreCommand.replaceJob(restorer, manifest.job(backup), catalog, manifest))
+                    .hasMessageContainingAll(Catalog.REPLACED_PREFIX, "videos' has rows");
+            assertThatThrownBy(() ->
+                            service.session().withTimeout(Duration.ofSeconds(3)).update(like))
+                    .isInstanceOf(TidetableException.class);
+            assertThatThrownBy(() -> service.table("videos")).hasMessageContaining("unknown table");
+            String replaced = restorer.map().catalog().tables().stream()
+                    .map(Catalog.Table::name)
+                    .filter(name -> name.endsWith(":videos"))
+                    .findFirst()
+                    .orElseThrow();
+            Path export = folder.resolve("replaced.jsonl");
+            Run.on(target, "export", replaced, "-o", export).json();
+            assertThat(export).content().contains("\"likes\":1");
+        }
     }
 
     @Test

@@ -23,6 +23,11 @@ import java.util.Optional;
 
 /** Checks a client's request on the caller's thread, answers reads there, and hands the rest to the protocol thread. */
 public final class FrontDoor {
+    /** A client that connected before a restore still has a table's old number, under which its row would be hidden. */
+    private static final class ReplacedTable extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     private final Context context;
     private final Reads reads;
     private final OwnReads ownReads;
@@ -89,6 +94,9 @@ public final class FrontDoor {
             } else {
                 context.host().execute(checked(request, view, caller));
             }
+        } catch (ReplacedTable _) {
+            // This refusal makes clients of every release fetch the map, and with it the new tables.
+            caller.reply(new Reply.Refused(request.id(), Refusal.NOT_OWNER, "a restore has replaced this table"));
         } catch (MalformedException e) {
             caller.reply(new Reply.Refused(request.id(), Refusal.INVALID, String.valueOf(e.getMessage())));
         }
@@ -162,6 +170,7 @@ public final class FrontDoor {
                 "a request id names an impossible epoch");
         RowUpdate change = RowUpdate.CODEC.decode(update.body());
         change.check(view.catalog());
+        if (Catalog.isReplaced(view.catalog().tables().get(change.table()).name())) throw new ReplacedTable();
         return new Updates.Checked(update, change, view.served().length, caller);
     }
 
