@@ -85,10 +85,12 @@ groups:
           description: Checkpoints are not keeping up. Look at the disk of the node with the most replay debt.
 
       - alert: TidetableDamagedFiles
-        # What a node finds as it starts is in its first sample, where increase() would miss it.
+        # What a node finds as it starts is in its first sample, where increase() would miss it. After a
+        # restart, that sample may also equal the last one before.
         expr: >-
           increase(tidetable_node_damage_total[1h]) > 0
           or (tidetable_node_damage_total > 0 unless tidetable_node_damage_total offset 1h)
+          or (tidetable_node_damage_total > 0 and on (job, instance) min_over_time(up[1h]) == 0)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damage on its disk ({{ $labels.kind }})."
