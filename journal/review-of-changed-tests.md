@@ -44,3 +44,32 @@ and asked of each whether it was right, and whether the test is as strict as bef
 | `b7664e2`: `bench/per-core` skips a sample when status is refused | No verdict changes, since that comes from `bench`. It does not say how many samples it skipped. | |
 | `44fe15a`: `BehindTest` | It is the checker's own script, with the same assertions, and fails without the fix. It does not cover the lag of a refused batch, or that reads turn fresh again. | |
 | `4e826af`: the outside check fails on `bench`'s old reads | Stricter. This is the checker's own change, so not an independent verdict. | |
+
+## Changes since `403aa4e`
+
+Every changed or deleted line of a test, a checker or a mutant was read by a reviewer who wrote none of them. Changes that only follow a new signature, and tests that were only added, are left out.
+
+| change | verdict | what followed |
+| --- | --- | --- |
+| `UnfitNodesTest.aNodeThatIsLateForAFewEpochs…` was late for one epoch, where it had been for three | A weakening. With three the node is now passed over, which is deliberate. | It is late for two, the most that must be borne. |
+| Its two tests of shadows for a silent node, and `SilenceLimitTest`, are gone | Right: so are their mechanisms. `PassingOverTest` and `StandbyTest` ask more. A pause that must be waited out is now 300 ms and was 1 s, as `suspect-after` is 700 ms. | |
+| `RestartOfAllTest.oneWhoseDiskHangs…` waits for a commit, not for an expulsion | Stricter: the same 5 s, for a later event. | |
+| One test of `ScenariosTest` and one of `LimitsOfThePromisesTest` run without standbys | Right: a standby would remove the case. Their assertions are the same. | |
+| `LimitsOfThePromisesTest.atTheMemoryLimit…` | Stricter: updates must pass, and are still refused past their room. | |
+| `StaleMarkTest` and two cases of `StallsTest` are gone; a hold-up of 100 ms must show as 80, where 50 had to show as 50 | Right, since stalls now count from 20 ms on. Slightly looser: no unit test says that ordinary lateness is ignored. | |
+| `StaleReadsTest.aStallAgesWhatItsNodeReports` became two exact cases | As strict. | |
+| `StreamsTest`: a partial resend is uncompared, not committed | Stricter. | |
+| `MarkTest`, and the test of a restore after a rollback | They had asserted the faults of rows 9 and 28. Stricter. The fault runner's restore also lost its `--ignore-unknown`. | |
+| `RuntimeTest` and `ReadTest` no longer saturate | Right. `OverflowTest` has the new rule, and the old one for released lineage. | |
+| `StoredFormatTest` turns lineage back into records before it sums it | As strict: the released checksums are unchanged. | |
+| `JsonTest` and `DataCommandsTest` use other bad values | Right: the former ones are now read, and `ConversionsTest` says so. | |
+| `KafkaSourceTest`: a wrong password is refused at the deploy | As strict, and the refusal must not hold the password. | |
+| `MetricsTest` leaves out the metrics of memory and damage | As strict, with `MemoryAccountTest` and `DamageMetersTest`. | The rules are also evaluated. |
+| `FakeNode` answers a read of own updates like any read | Slightly looser, like its copies. `GatewayOnClusterTest` fails if the gateway sends a plain one. | |
+| `promises.py` compared a retry's answers part by part | A small weakening: an answer that lacked a part passed. | It compares whole answers, less the key's lifetime. |
+| `connections.py` takes 208 for 200; `P1Saved` takes an uncompared answer for an acknowledgement | As strict: the events must then be there. | |
+| `Settled` lets the notice of past damage through | As strict: a finding without rot fails the seed, and rot no longer excuses a loss. | |
+| `Tokens` repeats its digits; `drill_checks.py` takes Kafka's offset from the last 13 digits | Right, and as strict. | |
+| Eight mutants were remade | Each still breaks the same rule, and all apply. | |
+| `ProducerTest.aBulkProducerSends…` closed a producer that could not flush | It would have waited for two minutes. | It aborts it. |
+| `DataCommandsTest.aFileIsAppliedOnce…` asserted that a grown file is applied whole | That was the fault. Changed by the reviewer. | Its changed file now differs in its last line, and growth has a test of its own. |

@@ -29,9 +29,10 @@ def once(history):
     places = {}
     for update in history.updates:
         name = update.content["id"]
-        # Only HTTP's answer states the key's lifetime. Each part must be the same in all answers that have it.
-        parts = {part for ack in update.acks for part in ack["answer"].items()}
-        if len(parts) > len(dict(parts)):
+        # Only HTTP's answer states the key's lifetime.
+        lifetimes = {ack["answer"].get("key_lifetime_s") for ack in update.acks} - {None}
+        rest = [{**ack["answer"], "key_lifetime_s": None} for ack in update.acks]
+        if len(lifetimes) > 1 or any(answer != rest[0] for answer in rest):
             yield f"update {name} got different answers: {[ack['answer'] for ack in update.acks]}"
         if (other := places.setdefault((update.content["key"], update.place), name)) != name:
             yield f"updates {other} and {name} both got stamp and position {update.place}"

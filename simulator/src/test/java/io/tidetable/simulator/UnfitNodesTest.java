@@ -115,7 +115,7 @@ class UnfitNodesTest extends Script {
         long epoch = state.committed();
         node.handicaps.workSlowdown = 600;
         node.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = 50 * MILLI;
-        within(10, () -> state.committed() > epoch);
+        within(10, () -> state.committed() >= epoch + 2);
         node.handicaps.workSlowdown = 1;
         node.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = 0;
         world.timeline.runFor(15 * SECOND);

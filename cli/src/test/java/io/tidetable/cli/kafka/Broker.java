@@ -100,9 +100,13 @@ final class Broker implements AutoCloseable {
         process.destroyForcibly().onExit().join();
     }
 
+    Path data() {
+        return folder.resolve("data");
+    }
+
     /** Cut while the broker is down, it loses its tail as in a crash before the disk had it. */
     Path firstSegment(String topic, int partition) {
-        return folder.resolve("data").resolve(topic + "-" + partition).resolve("0".repeat(20) + ".log");
+        return data().resolve(topic + "-" + partition).resolve("0".repeat(20) + ".log");
     }
 
     String topicId(String name) throws Exception {

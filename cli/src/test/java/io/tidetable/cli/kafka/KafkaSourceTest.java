@@ -11,10 +11,12 @@ import java.net.ServerSocket;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.commons.io.file.PathUtils;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -178,11 +181,17 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     private void crashBroker(long keptBytes) throws Exception {
+        whileBrokerIsDown(() -> {
+            try (var segment = FileChannel.open(broker.firstSegment(topic, 0), StandardOpenOption.WRITE)) {
+                return segment.truncate(keptBytes);
+            }
+        });
+    }
+
+    private static void whileBrokerIsDown(Callable<?> change) throws Exception {
         producer.close();
         broker.kill();
-        try (var segment = FileChannel.open(broker.firstSegment(topic, 0), StandardOpenOption.WRITE)) {
-            segment.truncate(keptBytes);
-        }
+        change.call();
         broker.start();
         producer = broker.producer(Map.of());
     }
@@ -206,6 +215,31 @@ class KafkaSourceTest extends KafkaFixture {
         awaitStale(true);
         deploy("start", "0:5@" + id + ".2");
         awaitEvents(0, LongStream.rangeClosed(6, 30));
+    }
+
+    /** Each start of the broker raises the leader epoch, so the restored log has an older one than was read. */
+    @Test
+    void aBrokerThatIsRestoredFromASnapshotWaitsForAStart() throws Exception {
+        broker.createTopic(topic, 1);
+        send(0, 1, 5);
+        Path snapshot = folder.resolve("snapshot");
+        whileBrokerIsDown(() -> PathUtils.copyDirectory(broker.data(), snapshot));
+        send(0, 6, 10);
+        whileBrokerIsDown(() -> null);
+        send(0, 11, 15);
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 15));
+
+        whileBrokerIsDown(() -> {
+            PathUtils.deleteDirectory(broker.data());
+            return Files.move(snapshot, broker.data());
+        });
+        send(0, 16, 40);
+        String reading = broker.topicId(topic) + ".2";
+        awaitProblem("start=WHERE@" + reading);
+        awaitStale(true);
+        deploy("start", "0:5@" + reading);
+        awaitEvents(0, LongStream.rangeClosed(1, 40));
     }
 
     @Test
