@@ -73,3 +73,7 @@ Every changed or deleted line of a test, a checker or a mutant was read by a rev
 | Eight mutants were remade | Each still breaks the same rule, and all apply. | |
 | `ProducerTest.aBulkProducerSends…` closed a producer that could not flush | It would have waited for two minutes. | It aborts it. |
 | `DataCommandsTest.aFileIsAppliedOnce…` asserted that a grown file is applied whole | That was the fault. Changed by the reviewer. | Its changed file now differs in its last line, and growth has a test of its own. |
+| `PassingOverTest` gives a returning node 5 s for its places, not 1 s; `PlannerTest` looks at the trios that are aimed for | Looser, for a deliberate change: places now return a few at a time. `PassingOverTest` still demands all of them, with no repair. | |
+| `P1Saved`, `P2Once` and the model learn of conditional updates | Stricter: the verdict must be the model's, and the same in a retry. | |
+| `ConcurrencyTest` compares a row's first three fields | As strict: only the new padding is left out. | |
+| `ClientPortTest`'s order of reads; `StaleReadsTest.afterAStall…`; `RowUpdateTest`; `SeedsTest` | As strict or stricter. The stall's stale case stays, at a later moment. | |
