@@ -28,7 +28,7 @@ final class Handover {
         deadlineNanos = System.nanoTime() + limit.toNanos();
     }
 
-    /** Returns when the node owns nothing, when the cluster cannot take its partitions, or at the deadline. */
+    /** Returns when the node is in no trio, when the cluster cannot take its partitions, or at the deadline. */
     void run() throws InterruptedException {
         LOG.info("handing partitions over");
         Reply reply = ask(new Request.HandOver(0, id));
@@ -37,7 +37,7 @@ final class Handover {
         while (moving) {
             reply = ask(new Request.GetStatus(0));
             if (reply instanceof Reply.StatusReport(long _, Status status)) {
-                if (status.nodes().stream().noneMatch(member -> member.id().equals(id) && member.owned() > 0)) {
+                if (status.nodes().stream().noneMatch(member -> member.id().equals(id) && member.owned() + member.inherited() > 0)) {
                     LOG.info("handed all partitions over");
                     return;
                 }

@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import java.util.function.Predicate;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Membership;
 import io.tidetable.core.message.ToController;
@@ -98,8 +99,12 @@ final class Admissions {
         }
     }
 
-    /** What it returns must be proposed at once. */
-    List<Decision> changes() {
+    /**
+     * What it returns must be proposed at once.
+     *
+     * @param canWait whether an epoch is under way that will commit without that member
+     */
+    List<Decision> changes(Predicate<Peer> canWait) {
         List<Decision> decisions = new ArrayList<>(0);
         for (ToController.Join join : joining.values()) {
             Member member = join.member();
@@ -116,20 +121,22 @@ final class Admissions {
             context.ports().controlLog().retire(node);
         }
         retiring.clear();
-        if (reviewDue) decisions.addAll(sidelines.review(expel(decisions)));
+        if (reviewDue) decisions.addAll(sidelines.review(expel(decisions, canWait)));
         reviewDue = false;
         return decisions;
     }
 
     /** Adds the expulsions that need no judgement, and returns who leaves by them. */
-    private Set<Peer> expel(List<Decision> decisions) {
+    private Set<Peer> expel(List<Decision> decisions, Predicate<Peer> canWait) {
         Set<Peer> leaving = new HashSet<>();
         for (Member member : state.members()) {
             Peer peer = member.peer();
             boolean gone = !peer.equals(context.self())
-                    && (superseded.remove(peer) || context.ports().links().gone(peer));
+                    && (superseded.contains(peer) || context.ports().links().gone(peer));
             if (!gone && !state.retired().contains(member.name())) continue;
             leaving.add(peer);
+            // An expulsion aborts the open epoch, which the end of a handover is no reason for.
+            if (member.draining() && canWait.test(peer)) continue;
             context.expel(peer, gone ? "its process is gone" : "it is retired").ifPresent(decisions::add);
         }
         return leaving;

@@ -282,6 +282,12 @@ final class Barrier {
         return wasOpen;
     }
 
+    /** Whether an epoch is open that needs nothing more from that member. */
+    boolean commitsWithout(Peer member) {
+        ToController.Report report = reports.get(member);
+        return phase == Phase.OPEN && (report == null || report.ranges().isEmpty()) && !state.placed(member.name());
+    }
+
     boolean betweenEpochs() {
         return phase == Phase.WAITING;
     }

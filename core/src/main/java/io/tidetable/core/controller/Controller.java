@@ -234,7 +234,7 @@ final class Controller {
             decisions.addAll(activations);
             activations.clear();
         }
-        List<Decision> aboutMembers = admissions.changes();
+        List<Decision> aboutMembers = admissions.changes(barrier::commitsWithout);
         decisions.addAll(aboutMembers);
         ClusterState next = state.after(aboutMembers);
         // After a restart of all, the last node to be found gone would pass for a survivor, and inherit all its trios.

@@ -31,6 +31,13 @@ final class Freshness {
 
         /** The deal that gave it that share. */
         long deal = ToController.Outside.NO_DEAL;
+
+        /** When it was told to refuse input, because it is stopping. A later tick reaches it after that news. */
+        long refusingNanos = Long.MAX_VALUE;
+
+        boolean mayHoldInput() {
+            return Math.min(coveredNanos, sentNanos) <= refusingNanos;
+        }
     }
 
     private final LeaderContext context;
@@ -70,12 +77,16 @@ final class Freshness {
                                 || state.passedOver(entry.getKey().name()))
                         && !participants.contains(entry.getKey()));
         recovering |= first && state.committed() > 0 && !state.layout().settled();
-        boolean left = inputs.keySet().retainAll(participants);
+        boolean left = inputs.entrySet().stream().anyMatch(entry -> !participants.contains(entry.getKey()) && entry.getValue().mayHoldInput());
+        inputs.keySet().retainAll(participants);
         if (left) resentNanos = Math.max(resentNanos, context.now() + state.intervalNanos() / RESEND_DIVISOR);
         if (recovering) resentNanos = context.now() + RESEND_INTERVALS * state.intervalNanos();
         recovering &= !state.layout().settled();
-        for (Member member : state.participants())
-            inputs.computeIfAbsent(member.peer(), _ -> unreported()).draining = member.draining();
+        for (Member member : state.participants()) {
+            Input input = inputs.computeIfAbsent(member.peer(), _ -> unreported());
+            input.draining = member.draining();
+            input.refusingNanos = state.stopping(member.name()) ? Math.min(input.refusingNanos, context.now()) : Long.MAX_VALUE;
+        }
         first = false;
     }
 

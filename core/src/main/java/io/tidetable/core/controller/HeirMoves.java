@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import java.util.ArrayList;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Member;
@@ -15,17 +16,39 @@ import java.util.stream.IntStream;
 
 /** Chooses heirs to move: off nodes that are unfit, and from nodes with more than their share to those with less. */
 record HeirMoves(ClusterState state, Placer placer, List<Member> fit, boolean forLoad, boolean standbys) {
+    private static final int LEAST_FROM_STOPPING = 64;
+
     static int mostAtOnce(ClusterState state) {
         return Math.max(4, state.partitions() / 16);
+    }
+
+    /**
+     * A node that is stopping cannot wait for repairs, and keeps its copies until it stops. Its places go a few at a time,
+     * since all at once would hold up an epoch.
+     */
+    private void leaveStoppingNodes(Map<Integer, Decision> moves) {
+        List<String> stopping = state.members().stream().map(Member::name).filter(state::stopping).toList();
+        int budget = stopping.isEmpty() ? 0 : Math.max(LEAST_FROM_STOPPING, mostAtOnce(state));
+        for (int partition = 0; partition < state.partitions() && budget > 0; partition++) {
+            Placement placement = state.placement(partition);
+            List<String> trio = new ArrayList<>(placement.assigned().names());
+            if (moves.containsKey(partition) || placement.hasSuccessor() || !trio.subList(1, Trio.SIZE).removeIf(stopping::contains)) continue;
+            placer.count(placement.assigned().names(), -1);
+            while (trio.size() < Trio.SIZE) trio.add(placer.heir(trio));
+            placer.count(trio, 1);
+            moves.put(partition, new Decision.Assign(partition, trio));
+            budget--;
+        }
     }
 
     /** Adds to the moves, leaving alone the partitions that have one. */
     void plan(Map<Integer, Decision> moves) {
         Map<String, Double> share = shares();
+        leaveStoppingNodes(moves);
         int repairing = (int) IntStream.range(0, state.partitions())
                 .filter(p -> !state.placement(p).fullyCopied())
                 .count();
-        int budget = mostAtOnce(state) - repairing;
+        int budget = mostAtOnce(state) - repairing - moves.size();
         Comparator<Member> neediest = Comparator.comparingDouble(member -> surplus(member.name(), share));
         // The first pass keeps each owner's heirs among its neighbours.
         for (boolean nearOnly : new boolean[] {true, false}) {

@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import java.util.function.ToLongFunction;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Peer;
@@ -53,8 +54,7 @@ record Manifest(
             long next = whole.to();
             List<Span> spans = new ArrayList<>();
             List<Offer> passedOver = new ArrayList<>(0);
-            stream.getValue()
-                    .sort(Comparator.comparingLong(offer -> offer.range.span().from()));
+            sortFurthestFirst(stream.getValue());
             for (Offer offer : stream.getValue()) {
                 if (admitInput && offer.range.span().from() == next) {
                     attempts.add(new ToRunner.AttemptId(offer.reader.incarnation(), offer.range.attempt()));
@@ -78,5 +78,18 @@ record Manifest(
             consumed.add(new Decision.Consumed(stream.getKey(), spans));
         }
         return new Manifest(attempts, consumed, events, leftBehind, leftOut, discarded);
+    }
+
+    /**
+     * By offset, and among attempts at one offset, first the one from which ranges lead furthest. A producer that changes
+     * nodes leaves a short attempt at the old one, which would make all that it has sent since wait for another epoch.
+     */
+    private static void sortFurthestFirst(List<Offer> offers) {
+        Comparator<Offer> byOffset = Comparator.comparingLong(offer -> offer.range.span().from());
+        offers.sort(byOffset);
+        Map<Long, Long> furthestFrom = new HashMap<>();
+        ToLongFunction<Offer> reach = offer -> furthestFrom.getOrDefault(offer.range.span().to(), offer.range.span().to());
+        for (Offer offer : offers.reversed()) furthestFrom.merge(offer.range.span().from(), reach.applyAsLong(offer), Math::max);
+        offers.sort(byOffset.thenComparing(Comparator.comparingLong(reach).reversed()));
     }
 }

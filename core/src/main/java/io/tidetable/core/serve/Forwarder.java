@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Passes status and admin requests on to the controller. It works before this node is a member, too. */
 public final class Forwarder {
@@ -73,9 +72,7 @@ public final class Forwarder {
 
     private Reply retire(Request.Retire request) {
         String node = request.node();
-        boolean placed = IntStream.range(0, state.partitions())
-                .anyMatch(p -> state.placement(p).assigned().names().contains(node));
-        if (lease.held() && state.member(node) != null && placed) {
+        if (lease.held() && state.member(node) != null && state.placed(node)) {
             return new Reply.Refused(
                     request.id(), Refusal.INVALID, "node '" + node + "' is up and holds partitions: drain it first");
         }

@@ -246,6 +246,19 @@ public final class ClusterState implements ControlLog.Machine {
         return !member.draining() && !nodes.sidelined.contains(member.name());
     }
 
+    /** Whether the member is handing over because its process is about to stop, and not for an operator's drain. */
+    public boolean stopping(String node) {
+        Member member = member(node);
+        return member != null && member.draining() && !nodes.vacated.contains(node);
+    }
+
+    /** Whether the node is in some partition's trio. */
+    public boolean placed(String node) {
+        for (Placement placement : partitions.placements)
+            for (Peer peer : placement.assigned().peers()) if (peer.name().equals(node)) return true;
+        return false;
+    }
+
     public List<Member> fitMembers() {
         return nodes.members.values().stream().filter(this::fit).toList();
     }

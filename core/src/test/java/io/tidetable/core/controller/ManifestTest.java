@@ -46,6 +46,16 @@ class ManifestTest {
     }
 
     @Test
+    void ofAttemptsAtOneOffsetTheOneThatLeadsFurthestCounts() {
+        var shortOne = List.of(range("s", 0, 2, 1));
+        var longOne = List.of(range("s", 0, 10, 2));
+        var chain = List.of(range("s", 0, 2, 1), range("s", 2, 12, 3));
+
+        assertThat(manifest(shortOne, longOne).events()).isEqualTo(10);
+        assertThat(manifest(longOne, chain).events()).isEqualTo(12);
+    }
+
+    @Test
     void anOverlapOrAGapIsLeftBehindAndHoldsTheHorizon() {
         Manifest manifest = manifest(List.of(range("s", 0, 10, 1), range("t", 5, 6, 2)), List.of(range("s", 4, 20, 3)));
 

@@ -50,6 +50,11 @@ public final class Operator {
         connections.call(clients.anyServer(), id -> new Request.Drain(id, node.name, draining), _ -> {});
     }
 
+    /** As at SIGTERM. Undoing a drain ends it too. */
+    public void handOver(Server node) {
+        connections.call(node, id -> new Request.HandOver(id, node.name), _ -> {});
+    }
+
     public void retire(Server node) {
         connections.call(clients.anyServer(), id -> new Request.Retire(id, node.name), _ -> {});
     }

@@ -1,0 +1,97 @@
+package io.tidetable.simulator;
+
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.List;
+import java.util.ArrayList;
+import io.tidetable.wire.Reply;
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToRunner;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.Request;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Each node in turn hands over as it does at SIGTERM, stops, and starts again, under load. */
+class RollingRestartTest extends Script {
+    private final NavigableSet<Long> opened = new TreeSet<>();
+    private final Set<Long> committed = new HashSet<>();
+
+    /** By offset, the replies to its latest try. */
+    private final List<List<Reply>> sent = new ArrayList<>();
+
+    private int door;
+
+    RollingRestartTest() {
+        super(Mode.FAULTS, setup(6, 24, 2, true));
+    }
+
+    @Test
+    void noEpochIsAbortedAndNoReadIsStale() {
+        try (trial) {
+            serve();
+            world.timeline.every(50 * MILLI, this::produce);
+            world.timeline.runFor(2 * SECOND);
+            untilSent(ToRunner.Tick.class, this::watchEpochs);
+            List<List<Reply>> reads = new ArrayList<>();
+            var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 1000);
+            world.timeline.every(20 * MILLI, () -> reads.add(ask(owner(partition(ACCOUNT)), read)));
+
+            world.servers.forEach(this::restart);
+
+            assertThat(reads.stream().flatMap(List::stream))
+                    .filteredOn(Reply.Row.class::isInstance)
+                    .hasSizeGreaterThan(1000)
+                    .noneMatch(reply -> ((Reply.Row) reply).stale());
+            assertThat(committed).containsAll(opened.headSet(state.committed()));
+            assertThat(acknowledged()).isGreaterThan(sent.size() - 20);
+        }
+    }
+
+    private void restart(Server node) {
+        answer(node, new Request.HandOver(0, node.name));
+        within(30, () -> !state.placed(node.name));
+        world.timeline.runFor(100 * MILLI);
+        untilSent(ToRunner.Opening.class, () -> {});
+        node.kill();
+        within(1, () -> state.member(node.name) == null);
+        node.start();
+        within(10, node::ready);
+        world.timeline.runFor(5 * SECOND);
+        trial.awaitWhole();
+    }
+
+    /** Like the Java client, it sends all that is unacknowledged to the next node once one refuses. */
+    private void produce() {
+        int from = acknowledged();
+        if (sent.stream().skip(from).flatMap(List::stream).anyMatch(Reply.Refused.class::isInstance)) {
+            door = (door + 1) % world.servers.size();
+            for (int offset = from; offset < sent.size(); offset++) sent.set(offset, ask(world.servers.get(door), move(offset)));
+        }
+        sent.add(ask(world.servers.get(door), move(sent.size())));
+    }
+
+    private int acknowledged() {
+        return (int) sent.stream().takeWhile(replies -> !replies.isEmpty() && !(replies.getFirst() instanceof Reply.Refused)).count();
+    }
+
+    private void watchEpochs() {
+        world.timeline.after(0, () -> world.watch(new Watcher() {
+            @Override
+            public void sent(Server from, Server to, Message message) {
+                if (message instanceof ToRunner.Opening opening) opened.add(opening.epoch().epoch());
+            }
+
+            @Override
+            public void committed(byte[] record) {
+                committed.add(state.committed());
+            }
+        }));
+    }
+}
