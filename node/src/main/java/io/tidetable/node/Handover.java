@@ -37,7 +37,8 @@ final class Handover {
         while (moving) {
             reply = ask(new Request.GetStatus(0));
             if (reply instanceof Reply.StatusReport(long _, Status status)) {
-                if (status.nodes().stream().noneMatch(member -> member.id().equals(id) && member.owned() + member.inherited() > 0)) {
+                if (status.nodes().stream()
+                        .noneMatch(member -> member.id().equals(id) && member.owned() + member.inherited() > 0)) {
                     LOG.info("handed all partitions over");
                     return;
                 }

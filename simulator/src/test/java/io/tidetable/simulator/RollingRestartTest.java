@@ -1,10 +1,5 @@
 package io.tidetable.simulator;
 
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.List;
-import java.util.ArrayList;
-import io.tidetable.wire.Reply;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,9 +8,14 @@ import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /** Each node in turn hands over as it does at SIGTERM, stops, and starts again, under load. */
@@ -72,26 +72,32 @@ class RollingRestartTest extends Script {
         int from = acknowledged();
         if (sent.stream().skip(from).flatMap(List::stream).anyMatch(Reply.Refused.class::isInstance)) {
             door = (door + 1) % world.servers.size();
-            for (int offset = from; offset < sent.size(); offset++) sent.set(offset, ask(world.servers.get(door), move(offset)));
+            for (int offset = from; offset < sent.size(); offset++)
+                sent.set(offset, ask(world.servers.get(door), move(offset)));
         }
         sent.add(ask(world.servers.get(door), move(sent.size())));
     }
 
     private int acknowledged() {
-        return (int) sent.stream().takeWhile(replies -> !replies.isEmpty() && !(replies.getFirst() instanceof Reply.Refused)).count();
+        return (int) sent.stream()
+                .takeWhile(replies -> !replies.isEmpty() && !(replies.getFirst() instanceof Reply.Refused))
+                .count();
     }
 
     private void watchEpochs() {
-        world.timeline.after(0, () -> world.watch(new Watcher() {
-            @Override
-            public void sent(Server from, Server to, Message message) {
-                if (message instanceof ToRunner.Opening opening) opened.add(opening.epoch().epoch());
-            }
+        world.timeline.after(
+                0,
+                () -> world.watch(new Watcher() {
+                    @Override
+                    public void sent(Server from, Server to, Message message) {
+                        if (message instanceof ToRunner.Opening opening)
+                            opened.add(opening.epoch().epoch());
+                    }
 
-            @Override
-            public void committed(byte[] record) {
-                committed.add(state.committed());
-            }
-        }));
+                    @Override
+                    public void committed(byte[] record) {
+                        committed.add(state.committed());
+                    }
+                }));
     }
 }

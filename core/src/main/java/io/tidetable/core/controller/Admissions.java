@@ -1,6 +1,5 @@
 package io.tidetable.core.controller;
 
-import java.util.function.Predicate;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Membership;
 import io.tidetable.core.message.ToController;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -77,7 +77,8 @@ final class Balancer {
             boolean forLoad = context.tuning().balance()
                     && !returning
                     && state.sidelined().stream().noneMatch(state::passedOver);
-            if (room || state.members().stream().map(Member::name).anyMatch(state::stopping)) moveHeirs(fit, forLoad, moves);
+            if (room || state.members().stream().map(Member::name).anyMatch(state::stopping))
+                moveHeirs(fit, forLoad, moves);
             nameSuccessors(fit, room && forLoad, moves);
         }
         moves.values().forEach(this::note);

@@ -6,6 +6,7 @@ import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Grouping;
 import io.tidetable.core.state.Proposal;
 import io.tidetable.core.state.Trio;
 import io.tidetable.wire.Reply;
@@ -108,7 +109,7 @@ final class Controller {
     }
 
     private void propose(List<Decision> decisions) {
-        var proposal = new Proposal(state.version(), context.ports().host().randomLong(), decisions);
+        var proposal = new Proposal(state.version(), context.ports().host().randomLong(), Grouping.of(decisions));
         proposedNanos = context.now();
         inFlight = ToMember.Decided.of(proposal, state);
         outage.proposed(proposal);

@@ -77,7 +77,9 @@ final class Freshness {
                                 || state.passedOver(entry.getKey().name()))
                         && !participants.contains(entry.getKey()));
         recovering |= first && state.committed() > 0 && !state.layout().settled();
-        boolean left = inputs.entrySet().stream().anyMatch(entry -> !participants.contains(entry.getKey()) && entry.getValue().mayHoldInput());
+        boolean left = inputs.entrySet().stream()
+                .anyMatch(entry -> !participants.contains(entry.getKey())
+                        && entry.getValue().mayHoldInput());
         inputs.keySet().retainAll(participants);
         if (left) resentNanos = Math.max(resentNanos, context.now() + state.intervalNanos() / RESEND_DIVISOR);
         if (recovering) resentNanos = context.now() + RESEND_INTERVALS * state.intervalNanos();
@@ -85,7 +87,8 @@ final class Freshness {
         for (Member member : state.participants()) {
             Input input = inputs.computeIfAbsent(member.peer(), _ -> unreported());
             input.draining = member.draining();
-            input.refusingNanos = state.stopping(member.name()) ? Math.min(input.refusingNanos, context.now()) : Long.MAX_VALUE;
+            input.refusingNanos =
+                    state.stopping(member.name()) ? Math.min(input.refusingNanos, context.now()) : Long.MAX_VALUE;
         }
         first = false;
     }

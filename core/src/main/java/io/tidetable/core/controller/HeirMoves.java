@@ -1,11 +1,11 @@
 package io.tidetable.core.controller;
 
-import java.util.ArrayList;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Placement;
 import io.tidetable.core.state.Trio;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -27,12 +27,17 @@ record HeirMoves(ClusterState state, Placer placer, List<Member> fit, boolean fo
      * since all at once would hold up an epoch.
      */
     private void leaveStoppingNodes(Map<Integer, Decision> moves) {
-        List<String> stopping = state.members().stream().map(Member::name).filter(state::stopping).toList();
+        List<String> stopping = state.members().stream()
+                .map(Member::name)
+                .filter(state::stopping)
+                .toList();
         int budget = stopping.isEmpty() ? 0 : Math.max(LEAST_FROM_STOPPING, mostAtOnce(state));
         for (int partition = 0; partition < state.partitions() && budget > 0; partition++) {
             Placement placement = state.placement(partition);
             List<String> trio = new ArrayList<>(placement.assigned().names());
-            if (moves.containsKey(partition) || placement.hasSuccessor() || !trio.subList(1, Trio.SIZE).removeIf(stopping::contains)) continue;
+            if (moves.containsKey(partition)
+                    || placement.hasSuccessor()
+                    || !trio.subList(1, Trio.SIZE).removeIf(stopping::contains)) continue;
             placer.count(placement.assigned().names(), -1);
             while (trio.size() < Trio.SIZE) trio.add(placer.heir(trio));
             placer.count(trio, 1);

@@ -1,6 +1,5 @@
 package io.tidetable.core.controller;
 
-import java.util.function.ToLongFunction;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Peer;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * R1: the attempts that an epoch admits. Each continues its stream from the committed offset, and no two overlap.
@@ -85,11 +85,14 @@ record Manifest(
      * nodes leaves a short attempt at the old one, which would make all that it has sent since wait for another epoch.
      */
     private static void sortFurthestFirst(List<Offer> offers) {
-        Comparator<Offer> byOffset = Comparator.comparingLong(offer -> offer.range.span().from());
+        Comparator<Offer> byOffset =
+                Comparator.comparingLong(offer -> offer.range.span().from());
         offers.sort(byOffset);
         Map<Long, Long> furthestFrom = new HashMap<>();
-        ToLongFunction<Offer> reach = offer -> furthestFrom.getOrDefault(offer.range.span().to(), offer.range.span().to());
-        for (Offer offer : offers.reversed()) furthestFrom.merge(offer.range.span().from(), reach.applyAsLong(offer), Math::max);
+        ToLongFunction<Offer> reach = offer -> furthestFrom.getOrDefault(
+                offer.range.span().to(), offer.range.span().to());
+        for (Offer offer : offers.reversed())
+            furthestFrom.merge(offer.range.span().from(), reach.applyAsLong(offer), Math::max);
         offers.sort(byOffset.thenComparing(Comparator.comparingLong(reach).reversed()));
     }
 }

@@ -47,7 +47,8 @@ final class Resignation {
         Member self = state.member(context.self().name());
         return self != null
                 && !state.fit(self)
-                && ((betweenEpochs && state.layout().settled()) || state.sidelined().contains(self.name()));
+                && ((betweenEpochs && state.layout().settled())
+                        || state.sidelined().contains(self.name()));
     }
 
     /** A node that reaches the others but not this one cannot join, and a restart of all may need its update logs (R12). */

@@ -81,11 +81,16 @@ public final class ClusterState implements ControlLog.Machine {
             case Decision.Sideline sideline -> nodes.sideline(sideline.node(), sideline.sidelined());
             case Decision.PassOver passOver -> nodes.passOver(passOver.node());
             case Decision.Retire retire -> nodes.retired.add(retire.node());
-            case Decision.Assign assign -> assign(assign);
-            case Decision.Groom named -> partitions.nameSuccessor(named);
-            case Decision.Activate activate -> {
-                if (partitions.activate(activate)) layout = null;
+            case Decision.Assign assign -> assign(assign.partition(), peers(assign.trio()));
+            case Decision.AssignAll group -> {
+                List<Peer> trio = peers(group.trio());
+                Grouping.forEach(group, partition -> assign(partition, trio));
             }
+            case Decision.Groom named -> partitions.nameSuccessor(named);
+            case Decision.Activate activate -> activate(activate);
+            case Decision.ActivateAll group ->
+                Grouping.forEach(
+                        group, (partition, term) -> activate(new Decision.Activate(partition, term, group.whole())));
             case Decision.Checkpoint checkpoint -> partitions.checkpoint(checkpoint);
             case Decision.Commit commit -> commit(commit);
             case Decision.Deploy deploy -> jobs.add(new JobVersion(deploy.job(), deploy.catalog(), nextEpoch));
@@ -100,13 +105,19 @@ public final class ClusterState implements ControlLog.Machine {
         layout = null;
     }
 
-    private void assign(Decision.Assign assign) {
-        Peer[] peers = new Peer[Trio.SIZE];
-        for (int place = 0; place < peers.length; place++)
-            peers[place] =
-                    Objects.requireNonNull(member(assign.trio().get(place))).peer();
-        partitions.assign(assign.partition(), List.of(peers), nodes);
+    private List<Peer> peers(List<String> names) {
+        return names.stream()
+                .map(name -> Objects.requireNonNull(member(name)).peer())
+                .toList();
+    }
+
+    private void assign(int partition, List<Peer> trio) {
+        partitions.assign(partition, trio, nodes);
         layout = null;
+    }
+
+    private void activate(Decision.Activate segment) {
+        if (partitions.activate(segment)) layout = null;
     }
 
     private void commit(Decision.Commit commit) {

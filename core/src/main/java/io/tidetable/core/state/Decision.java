@@ -39,11 +39,17 @@ public sealed interface Decision {
     /** A new term, for the members of these names. The owner comes first. */
     record Assign(int partition, List<String> trio) implements Disruptive {}
 
+    /** The same for several partitions; see {@link Grouping}. */
+    record AssignAll(List<String> trio, byte[] partitions) implements Disruptive {}
+
     /** Names the heir that is to warm up, or none. */
     record Groom(int partition, String successor) implements Decision {}
 
     /** R8: the log's tail is on the term's trio, so its segment takes over. Void if the owner has been deposed. */
     record Activate(int partition, long term, List<String> whole) implements Decision {}
+
+    /** The same for several partitions; see {@link Grouping}. */
+    record ActivateAll(List<String> whole, byte[] partitionsAndTerms) implements Decision {}
 
     /** R14: a checkpoint is on the term's trio. Void if the term has ended. */
     record Checkpoint(int partition, long term, long epoch, boolean base) implements Decision {}

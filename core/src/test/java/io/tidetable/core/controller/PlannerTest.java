@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Grouping;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Proposal;
 import java.util.ArrayList;
@@ -149,6 +150,25 @@ class PlannerTest {
         decideWithRepairs(
                 new Decision.Expel(state.standIns(partition).getFirst().standIn()));
         assertThat(state.needsRepair(partition)).isTrue();
+    }
+
+    @Test
+    void aGroupedFailoverIsAFewDecisionsWithTheSameEffect() {
+        found(7);
+        List<Decision> record = new ArrayList<>(List.of(new Decision.PassOver("n1")));
+        List<Decision.Assign> terms = planner.repairs(state.after(record), StalledLinks.NONE);
+        record.addAll(terms);
+        terms.forEach(term -> record.add(
+                new Decision.Activate(term.partition(), 2, term.trio().subList(0, 2))));
+        byte[] before = state.snapshot();
+        decide(record);
+        byte[] after = state.snapshot();
+
+        state.restore(before);
+        decide(Grouping.of(record));
+
+        assertThat(state.snapshot()).isEqualTo(after);
+        assertThat(Grouping.of(record)).hasSizeLessThan(record.size() / 20);
     }
 
     private void decideWithRepairs(Decision aboutMember) {

@@ -57,10 +57,12 @@ public final class Nemesis implements Watcher {
         List<Fault> kinds = new ArrayList<>(new MachineFaults(world, losses).all());
         kinds.addAll(new NetworkFaults(world).all());
         kinds.addAll(disks.evident());
-        drain = new Fault("drain", (victim, _) -> Fault.toggle(on -> {
-            if (on && dice.chance(0.3)) operator.handOver(victim);
-            else operator.drain(victim, on);
-        }));
+        drain = new Fault(
+                "drain",
+                (victim, _) -> Fault.toggle(on -> {
+                    if (on && dice.chance(0.3)) operator.handOver(victim);
+                    else operator.drain(victim, on);
+                }));
         if (beyondPromise) {
             faults.addAll(Collections.nCopies(2, disks.beyondPromise()));
         } else {
