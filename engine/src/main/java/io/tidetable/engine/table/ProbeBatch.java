@@ -89,6 +89,7 @@ public final class ProbeBatch {
     public void start(int count) {
         this.count = count;
         slotsAsked = rowsAsked = 0;
+        if (oneKey()) return;
         askSlots(3 * STEP);
         prefetcher.issue();
     }
@@ -97,6 +98,18 @@ public final class ProbeBatch {
     public long take(int index) {
         if (index + STEP >= rowsAsked && rowsAsked < count) step(index + 2 * STEP);
         return probe(index);
+    }
+
+    /** A hot key fills whole batches. Its row is in the cache, and is looked up once for them all. */
+    private boolean oneKey() {
+        long end = probe(count);
+        for (long probe = first + PROBE_BYTES; probe < end; probe += PROBE_BYTES)
+            if (hash(probe) != hash(first) || table(probe) != table(first)) return false;
+        KeyIndex index = indexes[table(first)];
+        int head = index.guess((int) hash(first));
+        for (long probe = first; probe < end; probe += PROBE_BYTES) found(probe, head, index.heap);
+        slotsAsked = rowsAsked = count;
+        return true;
     }
 
     private void step(int limit) {
