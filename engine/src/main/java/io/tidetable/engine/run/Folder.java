@@ -154,7 +154,10 @@ final class Folder {
     }
 
     private void record(TaskState task, Plan.Stage stage, int from, int end) {
-        if (!task.replaying) recorded.add(stage, batch.slots(from), batch.slotBytes, end - from);
+        if (task.replaying) return;
+        long start = System.nanoTime();
+        recorded.add(stage, batch.slots(from), batch.slotBytes, end - from);
+        task.busyNanos -= System.nanoTime() - start;
     }
 
     /** Folds a record twice, to no effect, and reports it if the two wrote different values (R15). */

@@ -33,7 +33,7 @@ final class TaskState {
     long records;
     long deadLetters;
 
-    /** The time in its folds, without gathering and merging, which a replay does not do. */
+    /** The time in its folds, without gathering, merging and packing lineage, which a replay does not do. */
     long busyNanos;
 
     TaskState(Program.Task task, long epoch, long timeMillis, Mode mode, int tables) {
