@@ -3,7 +3,10 @@ package io.tidetable.engine.memory;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 
-/** Brings places into the cache by loading from them, in loops so tight that many of the misses overlap. */
+/**
+ * Brings places into the cache by loading from them, in loops so tight that many of the misses overlap. The thread waits
+ * for them, so where it has other work to do meanwhile, a {@link Prefetcher} is better.
+ */
 public final class Warmer {
     private static final int LINE = 64;
 
@@ -36,17 +39,12 @@ public final class Warmer {
         Memory.putLong(first + (long) index * Long.BYTES, address);
     }
 
-    public long get(int index) {
-        return Memory.getLong(first + (long) index * Long.BYTES);
-    }
-
-    /** Loads the first lines of that many bytes from each of the first {@code count} addresses. */
-    public void load(int count, int bytes) {
-        // The compiler would take the loops for dead code after an import, in which every row is missing.
-        if (count == 0) return;
-        long end = first + (long) count * Long.BYTES;
-        // Two methods, so that the compiler does not neglect the loop that happened to be rare while it watched.
-        sink += bytes <= LINE + 1 ? loadEachEnd(end, bytes - 1) : loadEachLine(end, bytes);
+    /** Loads from each of the first {@code count} addresses. */
+    public void load(int count) {
+        long sum = 0;
+        for (long at = first, end = first + (long) count * Long.BYTES; at != end; at += Long.BYTES)
+            sum += Memory.getByte(Memory.getLong(at));
+        sink += sum;
     }
 
     /** Loads each line of a range. */
@@ -61,20 +59,5 @@ public final class Warmer {
         long sum = 0;
         for (int i = 0; i < arrays.size(); i++) sum += arrays.get(i).length;
         sink += sum;
-    }
-
-    private long loadEachEnd(long end, int last) {
-        long sum = 0;
-        for (long at = first; at != end; at += Long.BYTES) {
-            long address = Memory.getLong(at);
-            sum += Memory.getByte(address) + Memory.getByte(address + last);
-        }
-        return sum;
-    }
-
-    private long loadEachLine(long end, int bytes) {
-        long sum = 0;
-        for (long at = first; at != end; at += Long.BYTES) sum += loadLines(Memory.getLong(at), bytes);
-        return sum;
     }
 }

@@ -1,22 +1,24 @@
 package io.tidetable.engine.table;
 
 import io.tidetable.engine.memory.Longs;
+import io.tidetable.engine.memory.Prefetcher;
 import io.tidetable.engine.memory.Warmer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Walks one table's versions as of an epoch, in the order of their hashes, so that its whole state is one number. */
 final class TableWalk {
+    /** While so many rows are visited, as many more are on their way from memory. */
+    static final int STEP = 8;
+
     /** Bounds a step that finds little to add, as in a delta of a quiet table. */
     private static final int MOST_KEYS_PER_STEP = 1 << 16;
 
     private final long since;
 
     private final long epoch;
+    /** One segment's index entries. While they are visited their top bit is flipped, so that they sort as unsigned. */
     private final Longs entries = new Longs();
-
-    /** Entries for the versions to show, with the top bit flipped so that they sort as unsigned. */
-    private final Longs versions = new Longs();
 
     private long position;
 
@@ -44,61 +46,58 @@ final class TableWalk {
         do {
             entries.truncate(0);
             long end = table.index.collect(position, KeyIndex.HASH_LIMIT, entries);
-            position = visit(table, end, scratch, bytes, visitor);
             keys += entries.size();
+            position = visit(table, end, scratch, bytes, visitor);
         } while (!done() && scratch.out.size() < bytes && keys < MOST_KEYS_PER_STEP);
     }
 
     /** Returns the hash at which it stopped. */
     private long visit(VersionedTable table, long end, Scratch scratch, int bytes, LongConsumer visitor) {
-        long size = findVersions(table, scratch);
+        if (since >= 0) dropUnchanged(table, scratch.warmer);
+        long size = 0;
+        for (int i = 0; i < entries.size(); i++) {
+            size += table.heap.capacity((int) entries.get(i));
+            entries.set(i, entries.get(i) ^ Long.MIN_VALUE);
+        }
         long room = (long) bytes - scratch.out.size();
         // If only part may fit, stopping half way needs the order. Keys with one hash stay together.
         boolean partly = size > room;
-        if (partly) versions.sort();
-        for (int i = 0; i < versions.size(); i++) {
-            if (i % ProbeBatch.SIZE == 0) warm(scratch.warmer, table, versions, i, Integer.MAX_VALUE);
-            long hash = unsignedHash(versions.get(i));
-            if (partly && i > 0 && scratch.out.size() >= bytes && hash != unsignedHash(versions.get(i - 1)))
-                return hash;
-            long row = Chains.steadyAsOf(table.heap, (int) versions.get(i), epoch, scratch.row);
-            // None, only if the epoch has just been let go of.
+        if (partly) entries.sort();
+        askRows(table.heap, scratch.prefetcher, 0);
+        for (int i = 0; i < entries.size(); i++) {
+            if (i % STEP == 0) askRows(table.heap, scratch.prefetcher, i + STEP);
+            long hash = unsignedHash(entries.get(i));
+            if (partly && i > 0 && scratch.out.size() >= bytes && hash != unsignedHash(entries.get(i - 1))) return hash;
+            long row = Chains.steadyAsOf(table.heap, (int) entries.get(i), epoch, scratch.row);
             if (row != 0) visitor.accept(row);
         }
         return end;
     }
 
-    /** Picks each entry's version, if it is new enough, and returns their size in memory. */
-    private long findVersions(VersionedTable table, Scratch scratch) {
-        versions.truncate(0);
-        long size = 0;
-        for (int i = 0; i < entries.size(); i++) {
-            if (i % ProbeBatch.SIZE == 0) warm(scratch.warmer, table, entries, i, 1);
-            int version = Chains.asOf(table.heap, (int) entries.get(i), epoch);
-            // One that a later epoch has just taken over passes for new, which only makes a delta longer.
-            if (version == 0 || Version.epoch(table.heap.address(version)) <= since) continue;
-            // A patch is read through the versions before it.
-            if (Version.isPatch(table.heap.address(version))) version = (int) entries.get(i);
-            versions.add(KeyIndex.entry(KeyIndex.hash(entries.get(i)), version) ^ Long.MIN_VALUE);
-            size += table.heap.capacity((int) entries.get(i));
+    /** Looks only at each row's first line, since most may be unchanged. */
+    private void dropUnchanged(VersionedTable table, Warmer warmer) {
+        int kept = 0;
+        for (int from = 0; from < entries.size(); from += ProbeBatch.SIZE) {
+            int count = Math.min(ProbeBatch.SIZE, entries.size() - from);
+            for (int i = 0; i < count; i++) warmer.set(i, table.heap.address((int) entries.get(from + i)));
+            warmer.load(count);
+            for (int i = from; i < from + count; i++) {
+                int version = Chains.asOf(table.heap, (int) entries.get(i), epoch);
+                // One that a later epoch has just taken over passes for new, which only makes a delta longer.
+                if (version != 0 && Version.epoch(table.heap.address(version)) > since)
+                    entries.set(kept++, entries.get(i));
+            }
         }
-        return size;
+        entries.truncate(kept);
     }
 
-    /** Warms the first bytes of the next entries' versions. */
-    private static void warm(Warmer warmer, VersionedTable table, Longs list, int from, int bytes) {
-        int count = Math.min(ProbeBatch.SIZE, list.size() - from);
-        int largest = 1;
-        for (int i = 0; i < count; i++) {
-            int version = (int) list.get(from + i);
-            warmer.set(i, table.heap.address(version));
-            largest = Math.max(largest, table.heap.capacity(version));
-        }
-        // The log does not know its versions' sizes. Loading past a row's end stays within its slab's slack.
-        warmer.load(count, Math.min(bytes, largest));
+    private void askRows(RowHeap heap, Prefetcher prefetcher, int from) {
+        for (int i = from; i < Math.min(entries.size(), from + STEP); i++)
+            prefetcher.addEnds(heap.address((int) entries.get(i)), heap.capacity((int) entries.get(i)));
+        prefetcher.issue();
     }
 
-    private static long unsignedHash(long version) {
-        return (version ^ Long.MIN_VALUE) >>> 32;
+    private static long unsignedHash(long entry) {
+        return (entry ^ Long.MIN_VALUE) >>> 32;
     }
 }
