@@ -23,6 +23,38 @@
       <directory>${project.build.directory}/maven</directory>
       <outputDirectory>maven</outputDirectory>
     </fileSet>
+    <fileSet>
+      <directory>../api/target</directory>
+      <outputDirectory>maven/io/tidetable/tidetable-api/${project.version}</outputDirectory>
+      <includes>
+        <include>*-sources.jar</include>
+        <include>*-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../wire/target</directory>
+      <outputDirectory>maven/io/tidetable/tidetable-wire/${project.version}</outputDirectory>
+      <includes>
+        <include>*-sources.jar</include>
+        <include>*-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../client/target</directory>
+      <outputDirectory>maven/io/tidetable/tidetable-client/${project.version}</outputDirectory>
+      <includes>
+        <include>*-sources.jar</include>
+        <include>*-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../testkit/target</directory>
+      <outputDirectory>maven/io/tidetable/tidetable-testkit/${project.version}</outputDirectory>
+      <includes>
+        <include>*-sources.jar</include>
+        <include>*-javadoc.jar</include>
+      </includes>
+    </fileSet>
   </fileSets>
   <files>
     <file>
