@@ -15,6 +15,7 @@ import io.tidetable.simulator.world.Watcher;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -191,6 +192,30 @@ class PassingOverTest extends Script {
         followers(6).forEach(server -> server.incarnation().holdUp(20 * SECOND));
         world.timeline.runFor(30 * SECOND);
         assertNobodyBlamed();
+    }
+
+    @Test
+    void whenMostNodesAreLostTheyAreExpelledInTheEnd() {
+        List<Server> voters = world.control.voters();
+        List<Server> lost = followers(6).stream()
+                .sorted(Comparator.comparing(voters::contains))
+                .limit(4)
+                .toList();
+        lost.forEach(Server::cutPower);
+        within(60, () -> state.members().size() == 3);
+        lost.forEach(Server::start);
+    }
+
+    @Test
+    void aSidelinedControllerIsNotBlamedForItsLinkToASilentNode() {
+        world.servers.stream()
+                .filter(server -> !server.equals(node))
+                .forEach(server -> server.drive().setFull(true));
+        within(20, () -> state.sidelined().size() == 6 && state.members().size() == 7);
+        node.cutPower();
+        world.servers.forEach(server -> server.drive().setFull(false));
+        within(20, () -> state.member(node.name) == null);
+        node.start();
     }
 
     @Test

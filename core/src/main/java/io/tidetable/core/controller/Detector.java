@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Gives each member one score for how much it holds up the others. At 1 it is suspect, and {@link Sidelines} acts.
@@ -34,6 +35,9 @@ final class Detector {
 
     /** While most nodes are well, a cluster waits this many allowances at most for stopped ones, however many they are. */
     private static final int MOST_DOUBT = 5;
+
+    /** And this many stall limits, if most of them have stopped. */
+    private static final int LONGEST_STALLS = 12;
 
     /** A node near a limit would go and return by turns, so one that is sidelined must stay under this share of it. */
     private static final double RETURN_SHARE = 0.5;
@@ -131,23 +135,27 @@ final class Detector {
     }
 
     private double limitNanos(Sign sign) {
-        long[] worst = worstOfFit(sign);
-        double allowed = sign.allowedNanos(tuning, state.intervalNanos());
-        if (worst.length == 0) return allowed;
+        // A node that is spared has no work, and is no measure of the others.
+        long[] working = worst(sign, member -> !state.spares(member.name()));
+        double allowed = (double) sign.allowedNanos(tuning, state.intervalNanos());
+        if (working.length == 0) return allowed;
         // Where most nodes are short of processor time, any of them may be kept silent for as long again.
-        if (sign == Sign.SILENCE) allowed += 2 * median(worstOfFit(Sign.PAUSES));
-        int budget = Math.max(2, watches.size() / 3) - (watches.size() - worst.length);
-        double doubt = (double) sign.margin() * worst[Math.clamp(worst.length - 1 - budget, 0, worst.length - 1)];
-        double common = sign.margin() * median(worst);
-        // A disk's wide margin would let one that hangs among slow ones go on for minutes.
-        if (sign == Sign.DISK) common = Math.min(common, 2 * Math.max(MOST_DOUBT * allowed, median(worst)));
-        return Math.max(Math.max(allowed, common), sign.stops ? Math.min(doubt, MOST_DOUBT * allowed) : doubt);
+        if (sign == Sign.SILENCE) allowed += 2 * median(worst(Sign.PAUSES, _ -> true));
+        int budget = Math.max(2, watches.size() / 3) - (watches.size() - working.length);
+        double doubt = (double) sign.margin() * working[Math.clamp(working.length - 1 - budget, 0, working.length - 1)];
+        double common = sign.margin() * median(working);
+        if (!sign.stops) return Math.max(allowed, Math.max(doubt, common));
+        // However many have stopped, the wait must end. Only disks and links that all hang alike are waited out for
+        // good.
+        double longest = LONGEST_STALLS * (double) tuning.stallAfter().toNanos();
+        if (sign != Sign.SILENCE) longest = Math.max(longest, 2 * median(working));
+        return Math.max(allowed, Math.max(Math.min(doubt, MOST_DOUBT * allowed), Math.min(common, longest)));
     }
 
     /** In rising order. */
-    private long[] worstOfFit(Sign sign) {
+    private long[] worst(Sign sign, Predicate<Peer> which) {
         return watches.entrySet().stream()
-                .filter(entry -> !sidelined(entry.getKey()))
+                .filter(entry -> which.test(entry.getKey()))
                 .mapToLong(entry -> entry.getValue().worstNanos[sign.ordinal()])
                 .sorted()
                 .toArray();
@@ -176,6 +184,12 @@ final class Detector {
         if (sign == Sign.SILENCE && watch.coldNanos > 0)
             limit = Math.max(limit, (double) tuning.stallAfter().toNanos());
         return watch.measure(sign) / limit;
+    }
+
+    /** Whether it has been silent for longer than it is allowed, whatever the others have shown. */
+    boolean silent(Peer member) {
+        Watch watch = watches.get(member);
+        return watch != null && watch.audibleNanos == 0;
     }
 
     /** A sign that stops the others goes before mere lateness. */

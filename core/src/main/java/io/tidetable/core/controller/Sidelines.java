@@ -182,7 +182,7 @@ final class Sidelines {
             String node = member.name();
             if (diskFull(member.peer())) problems.add(node + ": its disk is full or failing");
             else if (silent(member.peer()) && !state.spares(node))
-                problems.add("waiting for " + node + ", which is silent; retire a machine that is gone for good");
+                problems.add("waiting for " + node + ", which is silent");
             else if (score.suspect() && score.sign() != Sign.TASKS) problems.add(node + ": " + score.sign().reason);
         }
         return problems;

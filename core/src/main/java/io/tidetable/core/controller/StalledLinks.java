@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The links on which members say that their messages do not get through. A link has two ends, and one must take the blame. */
 record StalledLinks(List<Link> links) {
@@ -30,10 +31,10 @@ record StalledLinks(List<Link> links) {
     }
 
     /**
-     * Few nodes that touch all these links, each with its longest stall. Those that are sidelined already come first, then
-     * those on the most links. Between equals the controller is spared, and then the sender.
+     * Few nodes that touch all these links, each with its longest stall. Silent ones come first, then those that are
+     * sidelined already, and then those on the most links. Between equals the controller is spared, and then the sender.
      */
-    Map<Peer, Long> blame(ClusterState state) {
+    Map<Peer, Long> blame(ClusterState state, Predicate<Peer> silent) {
         Map<Peer, Long> blamed = new LinkedHashMap<>();
         List<Link> left = new ArrayList<>(links);
         while (!left.isEmpty()) {
@@ -42,7 +43,8 @@ record StalledLinks(List<Link> links) {
             left.forEach(link -> ends.merge(link.from, 1, Integer::sum));
             Peer worst = Collections.max(
                     ends.keySet(),
-                    Comparator.comparing((Peer node) -> state.sidelined().contains(node.name()))
+                    Comparator.<Peer, Boolean>comparing(silent::test)
+                            .thenComparing(node -> state.sidelined().contains(node.name()))
                             .thenComparing(node -> ends.getOrDefault(node, 0))
                             .thenComparing(node -> !node.equals(state.controller())));
             for (Link link : left) if (link.touches(worst)) blamed.merge(worst, link.nanos, Math::max);

@@ -3,6 +3,7 @@ package io.tidetable.core.controller;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Member;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -63,13 +64,18 @@ final class TaskTimes {
         double usualRecords = Math.max(1, median(prepared.entrySet().stream().mapToLong(this::records)));
         double usualUpdates =
                 FEW_UPDATES + median(prepared.values().stream().mapToLong(ToController.Prepared::updates));
+        Map<Peer, Long> times = new HashMap<>();
         for (var report : prepared.entrySet()) {
             Peer owner = report.getKey();
             long nanos = firstRoundNanos.getOrDefault(owner, 0L) + reportNanos.getOrDefault(owner, gatherNanos);
             double load =
                     Math.max(records(report) / usualRecords, report.getValue().updates() / usualUpdates);
-            detector.note(owner, Sign.TASKS, (long) (nanos / Math.max(1, load)));
+            times.put(owner, (long) (nanos / Math.max(1, load)));
         }
+        // A member that owns nothing counts as a usual owner. At zero, a few such would make every owner look late.
+        long usual = median(times.values().stream().mapToLong(Long::longValue));
+        for (Member member : state.participants())
+            detector.note(member.peer(), Sign.TASKS, times.getOrDefault(member.peer(), usual));
     }
 
     /** Whether the last tick's epoch was late. */
