@@ -1,27 +1,54 @@
 package io.tidetable.node.threads;
 
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
-/** Sums the time for which one thread was kept from running, judged by how late a regular timer was. Use it on that thread. */
+/** Sums the time for which one thread's process or machine stood still, judged by how late a regular timer was. Use it on that thread. */
 final class Pauses {
     /** Timers are this late on any busy machine. */
     private static final long LEAST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    private long workedNanos;
+    private static final Path SCHEDULER = Path.of("/proc/thread-self/schedstat");
+
+    private final LongSupplier runnableNanos;
+    private long runnableBefore;
     private long sumNanos;
 
-    /** The thread's own work makes its timers late too, but would do the same on any other machine. */
+    Pauses() {
+        this(Pauses::runnableNanos);
+    }
+
+    /** @param runnableNanos for how long in all the thread has run, or waited for a core */
+    Pauses(LongSupplier runnableNanos) {
+        this.runnableNanos = runnableNanos;
+    }
+
+    /**
+     * The thread's own work makes its timers late too, and so does waiting for a core behind the compiler or the network.
+     * Both would be the same on any other machine: a controller that counted them would only pass the lead on and on.
+     */
     void timerRan(long lateNanos) {
-        long before = workedNanos;
-        workedNanos = threads.getCurrentThreadCpuTime();
-        long pausedNanos = lateNanos - (workedNanos - before);
+        long before = runnableBefore;
+        runnableBefore = runnableNanos.getAsLong();
+        long pausedNanos = lateNanos - (runnableBefore - before);
         if (pausedNanos >= LEAST_NANOS) sumNanos += pausedNanos;
     }
 
     long sumNanos() {
         return sumNanos;
+    }
+
+    /** Only Linux tells of the waiting. */
+    private static long runnableNanos() {
+        long ran = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        try {
+            return ran + Long.parseLong(Files.readString(SCHEDULER).split(" ", -1)[1]);
+        } catch (IOException unknown) {
+            return ran;
+        }
     }
 }
