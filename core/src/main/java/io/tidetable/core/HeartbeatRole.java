@@ -32,7 +32,7 @@ final class HeartbeatRole implements Role {
         prepareOneLink();
     }
 
-    /** Any member may become the controller, an heir or a hot row's owner, and then has no time for everybody's handshakes. */
+    /** Any member may become the controller, an heir, a relay or a hot row's owner, and then has no time for everybody's handshakes. */
     private void prepareOneLink() {
         var members = context.state().members();
         members.stream()

@@ -14,7 +14,7 @@ public interface Links {
     /** One try at whoever listens at the address, this node included. It may be lost, repeated or overtaken. */
     void hail(String address, Envelope message);
 
-    /** Connects the prompt lane ahead of need. It changes only how long the first message takes. */
+    /** Connects the lanes that an epoch waits for ahead of need. It changes only how long the first message takes. */
     default void prepare(Peer peer) {}
 
     /** For how long something sent to the peer has been waiting with no sign of progress; 0 if nothing waits. */

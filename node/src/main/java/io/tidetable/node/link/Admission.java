@@ -56,6 +56,10 @@ public final class Admission {
         }
         TcpLinks links = running.orElseThrow();
         moveTo(links.loop(knock.from(), knock.lane()), () -> {
+            // Asked again after the proof, but a refusal here spares both ends the TLS handshake.
+            if (knock.to() != Handshake.ANYONE && links.prefersOwnDial(knock.from(), knock.lane())) {
+                var _ = channel.close();
+            }
             if (!channel.isOpen()) return;
             LinkSockets.configure(channel);
             exchange.expect(Handshake.HELLO, hello -> welcome(links, knock, answer, hello, admitted));

@@ -121,10 +121,10 @@ final class Link implements Redialler.Owner, Segments.Listener {
         death.note();
     }
 
-    /** The prompt lane stays connected even when idle, since that is how a peer's death is noticed. */
+    /** An idle lane stays connected: the prompt one to notice a death, and the epochs' so that a failover needs no handshakes. */
     @Override
     public boolean wantsConnection() {
-        return !closed && (outbound.isWaiting() || (opened && route.lane() == Lane.PROMPT && !death.noted()));
+        return !closed && (outbound.isWaiting() || (opened && route.lane() != Lane.BULK && !death.noted()));
     }
 
     @Override

@@ -83,15 +83,20 @@ public final class TcpLinks implements Links, AutoCloseable {
 
     @Override
     public void prepare(Peer peer) {
-        if (peer.incarnation() != self.incarnation() && !target(peer).forgotten)
-            link(peer, Lane.PROMPT).keepOpen();
+        keepOpen(peer, Lane.PROMPT);
+        keepOpen(peer, Lane.EPOCH);
     }
 
     @Override
     public boolean gone(Peer peer) {
-        prepare(peer);
+        keepOpen(peer, Lane.PROMPT);
         Target target = target(peer);
         return !target.forgotten && target.death.noted();
+    }
+
+    private void keepOpen(Peer peer, Lane lane) {
+        if (peer.incarnation() != self.incarnation() && !target(peer).forgotten)
+            link(peer, lane).keepOpen();
     }
 
     @Override
@@ -127,6 +132,13 @@ public final class TcpLinks implements Links, AutoCloseable {
     EventLoop loop(long incarnation, Lane lane) {
         if (lane == Lane.PROMPT) return protocol;
         return bulkLoops.get(Math.floorMod(incarnation + lane.ordinal(), bulkLoops.size()));
+    }
+
+    /** On the lane's loop. It makes no link, since the dialler has proved nothing yet. */
+    boolean prefersOwnDial(long incarnation, Lane lane) {
+        Target target = targets.get(incarnation);
+        Link link = target == null ? null : target.lanes.get(lane);
+        return link != null && link.prefersOwnDial();
     }
 
     Link link(Peer peer, Lane lane) {

@@ -107,6 +107,18 @@ class TcpLinksTest {
     }
 
     @Test
+    void preparingAPeerConnectsBothLanesOfAnEpoch() throws Exception {
+        Station sender = station(new Station.Setup());
+        Station receiver = station(new Station.Setup());
+        FaultyProxy proxy = inFrontOf(receiver);
+        sender.links.prepare(receiver.self);
+        await().until(() -> proxy.connections() >= 2);
+
+        sender.links.send(receiver.self, Lane.EPOCH, message(Lane.EPOCH, 7, 10));
+        assertThat(take(receiver).epoch()).isEqualTo(7);
+    }
+
+    @Test
     void carriesAMessageOf256Megabytes() throws Exception {
         Station sender = station(new Station.Setup());
         Station receiver = station(new Station.Setup());
