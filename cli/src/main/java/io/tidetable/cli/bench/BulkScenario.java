@@ -107,13 +107,15 @@ final class BulkScenario {
                 producer.send(batch);
             }
             long events = producer.counters().committedOffset();
+            long committedBytes = bytes - producer.counters().pendingBytes();
+            producer.abort();
             stretch.note(String.format(
                     Locale.ROOT,
                     "%s %,d at %,.0f a second (%.0f MB/s)",
                     verb,
                     events,
                     events / stretch.seconds(),
-                    (bytes - producer.counters().pendingBytes()) / 1e6 / stretch.seconds()));
+                    committedBytes / 1e6 / stretch.seconds()));
         }
     }
 

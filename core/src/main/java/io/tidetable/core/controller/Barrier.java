@@ -268,7 +268,13 @@ final class Barrier {
     private void finish() {
         phase = Phase.WAITING;
         freshness.ended(reports, manifest);
-        if (full.isEmpty()) sizer.ended(demands(), hasUpdates(), context.now() - tickNanos, state.intervalNanos());
+        if (full.isEmpty())
+            sizer.ended(
+                    demands(),
+                    hasUpdates(),
+                    context.now() - tickNanos,
+                    state.intervalNanos(),
+                    state.layout().owners().size());
         leases.renewAll();
     }
 

@@ -21,6 +21,9 @@ final class EpochSizer {
     /** Such epochs leave reads fresh for two intervals. This lets even a trial of twice the size end by then. */
     private static final double BULK_ALONE_TARGET = 0.75;
 
+    /** A sender may miss a tick or two. After this many, the next bulk input is another one, whose cost is not known. */
+    private static final int BULK_ENDS_AFTER_TICKS = 4;
+
     private final Shares first;
     private final EpochBudget live = new EpochBudget();
     private EpochBudget bulkAlone = new EpochBudget();
@@ -29,6 +32,7 @@ final class EpochSizer {
     private long lastSpareBytes = Long.MAX_VALUE;
     private int calmTicks;
     private int ticksUntilIdle;
+    private long ticksWithoutBulk;
 
     /** @param fresh whether the cluster is new, so that no producer can have a backlog for it */
     EpochSizer(int rangeBytes, boolean fresh) {
@@ -38,7 +42,7 @@ final class EpochSizer {
     }
 
     Shares shares() {
-        return new Shares(liveShare, calmTicks, bulkShare);
+        return new Shares(liveShare, calmTicks, bulkShare, ticksUntilIdle == 0);
     }
 
     /** An epoch with all of an outage's backlog would take long, in cold code, and the next fault would abort it. */
@@ -51,7 +55,7 @@ final class EpochSizer {
      *
      * @param nanos since the tick
      */
-    void ended(List<Demand> demands, boolean updates, long nanos, long intervalNanos) {
+    void ended(List<Demand> demands, boolean updates, long nanos, long intervalNanos, int owners) {
         List<Demand> liveStreams =
                 demands.stream().filter(demand -> !demand.bulk()).toList();
         List<Demand> bulkStreams = demands.stream().filter(Demand::bulk).toList();
@@ -64,14 +68,16 @@ final class EpochSizer {
             liveShare = Math.max(first.liveBytes(), level(liveStreams, live.bytes(intervalNanos)));
         }
         long bulkBytes = total(bulkStreams);
-        if (bulkStreams.isEmpty()) {
+        ticksWithoutBulk = bulkStreams.isEmpty() ? ticksWithoutBulk + 1 : 0;
+        if (ticksWithoutBulk >= BULK_ENDS_AFTER_TICKS) {
             bulkShare = first.bulkBytes();
             bulkAlone = new EpochBudget();
             lastSpareBytes = Long.MAX_VALUE;
         } else if (bulkBytes > 0) {
             bulkAlone.committed(bulkBytes, nanos, anyMore(bulkStreams));
             long budget = ticksUntilIdle == 0
-                    ? bulkAlone.bytes((long) (BULK_ALONE_TARGET * (double) intervalNanos))
+                    ? Math.max(owners * first.bulkBytes(), bulkAlone.bytes((long)
+                            (BULK_ALONE_TARGET * (double) intervalNanos)))
                     : spareBytes(
                             liveBytes, bulkBytes, BULK_TARGET * (double) intervalNanos / (double) Math.max(1, nanos));
             bulkShare = Math.max(1, level(bulkStreams, Math.max(budget, first.bulkBytes())));

@@ -38,6 +38,9 @@ final class Attempt {
     /** Whether it was in the latest report. */
     boolean offered;
 
+    /** Whether it counts against its stream's share, and so keeps more from being routed. */
+    boolean holdsShare = true;
+
     /** Committed, or overtaken by another attempt. */
     boolean over;
 

@@ -82,13 +82,10 @@ final class Backlog {
         return true;
     }
 
-    /**
-     * Whether it has taken all that the next epoch may have. Live input is routed while the epoch before runs. Bulk input
-     * waits for that epoch's commit, so as not to slow it down.
-     */
+    /** Whether it has taken all that the next epoch may have. */
     boolean hasShare() {
         long bytes = 0;
-        for (Attempt attempt : attempts) if (bulk || !attempt.offered) bytes += attempt.bytes;
+        for (Attempt attempt : attempts) if (attempt.holdsShare) bytes += attempt.bytes;
         return bytes >= share.bytes(bulk);
     }
 

@@ -156,6 +156,8 @@ final class Reporter {
             if (attempt.bulk != bulk) continue;
             long room = streamRoom.getOrDefault(attempt.stream, 2 * next.bytes(bulk));
             attempt.offered = attempt.sent != null && room > 0 && nodeRoom > 0;
+            // Live input is routed while the epoch before runs. Bulk input waits for the commit, so as not to slow it.
+            attempt.holdsShare = !attempt.offered || (bulk && !next.bulkAlone());
             streamRoom.put(attempt.stream, attempt.offered ? room - attempt.bytes : 0);
             if (attempt.sent == null || !attempt.offered) continue;
             nodeRoom -= attempt.bytes;

@@ -6,25 +6,27 @@ package io.tidetable.core.message;
  * @param liveBytes a live stream's share while the cluster is behind, or has just had an outage
  * @param calmTicks for how many ticks in a row it has kept up. Each doubles the live share, so that it soon limits nothing.
  * @param bulkBytes a bulk stream's share
+ * @param bulkAlone whether there has long been no live input and no update, so that bulk input need not give way
  */
-public record Shares(long liveBytes, int calmTicks, long bulkBytes) {
+public record Shares(long liveBytes, int calmTicks, long bulkBytes, boolean bulkAlone) {
     /** After this many doublings even a share of one byte holds a gigabyte. */
     public static final int MOST_CALM_TICKS = 30;
 
     /** What a stream gets while nothing is known of what the cluster can manage. */
     public static Shares first(int rangeBytes) {
-        return new Shares(Math.ceilDiv(rangeBytes, 16), 0, Math.ceilDiv(rangeBytes, 4));
+        return new Shares(Math.ceilDiv(rangeBytes, 16), 0, Math.ceilDiv(rangeBytes, 4), false);
     }
 
     public Shares or(Shares earlier) {
         return new Shares(
                 liveBytes > 0 ? liveBytes : earlier.liveBytes,
                 calmTicks,
-                bulkBytes > 0 ? bulkBytes : earlier.bulkBytes);
+                bulkBytes > 0 ? bulkBytes : earlier.bulkBytes,
+                bulkAlone);
     }
 
     public Shares afterOutage() {
-        return new Shares(liveBytes, 0, bulkBytes);
+        return new Shares(liveBytes, 0, bulkBytes, bulkAlone);
     }
 
     public long bytes(boolean bulk) {

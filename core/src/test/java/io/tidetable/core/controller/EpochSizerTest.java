@@ -100,7 +100,7 @@ class EpochSizerTest {
                     .mapToDouble(demand -> (demand.bulk() ? bulkMillisPerMb : 10.0) * (double) demand.bytes() / MB)
                     .sum();
             epochMillis.add(fixedMillis + (long) work);
-            sizer.ended(taken, false, epochMillis.getLast() * MILLI, 500 * MILLI);
+            sizer.ended(taken, false, epochMillis.getLast() * MILLI, 500 * MILLI, 5);
         }
     }
 
