@@ -140,7 +140,7 @@ final class Detector {
         double allowed = (double) sign.allowedNanos(tuning, state.intervalNanos());
         if (working.length == 0) return allowed;
         // Where most nodes are short of processor time, any of them may be kept silent for as long again.
-        if (sign == Sign.SILENCE) allowed += 2 * median(worst(Sign.PAUSES, _ -> true));
+        if (sign == Sign.SILENCE) allowed += 2 * median(worst(Sign.DELAYS, _ -> true));
         int budget = Math.max(2, watches.size() / 3) - (watches.size() - working.length);
         double doubt = (double) sign.margin() * working[Math.clamp(working.length - 1 - budget, 0, working.length - 1)];
         double common = sign.margin() * median(working);

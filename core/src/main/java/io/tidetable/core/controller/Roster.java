@@ -54,6 +54,7 @@ final class Roster {
         detector.note(from, Sign.DISK, vitals.diskWaitNanos());
         detector.note(from, Sign.SYNCS, vitals.syncNanos());
         detector.note(from, Sign.PAUSES, vitals.pausedNanos());
+        detector.note(from, Sign.DELAYS, vitals.delayedNanos());
     }
 
     /** @param elapsedNanos for how long the controller has been listening since the last call */

@@ -17,6 +17,9 @@ enum Sign {
     /** For how much of the last round its process was kept from running. */
     PAUSES("it keeps pausing", false),
 
+    /** The same, for any reason. The cause may be its work, so this is never held against it, but it shows an overload. */
+    DELAYS("it is busy", false),
+
     /** The quickest of its last few trial syncs. */
     SYNCS("its disk is slow", false),
 
@@ -49,6 +52,7 @@ enum Sign {
             case SILENCE -> tuning.suspectAfter().toNanos();
             case LINK, DISK -> tuning.stallAfter().toNanos();
             case PAUSES -> (long) (PAUSED_SHARE * tuning.roundNanos());
+            case DELAYS -> Long.MAX_VALUE;
             case SYNCS -> SLOW_SYNC_NANOS;
             case TASKS -> intervalNanos / 3;
         };

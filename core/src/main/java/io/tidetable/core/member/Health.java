@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Measures how much this node, its disk and its links keep others waiting. Only the controller judges the figures. */
 public final class Health {
-    private record Reading(long nanos, long pausedNanos) {}
+    private record Reading(long nanos, long pausedNanos, long delayedNanos) {}
 
     private final Context context;
     private final DiskProbe disk;
@@ -25,20 +25,23 @@ public final class Health {
 
     /** @param diskWaitNanos the longest wait of a {@link DiskWatch} */
     public ToController.Vitals vitals(long diskWaitNanos) {
+        var now = new Reading(
+                context.now(), context.host().pausedNanos(), context.host().delayedNanos());
+        Reading start = roundBefore(now);
         return new ToController.Vitals(
-                pausedInLastRoundNanos(),
+                now.pausedNanos - start.pausedNanos,
+                now.delayedNanos - start.delayedNanos,
                 disk.syncNanos(),
                 Math.max(diskWaitNanos, disk.waitNanos()),
                 disk.full(),
                 stalls());
     }
 
-    private long pausedInLastRoundNanos() {
-        var now = new Reading(context.now(), context.host().pausedNanos());
+    private Reading roundBefore(Reading now) {
         readings.add(now);
         Reading start = readings.getFirst();
         while (now.nanos - readings.getFirst().nanos >= context.tuning().roundNanos()) start = readings.removeFirst();
-        return now.pausedNanos - start.pausedNanos;
+        return start;
     }
 
     /** A healthy link's acknowledgements can be late too, so short waits are not worth a mention. */

@@ -43,11 +43,18 @@ public sealed interface ToController extends Message {
      * How much a node keeps others waiting, by its own measure.
      *
      * @param pausedNanos for how much of the last round its process was kept from running
+     * @param delayedNanos the same, with the time that it waited for a core or was busy
      * @param syncNanos the quickest of its last trial syncs; 0 until there have been enough of them
      * @param diskWaitNanos for how long its disk has had writes to do, and has finished none
      * @param diskFull whether a new file could not be written
      */
-    record Vitals(long pausedNanos, long syncNanos, long diskWaitNanos, boolean diskFull, List<Stall> stalls) {}
+    record Vitals(
+            long pausedNanos,
+            long delayedNanos,
+            long syncNanos,
+            long diskWaitNanos,
+            boolean diskFull,
+            List<Stall> stalls) {}
 
     /** Messages to that member have not got through for so long. */
     record Stall(Peer peer, long nanos) {}

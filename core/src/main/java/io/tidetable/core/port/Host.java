@@ -35,9 +35,14 @@ public interface Host {
     /** How full this process's memory is, as a share of the level at which input is pushed back on. Any thread. */
     double memoryPressure();
 
-    /** The sum of the times for which this thread was kept from running, by anything but its own work. */
+    /** The sum of the times for which this thread stood still with its process or machine. Waiting for a core is no pause. */
     default long pausedNanos() {
         return 0;
+    }
+
+    /** The sum of the times by which this thread has been late, for whatever reason. */
+    default long delayedNanos() {
+        return pausedNanos();
     }
 
     /**

@@ -17,6 +17,7 @@ final class Pauses {
     private final LongSupplier runnableNanos;
     private long runnableBefore;
     private long sumNanos;
+    private long delayedNanos;
 
     Pauses() {
         this(Pauses::runnableNanos);
@@ -36,6 +37,12 @@ final class Pauses {
         runnableBefore = runnableNanos.getAsLong();
         long pausedNanos = lateNanos - (runnableBefore - before);
         if (pausedNanos >= LEAST_NANOS) sumNanos += pausedNanos;
+        if (lateNanos >= LEAST_NANOS) delayedNanos += lateNanos;
+    }
+
+    /** With the lateness that was no pause. */
+    long delayedNanos() {
+        return delayedNanos;
     }
 
     long sumNanos() {

@@ -118,6 +118,11 @@ public final class ProtocolThread implements Host, AutoCloseable {
     }
 
     @Override
+    public long delayedNanos() {
+        return pauses.delayedNanos();
+    }
+
+    @Override
     public void restart(String reason) {
         ending.complete(new Ending(reason, false, Optional.empty()));
     }
