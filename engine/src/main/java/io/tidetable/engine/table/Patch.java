@@ -5,17 +5,18 @@ import java.lang.invoke.VarHandle;
 
 /**
  * A wide row's saved version, kept as its difference from the next newer one, since an epoch mostly changes little of such
- * a row. The row's slot is cut into at most 64 sections. Before the epoch first writes to one, it adds an excerpt with that
+ * a row. The row's slot is cut into at most 128 sections. Before the epoch first writes to one, it adds an excerpt with that
  * section's old bytes. Patches and excerpts lie in the {@link VersionLog}.
  *
  * <pre>
- * patch:    a {@link Version}'s header and key | the sections that have excerpts, as bits: 8 | reference to the last excerpt: 4
+ * patch:    a {@link Version}'s header and key | the sections that have excerpts, as bits: 16 | reference to the last excerpt: 4
  * excerpt:  offset in the slot: 4 | length: 4 | reference to the excerpt before, or 0: 4 | a form that says EXCERPT: 4 | bytes
  * </pre>
  */
 final class Patch {
     private static final int LEAST_SECTION_BYTES = 64;
-    private static final int LAST_EXCERPT = Long.BYTES;
+    private static final int MOST_SECTIONS = 2 * Long.SIZE;
+    private static final int LAST_EXCERPT = MOST_SECTIONS / Byte.SIZE;
     private static final int LENGTH = Integer.BYTES;
 
     private Patch() {}
@@ -25,9 +26,10 @@ final class Patch {
         int form = Version.form(row);
         int bytes = patchBytes(form);
         long patch = log.reserve(bytes);
-        Memory.copy(row, patch, Version.markOffset(form));
+        Memory.copyShort(row, patch, Version.markOffset(form));
         Version.setForm(patch, form | Version.SAVED | Version.PATCH);
         Memory.putLong(body(patch), 0);
+        Memory.putLong(body(patch) + Long.BYTES, 0);
         Memory.putInt(body(patch) + LAST_EXCERPT, 0);
         log.keep(bytes);
         return patch;
@@ -42,13 +44,14 @@ final class Patch {
     /** Saves what is about to be overwritten: that many bytes from an offset in the row, whose slot has that capacity. */
     static void cover(VersionLog log, long patch, long row, int capacity, int offset, int length) {
         int shift = Integer.numberOfTrailingZeros(
-                Math.max(LEAST_SECTION_BYTES, Integer.highestOneBit(capacity - 1) * 2 / Long.SIZE));
+                Math.max(LEAST_SECTION_BYTES, Integer.highestOneBit(capacity - 1) * 2 / MOST_SECTIONS));
         long body = body(patch);
         for (int section = offset >> shift; section <= (offset + length - 1) >> shift; section++) {
-            if (((Memory.getLong(body) >>> section) & 1) != 0) continue;
+            long word = body + (long) (section / Long.SIZE) * Long.BYTES;
+            if (((Memory.getLong(word) >>> section) & 1) != 0) continue;
             int from = section << shift;
             addExcerpt(log, body, row, from, Math.min(1 << shift, capacity - from));
-            Memory.putLong(body, Memory.getLong(body) | (1L << section));
+            Memory.putLong(word, Memory.getLong(word) | (1L << section));
         }
     }
 
@@ -78,7 +81,7 @@ final class Patch {
         Memory.putInt(excerpt + LENGTH, length);
         Version.setPrevious(excerpt, Memory.getInt(body + LAST_EXCERPT));
         Version.setForm(excerpt, Version.EXCERPT);
-        Memory.copy(row + from, excerpt + Version.HEADER_BYTES, length);
+        Memory.copyShort(row + from, excerpt + Version.HEADER_BYTES, length);
         log.keep(Version.HEADER_BYTES + length);
         VarHandle.storeStoreFence();
         Memory.putInt(body + LAST_EXCERPT, log.reference(excerpt));
