@@ -39,7 +39,7 @@ final class Scale implements Caller, AutoCloseable {
     record Shape(int nodes, int partitions, int streams, int events) {}
 
     /** Fitted to two-core virtual machines whose traffic goes through a tunnel; see docs/fleet.md. */
-    private static final Wire.Costs COSTS = new Wire.Costs(75 * MICRO, 3);
+    private static final Wire.Costs COSTS = new Wire.Costs(Long.getLong("packetMicros", 75) * MICRO, 3);
 
     private static final int INTERVAL_MILLIS = 500;
     private static final long INTERVAL_NANOS = INTERVAL_MILLIS * MILLI;

@@ -8,8 +8,9 @@ import java.util.Map;
 
 /**
  * Turns messages into packets, as the real links and TCP do, and makes each machine work through its packets one at a
- * time. What a node sends to one lane of one peer at one moment shares packets. The count errs on the high side: TCP
- * acknowledges every write in a packet of its own, and every second packet of a long one.
+ * time. What a node sends to one lane of one peer at one moment shares packets. TCP acknowledges
+ * every second packet at once. It does the same for a write's last packet on a connection that is mostly idle, but on the
+ * prompt lane waits a little for an answer to ride on.
  */
 public final class Wire {
     /** The processor time that the sender and the receiver each spend. */
@@ -19,7 +20,13 @@ public final class Wire {
     /** As in the real links: an acknowledgement that has found no ride for so long goes alone. */
     private static final long ACK_NANOS = 700 * Timeline.MILLI;
 
-    private record Direction(int from, int to, Lane lane) {}
+    private static final long TCP_ACK_NANOS = 40 * Timeline.MILLI;
+
+    private record Direction(int from, int to, Lane lane) {
+        Direction back() {
+            return new Direction(to, from, lane);
+        }
+    }
 
     private static final class Flow {
         long writeAt = -1;
@@ -27,7 +34,11 @@ public final class Wire {
         /** Whether its sender has yet to acknowledge something that came the other way. */
         boolean owesAcknowledgement;
 
+        /** Packets that came the other way, and that TCP has not acknowledged. */
+        long unanswered;
+
         long writes;
+        long tcpAcks;
     }
 
     private final World world;
@@ -54,7 +65,7 @@ public final class Wire {
     void carry(Server from, Server to, Lane lane, int bytes, Runnable arrived) {
         Direction forth = new Direction(from.index, to.index, lane);
         write(forth, bytes, () -> {
-            acknowledgeLater(new Direction(to.index, from.index, lane));
+            acknowledgeLater(forth.back());
             arrived.run();
         });
     }
@@ -65,17 +76,38 @@ public final class Wire {
         flow.writeAt = world.now();
         flow.writeBytes = before + bytes;
         flow.writes++;
+        flow.unanswered = 0;
         flow.owesAcknowledgement = false;
         long data = packets(flow.writeBytes) - packets(before);
-        long acks = Math.ceilDiv(packets(flow.writeBytes), 2) - Math.ceilDiv(packets(before), 2);
         packets[direction.from] += data;
-        packets[direction.to] += acks;
         long nanos = data * costs.packetNanos + (long) (bytes * costs.byteNanos);
-        long ackNanos = acks * costs.packetNanos;
-        work(direction.from, nanos, () -> {
-            work(direction.to, nanos, arrived);
-            if (acks > 0) work(direction.to, ackNanos, () -> work(direction.from, ackNanos, () -> {}));
+        work(direction.from, nanos, () -> work(direction.to, nanos, () -> {
+            if (data > 0) acknowledgeInTcp(direction.back(), data);
+            arrived.run();
+        }));
+    }
+
+    private void acknowledgeInTcp(Direction back, long data) {
+        Flow flow = flow(back);
+        flow.unanswered += data;
+        if (back.lane != Lane.PROMPT || flow.unanswered > 1) {
+            sendTcpAcks(back);
+            return;
+        }
+        long writes = flow.writes;
+        long acks = flow.tcpAcks;
+        world.timeline.after(TCP_ACK_NANOS, () -> {
+            if (flow.writes == writes && flow.tcpAcks == acks) sendTcpAcks(back);
         });
+    }
+
+    private void sendTcpAcks(Direction back) {
+        Flow flow = flow(back);
+        long acks = Math.ceilDiv(flow.unanswered, 2);
+        flow.unanswered = 0;
+        flow.tcpAcks += acks;
+        packets[back.from] += acks;
+        work(back.from, acks * costs.packetNanos, () -> work(back.to, acks * costs.packetNanos, () -> {}));
     }
 
     private void acknowledgeLater(Direction back) {
