@@ -1,6 +1,6 @@
 # The fleet run
 
-[docs/fleet.md](../docs/fleet.md) has the results, which are from [a second](#the-second-fleet) and [a third set](#the-third-fleet) of 100 virtual machines. The changes below were made in two hours on the first set,
+[fleet-first-design.md](fleet-first-design.md) has the results, which are from [a second](#the-second-fleet) and [a third set](#the-third-fleet) of 100 virtual machines. The changes below were made in two hours on the first set,
 most of them several at a time, and measured once. So the evidence for each is the symptom that it removed, and not a comparison.
 
 | the first set, at 1x | read p50, p99 | update p50, p99 | stale reads | cores on the median server |

@@ -14,8 +14,7 @@ used, so a needless redial loses nothing. It does cost a handshake, which [broug
 unless TCP is backing off. The same count tells a long transfer from a stall. `TcpLinksTest` sends 9 MB messages
 through connections that never live for more than 2 MB.
 
-Each direction has its own connection. That gives up piggybacked acknowledgements, for one small packet every 100 ms on a busy lane, and
-spares the rules for two nodes dialling each other at once.
+At first each direction had its own connection, which spared the rules for two nodes dialling each other at once. That was [undone](#one-connection-for-both-directions).
 
 Hails first had a connection each. A joining node hails every seed ten times a second, which with 90 seeds would have been 900 TLS
 handshakes a second on each node. They now share a connection per address.
@@ -23,6 +22,23 @@ handshakes a second on each node. They now share a connection per address.
 Five nodes with TLS ran in network namespaces on one bridge, and one was taken off it for 1, 8 and 20 s. It was ready again 0.30, 0.49
 and 0.59 s after the heal; the last two include being told of its expulsion and starting a new incarnation. After `kill -9` of an
 idle node, the controller had expelled it in 97 ms.
+
+## One connection for both directions
+
+Between nodes that talk once an epoch, a message took four packets: itself, the link's acknowledgement after 100 ms, and TCP's for each. Now it takes two.
+Each write is a segment that says how much has arrived from the other side. An acknowledgement goes alone only after 700 ms, which is longer than an interval, or after 1 MiB.
+
+| question | choice | rejected |
+| --- | --- | --- |
+| Both dial at once, as they do at every first shuffle. | The lower incarnation refuses the other's dial while its own has been accepted. | Only the lower one dials: the higher could not mend a connection that only it finds silent. Keep both: neither would carry answers. |
+| Where does a new connection go on? | Each segment carries its position, and the handshake both counts. | The handshake's count alone: the old connection may deliver more while the new one shakes hands. |
+| Where do acknowledgements go? | In the segment's header, outside the numbered bytes. | As messages: two full windows would wait for each other. |
+
+The price is that a link cannot be called stalled before 900 ms. The protocol acts at 3 s, and a redial for lost packets still starts at 300 ms, since it asks TCP.
+A node that has paused its reading cannot hear acknowledgements, so it does not count that time against its peer.
+
+A message that arrives whole is decoded from the buffer that it was read into, and a write is one buffer with the header in it. All links' timers fire together.
+The gain of these three was not measured apart.
 
 ## TLS
 
