@@ -38,12 +38,13 @@ final class Scale implements Caller, AutoCloseable {
     /** @param events in one epoch */
     record Shape(int nodes, int partitions, int streams, int events) {}
 
-    /** Fitted to two-core virtual machines whose traffic goes through a tunnel; see docs/fleet.md. */
+    /** As on two-core virtual machines whose traffic goes through a tunnel; see docs/fleet.md. */
     private static final Wire.Costs COSTS = new Wire.Costs(Long.getLong("packetMicros", 75) * MICRO, 3);
 
     private static final int INTERVAL_MILLIS = 500;
     private static final long INTERVAL_NANOS = INTERVAL_MILLIS * MILLI;
     private static final int UPDATES_PER_MILLI = 50;
+    private static final int MOST_TRIES = 5;
     private static final int KEYS = 100_000;
     private static final int MEASURED_EPOCHS = 4;
 
@@ -99,11 +100,14 @@ final class Scale implements Caller, AutoCloseable {
         meter.take(1).print(out, "from a kill to the next epoch, " + (world.now() - start) / MILLI + " ms");
     }
 
-    /** Starts the streams. */
+    /** Starts the streams, and waits out the moves that even out a new cluster. */
     TrafficMeter.Traffic withEvents() {
         world.timeline.every(INTERVAL_NANOS, this::produce);
         await(() -> state.streams().size() == shape.streams);
-        return overEpochs();
+        TrafficMeter.Traffic traffic = overEpochs();
+        for (int tries = 1; tries < MOST_TRIES && traffic.byKind().containsKey("Activated"); tries++)
+            traffic = overEpochs();
+        return traffic;
     }
 
     @Override

@@ -81,10 +81,13 @@ public final class Wire {
         long data = packets(flow.writeBytes) - packets(before);
         packets[direction.from] += data;
         long nanos = data * costs.packetNanos + (long) (bytes * costs.byteNanos);
-        work(direction.from, nanos, () -> work(direction.to, nanos, () -> {
-            if (data > 0) acknowledgeInTcp(direction.back(), data);
-            arrived.run();
-        }));
+        work(
+                direction.from,
+                nanos,
+                () -> work(direction.to, nanos, () -> {
+                    if (data > 0) acknowledgeInTcp(direction.back(), data);
+                    arrived.run();
+                }));
     }
 
     private void acknowledgeInTcp(Direction back, long data) {
