@@ -29,6 +29,9 @@ public final class Prefetcher {
 
     private static final @Nullable MethodHandle PREFETCH = bind();
 
+    /** How many rows to ask for at once. Too many prefetches make the thread wait, while loads overlap the better the more there are. */
+    public static final int STEP = PREFETCH == null ? 32 : 8;
+
     private final MemorySegment addresses;
     private final long first;
     private long end;
@@ -62,7 +65,7 @@ public final class Prefetcher {
         end = at + LINES_AT_ENDS * Long.BYTES;
     }
 
-    /** Asks for the lines added since the last call. Past a few dozen at once, the processor waits for the first ones. */
+    /** Asks for the lines added since the last call. */
     public void issue() {
         long limit = end;
         if (limit == first) return;

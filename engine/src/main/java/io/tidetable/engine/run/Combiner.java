@@ -18,7 +18,7 @@ final class Combiner {
     }
 
     /** While so many records are merged, the entries of as many more are on their way from memory. */
-    private static final int STEP = 16;
+    private static final int STEP = 2 * Prefetcher.STEP;
 
     private static final long ADDRESS = (1L << 48) - 1;
 

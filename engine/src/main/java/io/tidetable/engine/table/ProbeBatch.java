@@ -22,7 +22,7 @@ public final class ProbeBatch {
     public static final int SIZE = 64;
     public static final int PROBE_BYTES = 32;
 
-    private static final int STEP = 8;
+    private static final int STEP = Prefetcher.STEP;
 
     private static final int TABLE = 8;
     private static final int HEAD = 12;

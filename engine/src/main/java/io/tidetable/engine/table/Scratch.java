@@ -11,7 +11,7 @@ final class Scratch {
     final Buffer out = new Buffer();
     final Buffer row = new Buffer();
     final Warmer warmer = new Warmer(ProbeBatch.SIZE);
-    final Prefetcher prefetcher = new Prefetcher(TableWalk.STEP * Prefetcher.LINES_AT_ENDS);
+    final Prefetcher prefetcher = new Prefetcher(Prefetcher.STEP * Prefetcher.LINES_AT_ENDS);
     final Buffer packed = new Buffer();
 
     final BatchRead batchRead = new BatchRead(this);

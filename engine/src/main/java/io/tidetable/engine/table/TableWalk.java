@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Walks one table's versions as of an epoch, in the order of their hashes, so that its whole state is one number. */
 final class TableWalk {
     /** While so many rows are visited, as many more are on their way from memory. */
-    static final int STEP = 8;
+    private static final int STEP = Prefetcher.STEP;
 
     /** Bounds a step that finds little to add, as in a delta of a quiet table. */
     private static final int MOST_KEYS_PER_STEP = 1 << 16;
