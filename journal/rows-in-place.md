@@ -13,7 +13,7 @@ The standard load at one node's size, in ns an event, three times side by side (
 | --- | --- | --- |
 | Copy on write, with the free slots fetched ahead | 538, 544, 549 | Readers need no check. Kept as `experiments/copy-on-write`. The patch also loses the batch's probes, which the first release partly reused. |
 | Change in place, with the old version copied to a log | 424, 424, 418 | Chosen. The yardstick gains less from it: 219 against 260. |
-| Change in place, with only the overwritten words logged | not built | It would spare a wide row its copy, but a reader would have to piece an old version together. |
+| Change in place, with only the overwritten words logged | not built | It would spare a wide row its copy, but a reader would have to piece an old version together. Wide rows later got [patches](patches-for-wide-rows.md). |
 
 ## How it stays right
 

@@ -12,7 +12,7 @@ Apart from the first, these were reasoned, not measured against each other. [rec
 
 | question | chosen | instead of | why |
 | --- | --- | --- | --- |
-| Versions | Changed in place, the old one copied to a log; chained newest first | Copy on write | See [rows-in-place.md](rows-in-place.md). A wide row is still copied whole. |
+| Versions | Changed in place, the old one copied to a log; chained newest first | Copy on write | See [rows-in-place.md](rows-in-place.md). A wide row gets [a patch](patches-for-wide-rows.md). |
 | Fields | Fixed width in catalog order, strings in a tail | The packed form | A write is one store. An older row is a prefix of a newer one, so a deploy rewrites nothing. |
 | Allocation | Size classes per partition, on pages from one buddy pool | A log with a cleaner | At 1.5 times the space, a cleaner copies each row two or three more times. |
 | Waste | Pages with many free slots are drained and their rows moved | Free lists alone | A preload, or a string that grows in every row, would strand as much again. |

@@ -39,7 +39,7 @@ final class Sweeper {
         earliestTombstone = Math.min(earliestTombstone, changed);
     }
 
-    /** After an abort, which may have brought back rows that the aborted epoch's inspection had swept away. */
+    /** After an abort, which may have brought back rows that its epoch's inspection had swept away. */
     void lookAgain() {
         if (inspecting) noteDeadline(Long.MIN_VALUE);
     }
