@@ -26,3 +26,5 @@ In the median, a hot heir serves 0.7 s sooner and resumes epochs 0.4 s sooner. I
 
 Heirs stay cold. Rows are what fills a machine, and doubling them to save under a second is a poor trade. The fixed part of a failover is the thing to shorten.
 The answer may differ for a node with many gigabytes of wide rows, where loading is most of the time; that was not measured with hot heirs.
+
+This was later reversed: see [standbys](standbys.md).
