@@ -1,5 +1,7 @@
 # Nodes that are slow, and disks that are slow or full
 
+[one-detector.md](one-detector.md) has replaced these rules.
+
 ## The problem
 
 Every update waits for all three of its trio, and every epoch for all owners, heirs and readers. So one unwell node holds up everything.

@@ -1,5 +1,7 @@
 # How long a node may be silent
 
+[one-detector.md](one-detector.md) has replaced these rules.
+
 ## The problem
 
 On 90 two-core servers the viral load made epochs late, and then 45 healthy nodes were expelled for 1.5 s of silence ([fleet.md](fleet.md)). Each expulsion made a dozen saturated
