@@ -4,6 +4,7 @@ import io.tidetable.client.internal.Client;
 import io.tidetable.wire.Reply;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * A client of one cluster: its connections and its map of who owns what. Safe to share between threads.
@@ -81,6 +82,13 @@ public interface Tidetable extends Operator {
 
     /** The stream's next offset; 0 for one that has never been sent. */
     CompletableFuture<Long> position(String source, String stream);
+
+    /**
+     * A page of at most {@code limit} rows that pass the filter. The first page shows everything acknowledged so far. Blocks.
+     *
+     * @throws RefusedException EPOCH_GONE if the cursor has gone unused for a minute, or a node has been lost
+     */
+    Listing list(String table, Predicate<Listing.Entry> keep, int limit, long cursor);
 
     /** Pins an epoch that holds everything acknowledged so far, for scans. Blocks. */
     Snapshot snapshot();

@@ -35,4 +35,9 @@ public final class Partitioning {
             partition = (partition * 10 + key[i] - '0') % partitions;
         return partition;
     }
+
+    /** A scan goes through a partition in the order of this number, which has 32 bits. */
+    public static long rank(byte[] key) {
+        return Integer.toUnsignedLong((int) hash(key, 0, key.length));
+    }
 }

@@ -96,6 +96,12 @@ public sealed interface Reply {
     /** @param rows for each row, a varint length and the key, then a varint length and the {@link Packed} fields */
     record Page(long id, byte[] rows, boolean last) implements Reply {}
 
+    /**
+     * @param rows as in a {@link Page}
+     * @param next the rank that the following rows start from; 2 to the 32nd after the last
+     */
+    record Slice(long id, byte[] rows, long next) implements Reply {}
+
     record Streams(long id, List<StreamOffset> streams) implements Reply {}
 
     record StreamOffset(int source, String stream, long nextOffset) {}

@@ -153,7 +153,15 @@ public sealed interface Request {
      * Keeps a recent committed epoch readable on this node for a scan, or renews that lease, which each page does too.
      * A lease of 0 ends it. Answered by {@link Reply.Done}.
      */
-    record Pin(long id, long scan, long epoch, int leaseMillis) implements Request {}
+    record Pin(long id, long scan, long epoch, int leaseMillis) implements Request {
+        /** The scan that all listings at that epoch share. Nobody ends it, so a node drops it when it needs the room. */
+        public static long ofListings(long epoch) {
+            return ~epoch;
+        }
+    }
+
+    /** Some of a partition's rows at the scan's epoch, from that {@link Partitioning#rank} on. Answered by {@link Reply.Slice}. */
+    record ScanFrom(long id, long scan, int table, int partition, long rank) implements Request {}
 
     /** Page 0, 1, 2 ... of a partition at the scan's epoch, asked of its owner one after another. Answered by {@link Reply.Page}. */
     record Scan(long id, long scan, int table, int partition, int page) implements Request {}

@@ -23,12 +23,15 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -44,6 +47,7 @@ import redis.clients.jedis.Jedis;
 import redis.clients.jedis.RedisProtocol;
 import redis.clients.jedis.exceptions.JedisAccessControlException;
 import redis.clients.jedis.exceptions.JedisDataException;
+import redis.clients.jedis.params.ScanParams;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -118,6 +122,51 @@ class GatewayOnClusterTest {
                     .hasMessageStartingWith("UNMET");
             send(jedis, "TT.UPDATE", "viewers:raced", "yes", "IF", "banned", "true", "ADD", "strikes", "1");
             assertThat(strikes(jedis, "raced")).isEqualTo("2");
+        }
+    }
+
+    @Test
+    void aListingShowsEachRowOnceAtOneEpochThroughAnyNodes() {
+        String rows = IntStream.range(0, 3000)
+                .mapToObj(i -> "{\"key\": \"listed-%d\", \"label\": %d}\n".formatted(i, i % 3 == 0 ? 7117 : 0))
+                .collect(Collectors.joining());
+        json(call(0, "/v1/sources/import:videos/events?stream=listed&offset=0", rows));
+        String listing = "/v1/tables/videos/rows?where=label:7117&limit=7";
+        List<String> keys = new ArrayList<>();
+        Set<Long> epochs = new HashSet<>();
+
+        for (String cursor = ""; cursor != null; ) {
+            JsonNode page = json(call(keys.size() % nodes.size(), listing + cursor, null));
+            // Rows that stop matching meanwhile must still be listed.
+            if (cursor.isEmpty())
+                json(call(1, "/v1/sources/import:videos/events?stream=listed&offset=3000", rows.replace("7117", "1")));
+            assertThat(page.get("rows").size()).isLessThanOrEqualTo(7);
+            page.get("rows").forEach(row -> keys.add(row.get("key").asString()));
+            epochs.add(page.get("epoch").asLong());
+            cursor = page.get("cursor").isNull()
+                    ? null
+                    : "&cursor=" + page.get("cursor").asString();
+        }
+
+        assertThat(epochs).hasSize(1);
+        assertThat(keys)
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 1000)
+                        .mapToObj(i -> "listed-" + 3 * i)
+                        .toList());
+        assertThat(call(0, listing + "&cursor=" + (32_000L << 48), null).statusCode())
+                .isEqualTo(410);
+        assertThat(call(0, listing + "&wher=label:1", null).statusCode()).isEqualTo(400);
+        try (Jedis jedis = redis(2)) {
+            List<String> scanned = new ArrayList<>();
+            String cursor = "0";
+            do {
+                var page = jedis.scan(
+                        cursor, new ScanParams().match("videos:listed-29*").count(50));
+                scanned.addAll(page.getResult());
+                cursor = page.getCursor();
+            } while (!cursor.equals("0"));
+            assertThat(scanned).hasSize(111).doesNotHaveDuplicates().contains("videos:listed-2999");
+            assertThatThrownBy(() -> jedis.scan("0")).hasMessageContaining("MATCH TABLE:");
         }
     }
 

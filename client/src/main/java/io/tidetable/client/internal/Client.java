@@ -8,6 +8,7 @@ import io.tidetable.client.Admin;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.DatedKey;
 import io.tidetable.client.EventBatch;
+import io.tidetable.client.Listing;
 import io.tidetable.client.Operator;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 
 /** The implementation of {@link Tidetable}. Nothing in this package is for users. */
 public final class Client implements Tidetable {
@@ -127,6 +129,11 @@ public final class Client implements Tidetable {
     @Override
     public <T, E extends Exception> T withSnapshot(Snapshot.Reader<T, E> reader) throws E {
         return PinnedSnapshot.read(this, reader);
+    }
+
+    @Override
+    public Listing list(String table, Predicate<Listing.Entry> keep, int limit, long cursor) {
+        return Lister.page(this, dispatcher, table(table), keep, limit, cursor);
     }
 
     @Override

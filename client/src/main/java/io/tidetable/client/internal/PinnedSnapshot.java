@@ -50,17 +50,27 @@ final class PinnedSnapshot implements Snapshot {
         renewal = dispatcher.loop().scheduleAtFixedRate(() -> pinAll(LEASE), period, period, TimeUnit.MILLISECONDS);
     }
 
-    /** Epochs stay readable for about a second, so the pins may come too late, and are then tried on a newer one. */
     static Snapshot take(Tidetable client, Dispatcher dispatcher) {
-        for (int tries = 1; ; tries++) {
-            long epoch = client.session().sync();
-            dispatcher.await(client::refresh);
+        return atNewestEpoch(client, dispatcher, epoch -> {
             PinnedSnapshot snapshot = new PinnedSnapshot(dispatcher, epoch);
             try {
                 snapshot.pinAll(LEASE).forEach(Futures::await);
                 return snapshot;
             } catch (RefusedException e) {
                 snapshot.close();
+                throw e;
+            }
+        });
+    }
+
+    /** Epochs stay readable for about a second, so the pins may come too late, and are then tried on a newer one. */
+    static <T> T atNewestEpoch(Tidetable client, Dispatcher dispatcher, LongFunction<T> pin) {
+        for (int tries = 1; ; tries++) {
+            long epoch = client.session().sync();
+            dispatcher.await(client::refresh);
+            try {
+                return pin.apply(epoch);
+            } catch (RefusedException e) {
                 if (e.reason() != Refusal.EPOCH_GONE || tries == TRIES) throw e;
             }
         }
@@ -181,6 +191,11 @@ final class PinnedSnapshot implements Snapshot {
     }
 
     private <T extends Reply> CompletableFuture<T> ask(String node, Class<T> answer, LongFunction<Request> request) {
+        return ask(dispatcher, node, answer, request);
+    }
+
+    static <T extends Reply> CompletableFuture<T> ask(
+            Dispatcher dispatcher, String node, Class<T> answer, LongFunction<Request> request) {
         return dispatcher.submit(new NodeCall<>(dispatcher, answer, request)
                 .onlyTo(node)
                 .taking(dispatcher.options().timeout()));

@@ -23,6 +23,9 @@ public interface Rows {
         boolean done();
     }
 
+    /** As in {@link Reply.Slice}. */
+    record Slice(byte[] rows, long next) {}
+
     int partition();
 
     /**
@@ -34,6 +37,9 @@ public interface Rows {
 
     /** A table's rows, in the form of {@link Reply.Page}. */
     Cursor scan(int table, long epoch, long timeMillis);
+
+    /** About that many bytes of the same, from a key's rank on. It keeps no state, and may throw {@link GoneException}. */
+    Slice scanFrom(int table, long epoch, long timeMillis, long rank, int bytes);
 
     /** All tables' changes after epoch {@code since}, deletions too, up to {@code epoch}. Since 0, it gives every row. */
     Cursor checkpoint(long since, long epoch);

@@ -121,12 +121,13 @@ public final class FrontDoor {
                 yield () -> intake.watermark(mark, caller);
             }
             case Request.Leave leave -> () -> intake.leave(leave, caller);
+            case Request.ScanFrom scan -> {
+                checkPlace(scan.table(), scan.partition(), view);
+                require(scan.rank() >>> Integer.SIZE == 0, "a rank has 32 bits");
+                yield () -> scans.slice(scan, caller);
+            }
             case Request.Scan scan -> {
-                require(
-                        scan.table() >= 0
-                                && scan.table() < view.catalog().tables().size(),
-                        "unknown table number");
-                require(scan.partition() >= 0 && scan.partition() < view.served().length, "unknown partition");
+                checkPlace(scan.table(), scan.partition(), view);
                 yield () -> scans.page(scan, caller);
             }
             case Request.RestoreStream restore -> restoring(restore, view, caller);
@@ -211,6 +212,11 @@ public final class FrontDoor {
                 spans.stream().allMatch(span -> span.from() >= 0 && span.from() < span.to() && span.to() <= skip.to()),
                 "a checksum lies outside its stream");
         return () -> intake.submit(skip, spans, caller, context.now());
+    }
+
+    private static void checkPlace(int table, int partition, View view) {
+        require(table >= 0 && table < view.catalog().tables().size(), "unknown table number");
+        require(partition >= 0 && partition < view.served().length, "unknown partition");
     }
 
     private static void require(boolean holds, String problem) {

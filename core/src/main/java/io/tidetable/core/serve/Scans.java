@@ -10,12 +10,14 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,8 +26,12 @@ import org.jspecify.annotations.Nullable;
 /** Reads whole tables at one epoch, which a lease keeps readable, even in a partition that has since moved away. */
 public final class Scans {
     private static final int MOST_SCANS = 16;
+    /** Each pinned epoch keeps a version of every row that has changed since. */
+    private static final int MOST_LISTED_EPOCHS = 4;
+
     private static final int MOST_CURSORS = 256;
     private static final int LONGEST_LEASE_MILLIS = 120_000;
+    private static final int SLICES_PER_CHUNK = 4;
     private static final int PIN_WAIT_MILLIS = 1000;
 
     /** About what a busy stream's name and checksums take. */
@@ -88,6 +94,7 @@ public final class Scans {
         if (scan == null) {
             Optional<CommittedEpoch> epoch = reads.view().find(request.epoch());
             if (epoch.isEmpty()) return Reads.gone(request.id(), request.epoch());
+            if (request.scan() == Request.Pin.ofListings(request.epoch())) makeRoomForListing();
             if (scans.size() >= MOST_SCANS)
                 return new Reply.Refused(request.id(), Refusal.BUSY, "a node runs at most " + MOST_SCANS + " scans");
             scan = new Scan(
@@ -103,6 +110,19 @@ public final class Scans {
         scan.leaseNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(request.leaseMillis(), LONGEST_LEASE_MILLIS));
         scan.usedNanos = context.now();
         return new Reply.Done(request.id());
+    }
+
+    /** Callers may leave a listing at any page, so the one that has gone unused for longest gives way. */
+    private void makeRoomForListing() {
+        List<Map.Entry<Long, Scan>> listings = scans.entrySet().stream()
+                .filter(entry -> entry.getKey()
+                        == Request.Pin.ofListings(entry.getValue().epoch.epoch()))
+                .toList();
+        if (listings.size() < MOST_LISTED_EPOCHS) return;
+        listings.stream()
+                .filter(entry -> entry.getValue().reading == 0)
+                .min(Comparator.comparingLong(entry -> entry.getValue().usedNanos - context.now()))
+                .ifPresent(entry -> scans.remove(entry.getKey()));
     }
 
     void listStreams(Request.ListStreams request, Caller caller) {
@@ -145,18 +165,38 @@ public final class Scans {
     }
 
     void page(Request.Scan request, Caller caller) {
-        Scan scan = scans.get(request.scan());
+        withRows(request, request.scan(), request.partition(), caller, (scan, rows) -> {
+            if (scan.cursors.size() + scan.reading >= MOST_CURSORS && request.page() == 0)
+                caller.reply(new Reply.Refused(request.id(), Refusal.BUSY, "too many partitions are being scanned"));
+            else page(scan, rows, request, caller);
+        });
+    }
+
+    /** A slice is small, since its caller may want only a few rows of it. */
+    void slice(Request.ScanFrom request, Caller caller) {
+        int bytes = Math.ceilDiv(context.tuning().chunkBytes(), SLICES_PER_CHUNK);
+        withRows(
+                request,
+                request.scan(),
+                request.partition(),
+                caller,
+                (scan, rows) -> read(
+                        scan,
+                        request,
+                        caller,
+                        () -> rows.scanFrom(
+                                request.table(), scan.epoch.epoch(), scan.epoch.timeMillis(), request.rank(), bytes),
+                        slice -> caller.reply(new Reply.Slice(request.id(), slice.rows(), slice.next()))));
+    }
+
+    private void withRows(Request request, long scanId, int partition, Caller caller, BiConsumer<Scan, Rows> then) {
+        Scan scan = scans.get(scanId);
         View view = reads.view();
-        Rows rows = scan == null ? null : scan.rows[request.partition()];
+        Rows rows = scan == null ? null : scan.rows[partition];
         if (scan == null) caller.reply(ended(request.id()));
-        else if (rows == null)
-            caller.reply(
-                    view.served()[request.partition()] == null
-                            ? view.unserved(request.id(), request.partition())
-                            : Reads.gone(request.id(), scan.epoch.epoch()));
-        else if (scan.cursors.size() + scan.reading >= MOST_CURSORS && request.page() == 0)
-            caller.reply(new Reply.Refused(request.id(), Refusal.BUSY, "too many partitions are being scanned"));
-        else page(scan, rows, request, caller);
+        else if (rows != null) then.accept(scan, rows);
+        else if (view.served()[partition] == null) caller.reply(view.unserved(request.id(), partition));
+        else caller.reply(Reads.gone(request.id(), scan.epoch.epoch()));
     }
 
     private void page(Scan scan, Rows rows, Request.Scan request, Caller caller) {
@@ -169,30 +209,34 @@ public final class Scans {
                     "page " + request.page() + " is not the next of partition " + request.partition()));
             return;
         }
+        int bytes = context.tuning().chunkBytes();
+        Supplier<Page> next = () -> {
+            Rows.Cursor cursor = request.page() == 0 || position == null
+                    ? rows.scan(request.table(), scan.epoch.epoch(), scan.epoch.timeMillis())
+                    : position.cursor;
+            return new Page(cursor, cursor.next(bytes));
+        };
+        read(scan, request, caller, next, page -> {
+            if (!page.cursor.done()) scan.cursors.put(id, new Position(page.cursor, request.page() + 1));
+            caller.reply(new Reply.Page(request.id(), page.rows, page.cursor.done()));
+        });
+    }
+
+    /** Reads on a worker, between epochs. */
+    private <T> void read(Scan scan, Request request, Caller caller, Supplier<T> work, Consumer<T> then) {
         scan.usedNanos = context.now();
         scan.reading++;
-        int bytes = context.tuning().chunkBytes();
-        Supplier<Optional<Page>> read = () -> {
+        Supplier<Optional<T>> read = () -> {
             try {
-                Rows.Cursor cursor = request.page() == 0 || position == null
-                        ? rows.scan(request.table(), scan.epoch.epoch(), scan.epoch.timeMillis())
-                        : position.cursor;
-                return Optional.of(new Page(cursor, cursor.next(bytes)));
+                return Optional.of(work.get());
             } catch (Rows.GoneException gone) {
                 return Optional.empty();
             }
         };
-        Consumer<Optional<Page>> answer = page -> {
+        gate.pass(() -> context.workers().run(Workers.Urgency.BACKGROUND, read, result -> {
             scan.reading--;
-            if (page.isEmpty()) {
-                caller.reply(Reads.gone(request.id(), scan.epoch.epoch()));
-                return;
-            }
-            Rows.Cursor cursor = page.get().cursor;
-            if (!cursor.done()) scan.cursors.put(id, new Position(cursor, request.page() + 1));
-            caller.reply(new Reply.Page(request.id(), page.get().rows, cursor.done()));
-        };
-        gate.pass(() -> context.workers().run(Workers.Urgency.BACKGROUND, read, answer));
+            result.ifPresentOrElse(then, () -> caller.reply(Reads.gone(request.id(), scan.epoch.epoch())));
+        }));
     }
 
     private static Reply.Refused ended(long id) {

@@ -41,7 +41,7 @@ final class CheckpointCursor implements Rows.Cursor {
         Scratch scratch = Scratch.emptied();
         Buffer out = scratch.out;
         return Objects.requireNonNull(partition.readAt(epoch, () -> {
-            for (; table < partition.tableCount() && out.size() < Math.max(bytes, 1); table++, walk.restart()) {
+            for (; table < partition.tableCount() && out.size() < Math.max(bytes, 1); table++, walk.moveTo(0)) {
                 VersionedTable rows = partition.existing(table);
                 walk.step(rows, scratch, bytes, row -> add(row, scratch));
                 if (rows != null && since != 0 && since < rows.sweeper.forgottenThrough())

@@ -72,6 +72,11 @@ public final class Partition implements Rows {
     }
 
     @Override
+    public Slice scanFrom(int table, long epoch, long timeMillis, long rank, int bytes) {
+        return new ScanCursor(this, table, epoch, timeMillis).slice(rank, bytes);
+    }
+
+    @Override
     public Cursor checkpoint(long since, long epoch) {
         return new CheckpointCursor(this, since, epoch);
     }

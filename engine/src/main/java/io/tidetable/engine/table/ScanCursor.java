@@ -45,4 +45,9 @@ final class ScanCursor implements Rows.Cursor {
     public boolean done() {
         return walk.done();
     }
+
+    Rows.Slice slice(long rank, int bytes) {
+        walk.moveTo(rank);
+        return new Rows.Slice(next(bytes), walk.position());
+    }
 }

@@ -32,8 +32,13 @@ final class TableWalk {
         return position == KeyIndex.HASH_LIMIT;
     }
 
-    void restart() {
-        position = 0;
+    /** The hash that it goes on from. */
+    long position() {
+        return position;
+    }
+
+    void moveTo(long hash) {
+        position = hash;
     }
 
     /** Shows versions, by address, to a visitor that adds to the scratch's output, until that has about {@code bytes}. */

@@ -25,6 +25,7 @@ public enum Right {
             case Request.RowRead _,
                     Request.Pin _,
                     Request.Scan _,
+                    Request.ScanFrom _,
                     Request.ScanStreams _,
                     Request.ScanChecksums _,
                     Request.ListStreams _,

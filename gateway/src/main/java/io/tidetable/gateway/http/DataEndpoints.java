@@ -2,8 +2,10 @@ package io.tidetable.gateway.http;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
+import io.tidetable.client.Listing;
 import io.tidetable.client.OverlapException;
 import io.tidetable.client.ReadResult;
+import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Session;
@@ -16,10 +18,14 @@ import io.tidetable.gateway.serve.Clients;
 import io.tidetable.gateway.serve.Failure;
 import io.tidetable.gateway.serve.HeavyWork;
 import io.tidetable.wire.Limits;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Reads, updates and events. */
 record DataEndpoints(HeavyWork work, PostedBatches posted) {
@@ -52,6 +58,38 @@ record DataEndpoints(HeavyWork work, PostedBatches posted) {
                                 out.raw(i == 0 ? "" : ",").row(read.rows().get(i));
                             out.raw("]");
                         })));
+    }
+
+    CompletableFuture<Response> list(Tidetable client, Exchange request, Route.ListRows list) {
+        Session session = request.openSession(client);
+        String[] where = list.where().split(":", 2);
+        return work.listings()
+                .page(
+                        client,
+                        list.table(),
+                        table -> where.length < 2 ? _ -> true : Listing.where(table, where[0], where[1]),
+                        list.limit(),
+                        list.cursor())
+                .thenCompose(page -> {
+                    session.advanceTo(page.epoch());
+                    List<@Nullable Row> rows = new ArrayList<>();
+                    page.rows().forEach(entry -> rows.add(entry.row()));
+                    return work.format(rows, () -> Response.json(200, out -> write(page, out)));
+                });
+    }
+
+    /** The cursor is a string, since JavaScript would round the number. */
+    private static void write(Listing page, JsonText out) {
+        out.name("epoch").number(page.epoch()).name("rows").raw("[");
+        String comma = "";
+        for (Listing.Entry entry : page.rows()) {
+            out.raw(comma + "{").name("key").string(new String(entry.key(), StandardCharsets.UTF_8));
+            out.name("row").row(entry.row()).raw("}");
+            comma = ",";
+        }
+        out.raw("]").name("cursor");
+        if (page.cursor() == Listing.NO_CURSOR) out.raw("null");
+        else out.string(Long.toString(page.cursor()));
     }
 
     CompletableFuture<Response> update(Tidetable client, Exchange request, RowKey key) {

@@ -13,6 +13,9 @@ sealed interface Route {
 
     record ReadRows() implements Route {}
 
+    /** @param where a field, a colon and a value; or empty */
+    record ListRows(String table, String where, long limit, long cursor) implements Route {}
+
     record SendEvents(String source, String stream, long offset) implements Route {}
 
     /** Calls that are not reads or writes. */
@@ -31,7 +34,7 @@ sealed interface Route {
             case GetRow _, ReadRows _ -> Operation.READ;
             case UpdateRow _ -> Operation.UPDATE;
             case SendEvents _ -> Operation.INGEST;
-            case Fixed _, Page _ -> Operation.OTHER;
+            case ListRows _, Fixed _, Page _ -> Operation.OTHER;
         };
     }
 

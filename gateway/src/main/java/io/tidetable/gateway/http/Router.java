@@ -1,13 +1,16 @@
 package io.tidetable.gateway.http;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.tidetable.client.Listing;
 import io.tidetable.client.RowKey;
 import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.Listings;
 import io.tidetable.gateway.serve.Utf8;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,6 +19,7 @@ final class Router {
     private static final String TABLES = "/v1/tables/";
     private static final String ROWS = "/rows/";
     private static final Pattern EVENTS = Pattern.compile("/v1/sources/([^/]+)/events");
+    private static final Pattern LISTING = Pattern.compile("/v1/tables/[^/]+/rows");
     private static final Pattern OFFSET = Pattern.compile("[0-9]{1,18}");
     private static final Map<String, Route> READ_ONLY = Map.of(
             "/v1/status", Route.Fixed.STATUS,
@@ -44,6 +48,8 @@ final class Router {
             if (method.equals(HttpMethod.POST)) return updateRow(row, target);
             return only(isGet(method), target, new Route.GetRow(row));
         }
+        if (isListing(path))
+            return only(isGet(method), target, listRows(text(path.substring(TABLES.length(), endOfTable)), target));
         if (path.equals("/v1/read")) return only(method.equals(HttpMethod.POST), target, new Route.ReadRows());
         Matcher events = EVENTS.matcher(path);
         if (events.matches()) {
@@ -59,6 +65,7 @@ final class Router {
     /** The value of the Allow header, for a target that exists. */
     static String allowed(String target) {
         String path = pathOf(target);
+        if (isListing(path)) return "GET, HEAD";
         if (path.startsWith(TABLES)) return "GET, HEAD, POST";
         return READ_ONLY.containsKey(path) ? "GET, HEAD" : "POST";
     }
@@ -70,13 +77,37 @@ final class Router {
         return new Route.UpdateRow(row);
     }
 
-    private static Route sendEvents(String source, String target) {
+    private static boolean isListing(String path) {
+        return LISTING.matcher(path).matches();
+    }
+
+    /** A parameter that is not understood could be a filter, without which the wrong rows would be listed. */
+    private static Route listRows(String table, String target) {
+        Map<String, String> query = query(target);
+        String where = query.getOrDefault("where", "");
+        boolean understood = Set.of("where", "limit", "cursor").containsAll(query.keySet());
+        if (!understood || (query.containsKey("where") && where.indexOf(':') < 1))
+            throw Failure.Kind.INVALID.because("a listing takes ?where=FIELD:VALUE&limit=N&cursor=C, each optional");
+        return new Route.ListRows(
+                table,
+                where,
+                Listings.number(query.getOrDefault("limit", "" + Listings.DEFAULT_ROWS), "limit"),
+                Listings.number(query.getOrDefault("cursor", "" + Listing.NO_CURSOR), "cursor"));
+    }
+
+    private static Map<String, String> query(String target) {
         Map<String, String> query = new HashMap<>();
-        for (String pair : target.substring(target.indexOf('?') + 1).split("&", -1)) {
+        for (String pair : target.substring(pathOf(target).length()).split("^\\?|&", -1)) {
+            if (pair.isEmpty()) continue;
             String[] parts = pair.split("=", 2);
-            if (parts.length == 2 && query.put(parts[0], text(parts[1].replace('+', ' '))) != null)
+            if (query.put(parts[0], parts.length == 2 ? text(parts[1].replace('+', ' ')) : "") != null)
                 throw Failure.Kind.INVALID.because("a query parameter is given twice");
         }
+        return query;
+    }
+
+    private static Route sendEvents(String source, String target) {
+        Map<String, String> query = query(target);
         String stream = query.getOrDefault("stream", "");
         String offset = query.getOrDefault("offset", "");
         if (stream.isEmpty() || !OFFSET.matcher(offset).matches())

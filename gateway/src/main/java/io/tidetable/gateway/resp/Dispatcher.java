@@ -19,6 +19,7 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
     private final Connection connection;
     private final ReadCommands reads;
     private final UpdateCommands updates;
+    private final ScanCommand scans;
     private final ConnectionCommands housekeeping;
     private @Nullable Transaction transaction;
     private boolean ended;
@@ -27,6 +28,7 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
         this.connection = connection;
         reads = new ReadCommands(connection, work);
         updates = new UpdateCommands(connection, work);
+        scans = new ScanCommand(connection, work.listings());
         housekeeping = new ConnectionCommands(connection);
     }
 
@@ -68,6 +70,7 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
         return switch (command.name()) {
             case "TT.SESSION" -> reads.session(command);
             case "TT.UPDATE" -> updates.update(command);
+            case "SCAN" -> scans.scan(command);
             case "HELLO" -> housekeeping.alone(() -> housekeeping.hello(command));
             case "AUTH" -> housekeeping.alone(() -> housekeeping.auth(command));
             case "CLIENT" -> housekeeping.alone(() -> housekeeping.client(command));

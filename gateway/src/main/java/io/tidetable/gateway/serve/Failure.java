@@ -25,6 +25,7 @@ public final class Failure extends RuntimeException {
         NOT_FOUND(404, "ERR"),
         METHOD_NOT_ALLOWED(405, "ERR"),
         CONFLICT(409, "ERR"),
+        CURSOR_EXPIRED(410, "ERR"),
         UNMET_CONDITION(412, "UNMET"),
         TOO_LARGE(413, "ERR"),
         ID_REUSED(422, "IDREUSED"),

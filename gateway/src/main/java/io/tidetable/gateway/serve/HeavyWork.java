@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class HeavyWork {
     private final Budget largeReplies;
     private final ExecutorService threads;
+    private final Listings listings = new Listings();
 
     public HeavyWork(int threadCount, Budget largeReplies) {
         this.largeReplies = largeReplies;
@@ -41,6 +42,10 @@ public final class HeavyWork {
         long held = bytes;
         if (!largeReplies.tryTake(held)) throw Budgets.tooManyReplies();
         return run(work).whenComplete((_, _) -> largeReplies.giveBack(held));
+    }
+
+    public Listings listings() {
+        return listings;
     }
 
     public void close() {

@@ -1,0 +1,38 @@
+package io.tidetable.client;
+
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.PackedReader;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/**
+ * One page of a table's rows. All pages of a listing show one epoch, and each row is on exactly one of them.
+ *
+ * @param rows in no useful order. A page that is not the last may be short, or empty.
+ * @param cursor where the next page starts, from any client; {@link #NO_CURSOR} after the last
+ */
+public record Listing(long epoch, List<Entry> rows, long cursor) {
+    /** Starts a listing, and ends one. Any other cursor is above it. */
+    public static final long NO_CURSOR = 0;
+
+    public static final int MOST_ROWS = 1000;
+
+    public record Entry(byte[] key, Row row) {}
+
+    /**
+     * Keeps the rows whose field has a value, which is given as for {@link Values#parse}.
+     *
+     * @throws RefusedException if the field is unknown or the value does not fit it
+     */
+    public static Predicate<Entry> where(Schema table, String field, String text) {
+        int number = table.field(field);
+        Catalog.Field declared = table.fields().get(number);
+        PackedWriter packed = new PackedWriter();
+        packed.put(declared, Values.parse(declared, text));
+        byte[] bytes = packed.toBytes();
+        // Packing it and reading it back gives it the type that rows have.
+        Object wanted = Values.read(declared, bytes, new PackedReader(bytes, 0, bytes.length));
+        return entry -> Objects.deepEquals(entry.row.values().get(number), wanted);
+    }
+}

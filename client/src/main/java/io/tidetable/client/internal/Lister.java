@@ -1,0 +1,143 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.Futures;
+import io.tidetable.client.Listing;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowPage;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Makes one page of a listing. Only the nodes' pin of its epoch is kept between pages, so any client can make the next.
+ * The cursor fits the 64-bit number that Redis clients expect:
+ *
+ * <pre>
+ * | 0 | the epoch's low bits: 15 | partition: 16 | {@link Partitioning#rank} of the next row: 32 |
+ * </pre>
+ */
+final class Lister {
+    private static final int PLACE_BITS = 48;
+    private static final long EPOCH_MASK = (1 << 15) - 1;
+    private static final Duration LEASE = Duration.ofSeconds(60);
+    /** A filter that few rows pass must not keep its caller waiting, so a page ends after this time. */
+    private static final Duration PAGE_TIME = Duration.ofSeconds(1);
+
+    private final Dispatcher dispatcher;
+    private final Schema table;
+    private final Predicate<Listing.Entry> keep;
+    private final long epoch;
+    private final List<Listing.Entry> rows = new ArrayList<>();
+    /** The cursor without its epoch. A partition's last rank is followed by the next one's first. */
+    private long place;
+
+    private Lister(Dispatcher dispatcher, Schema table, Predicate<Listing.Entry> keep, long epoch, long place) {
+        this.dispatcher = dispatcher;
+        this.table = table;
+        this.keep = keep;
+        this.epoch = epoch;
+        this.place = place;
+    }
+
+    static Listing page(
+            Tidetable client,
+            Dispatcher dispatcher,
+            Schema table,
+            Predicate<Listing.Entry> keep,
+            int limit,
+            long cursor) {
+        if (limit < 1 || limit > Listing.MOST_ROWS)
+            throw RefusedException.invalid("a page has 1 to " + Listing.MOST_ROWS + " rows, not " + limit);
+        long place = cursor & (1L << PLACE_BITS) - 1;
+        if (cursor < 0 || place >>> Integer.SIZE >= dispatcher.view().topology().partitions())
+            throw RefusedException.invalid("that is no cursor of this cluster");
+        long epoch = cursor == Listing.NO_CURSOR
+                ? PinnedSnapshot.atNewestEpoch(client, dispatcher, newest -> {
+                    pin(dispatcher, newest).forEach(Futures::await);
+                    return newest;
+                })
+                : resume(client, dispatcher, cursor >>> PLACE_BITS);
+        return new Lister(dispatcher, table, keep, epoch, place).fill(limit);
+    }
+
+    /** A node that has joined since has no pin to renew, which matters only if it is asked for rows. */
+    private static long resume(Tidetable client, Dispatcher dispatcher, long lowBits) {
+        long newest = dispatcher.await(client.session()::catchUpAsync);
+        long epoch = newest - ((newest - lowBits) & EPOCH_MASK);
+        var unused = pin(dispatcher, epoch);
+        return epoch;
+    }
+
+    private static List<CompletableFuture<Reply.Done>> pin(Dispatcher dispatcher, long epoch) {
+        return dispatcher.view().topology().addresses().stream()
+                .map(node -> PinnedSnapshot.ask(
+                        dispatcher,
+                        node,
+                        Reply.Done.class,
+                        id -> new Request.Pin(id, Request.Pin.ofListings(epoch), epoch, (int) LEASE.toMillis())))
+                .toList();
+    }
+
+    private Listing fill(int limit) {
+        long end = (long) dispatcher.view().topology().partitions() << Integer.SIZE;
+        long deadline = System.nanoTime() + PAGE_TIME.toNanos();
+        boolean room;
+        do room = addSlice(limit);
+        while (room && place < end && System.nanoTime() - deadline < 0);
+        return new Listing(epoch, rows, place == end ? Listing.NO_CURSOR : (epoch & EPOCH_MASK) << PLACE_BITS | place);
+    }
+
+    /** Returns whether the page has room for more. */
+    private boolean addSlice(int limit) {
+        int partition = (int) (place >>> Integer.SIZE);
+        long start = (long) partition << Integer.SIZE;
+        Reply.Slice slice = fetch(partition, place - start);
+        List<Listing.Entry> found = new ArrayList<>();
+        new RowPage(table, slice.rows()).forEach((key, row) -> {
+            var entry = new Listing.Entry(key, row);
+            if (keep.test(entry)) found.add(entry);
+        });
+        found.sort(Comparator.comparingLong(entry -> Partitioning.rank(entry.key())));
+        int taken = fitting(found, limit - rows.size());
+        rows.addAll(found.subList(0, taken));
+        place = start
+                + (taken < found.size() ? Partitioning.rank(found.get(taken).key()) : slice.next());
+        return taken == found.size() && rows.size() < limit;
+    }
+
+    /** A cursor cannot part keys of one rank. They wait for the next page, unless they would then be too many for that. */
+    private int fitting(List<Listing.Entry> found, int room) {
+        if (found.size() <= room) return found.size();
+        long parted = Partitioning.rank(found.get(room).key());
+        int before = (int) found.stream()
+                .filter(entry -> Partitioning.rank(entry.key()) < parted)
+                .count();
+        if (before > 0 || !rows.isEmpty()) return before;
+        return (int) found.stream()
+                .filter(entry -> Partitioning.rank(entry.key()) == parted)
+                .count();
+    }
+
+    private Reply.Slice fetch(int partition, long from) {
+        try {
+            return Futures.await(PinnedSnapshot.ask(
+                    dispatcher,
+                    dispatcher.view().topology().owner(partition),
+                    Reply.Slice.class,
+                    id -> new Request.ScanFrom(id, Request.Pin.ofListings(epoch), table.number(), partition, from)));
+        } catch (RefusedException e) {
+            if (e.reason() != Refusal.EPOCH_GONE) throw e;
+            throw new RefusedException(
+                    Refusal.EPOCH_GONE, "this listing's epoch is no longer kept: start again without a cursor");
+        }
+    }
+}
