@@ -1,0 +1,69 @@
+# Sizing epochs, and letting live work go first
+
+All figures are single runs on eight cores of a machine whose other cores and disk were busy with builds and tests. An epoch at half of Tidewater took 200 to 300 ms there,
+and read p99 was over 10 ms with no fault. So they compare designs, and say little about the service levels.
+
+## The problem
+
+Only a node's cap of 48 MiB limited an epoch, and a slow start after long outages. In `scenario overload`, 403aa4e ran epochs of 1.2 to 2.2 s, and streams got from nothing to three times the mean.
+An `ingest` was live input like any other, so its backlog made half of all reads stale.
+
+## Where to limit
+
+| option | so |
+| --- | --- |
+| The manifest admits the fairest ranges up to a budget | Exact, but nodes route and stage what is not admitted, a range of 2 MiB is a coarse unit, and a node's lag is stated for all that it offered. |
+| An allowance for each node | A stream that moves or bursts is held back for an epoch though the cluster has room. |
+| **One share for each stream, in the tick** | Fair by construction, and it is the slow start's window with a better number in it. It takes effect an epoch late. |
+
+A limit that always holds would make a burst stale that the cluster could carry, since a small epoch shows only a lower bound of its capacity. So the share doubles with each tick that is on time and leaves nothing behind.
+
+Producers get three shares as their window, in the question for their [watermark](watermarks.md). The rest waits at the sender, where refusals had it cross the network twice.
+
+## The budget
+
+It is the best of the last four epochs' bytes, scaled to the interval. The best, so that one pause does not cut a load that fits.
+
+That rule alone starves a cluster whose epochs are late for another reason: with a fixed cost near the interval, each smaller epoch is as late as the last. Options:
+
+| option | so |
+| --- | --- |
+| A floor | Too high for a heavy job, and too low for a fleet. |
+| Take the first round's time as the part that grows with size | It is fixed cost too on crowded machines, and it leaves out lineage. |
+| Notice that halving did not help | A cluster that starts at the floor never halves. |
+| **Try twice the size in one limited epoch of sixteen** | The line through the usual and the large epoch gives the fixed cost, and an epoch may take twice that. |
+
+At first the usual epoch was the one of median size. One slow sample then passed for a fixed cost, and epochs grew to 1.3 s for five seconds. It is now the median size with the median time.
+
+| `overload`, 40 s, after the first ten | events a second | streams' shares of the mean | epoch, median | read p99 |
+| --- | --- | --- | --- | --- |
+| 403aa4e | 4.5, 4.2 and 3.0 million | 0.00 to 3.07 | 1,240 to 2,220 ms | 59 to 75 ms |
+| shares | 3.0, 3.0 and 2.7 million | 0.91 to 1.02 | 550 to 760 ms | 56 to 76 ms |
+| shares, another run | 3.1, 3.6 and 2.7 million | 0.62 to 1.35 | 650 to 1,010 ms | 88 to 94 ms |
+
+Large epochs combine more and pay the fixed cost less often, so sizing costs throughput. It stays above the 2 million that this machine could not hold at the service levels.
+The first ten seconds took only 1.4 to 1.7 million a second in all three runs. In ours the second epoch had all that was routed before the first was known to be late, and took 2.9 s. A node now offers at most twice the newest share.
+
+**Read p99 under overload is not mended.** The cores are full, and workers that have waited are relieved by others of a higher priority. A target of three quarters of an interval would leave room,
+but a load whose epochs take longer than that could then never catch up after a hiccup.
+
+## Bulk input
+
+It gets what is left of an epoch of 0.6 intervals: the lesser of two epochs' estimates, and at most twice what it last took, since a bulk byte may cost far more than a live one.
+
+That target made a plain import into an idle cluster crawl at 70 MB/s, because the fixed cost took most of it. But an epoch with only bulk input changes nothing that counts as lag, so reads are fresh as of its tick before it commits.
+Bulk input that has been alone for 20 ticks is therefore sized like live input. On 90 servers it then alternated between 300,000 rows and 10,000: epochs ran back to back, and bulk input was routed only after a commit.
+It is now routed ahead while it is alone. That was not tried on a fleet again.
+
+Four threads that scanned beside half of Tidewater made epochs take 570 to 830 ms in place of 290, although their tasks had the lowest urgency. Pages now wait while an epoch runs.
+
+## Slack
+
+`scenario pauses` stops each node in turn for 300 ms every two seconds.
+
+- A late owner used to be left to the next epoch after 100 ms. The epoch waited for it all the same, and then made no read fresh. It is now waited for.
+- A node stated its lag from the tick's arrival, and the controller took that from the tick's sending. A pause that began at a tick so aged everything by 300 ms. The node now knows the controller's clock.
+- A node that wakes long after its sockets began to fill reads them before it reports.
+
+Routing later or twice before the tick gained little. With the three taking turns by epoch in one run, the median time from tick to open was 12.1 ms for one pass at 0.8 of the interval,
+9.8 for one at 0.9, and 9.2 for passes at 0.75 and 0.94. The epochs took 234, 233 and 233 ms. Two passes mean half as many blocks again, so the one at 0.8 stays.
