@@ -33,6 +33,9 @@ That rule alone starves a cluster whose epochs are late for another reason: with
 | Notice that halving did not help | A cluster that starts at the floor never halves. |
 | **Try twice the size in one limited epoch of sixteen** | The line through the usual and the large epoch gives the fixed cost, and an epoch may take twice that. |
 
+The trial is too slow for a passing trouble. When another program stalled the disk for 16 s, epochs of any size took 500 to 1,500 ms, the budget fell below the arriving load, and lag grew to 4.7 s.
+So the budget also never falls below what keeps up with the load that was last carried, for epochs of up to four intervals. That was seen to work only in the model of `EpochSizerTest`.
+
 At first the usual epoch was the one of median size. One slow sample then passed for a fixed cost, and epochs grew to 1.3 s for five seconds. It is now the median size with the median time.
 
 | `overload`, 40 s, after the first ten | events a second | streams' shares of the mean | epoch, median | read p99 |
@@ -56,6 +59,13 @@ Bulk input that has been alone for 20 ticks is therefore sized like live input. 
 It is now routed ahead while it is alone. That was not tried on a fleet again.
 
 Four threads that scanned beside half of Tidewater made epochs take 570 to 830 ms in place of 290, although their tasks had the lowest urgency. Pages now wait while an epoch runs.
+
+| `bulk` beside a quarter of Tidewater, whose epochs took 130 ms alone | rate | stale reads | read p99 | epoch: median, most |
+| --- | --- | --- | --- | --- |
+| import, one stream | 64 MB/s, and after a ramp of 8 s the 96 that `epoch-size` allows | 0 | 7.6 ms | 236, 402 ms |
+| scans | 97 MB/s | 3.8%, from one epoch | | 246, 585 ms |
+
+The ingest of that run fell into the stall of the disk, and got its floor.
 
 ## Slack
 

@@ -24,11 +24,18 @@ final class EpochSizer {
     /** A sender may miss a tick or two. After this many, the next bulk input is another one, whose cost is not known. */
     private static final int BULK_ENDS_AFTER_TICKS = 4;
 
+    /** Keeping up lets an epoch hold no more than this many intervals' input, since the cluster may really have shrunk. */
+    private static final int LONGEST_INTERVALS = 4;
+
     private final Shares first;
     private final EpochBudget live = new EpochBudget();
     private EpochBudget bulkAlone = new EpochBudget();
     private long liveShare;
     private long bulkShare;
+
+    /** One interval's live input, when the cluster last kept up. */
+    private long carriedBytes;
+
     private long lastSpareBytes = Long.MAX_VALUE;
     private int calmTicks;
     private int ticksUntilIdle;
@@ -63,9 +70,11 @@ final class EpochSizer {
         calmTicks = limited || nanos > intervalNanos ? 0 : Math.min(calmTicks + 1, Shares.MOST_CALM_TICKS);
         ticksUntilIdle = updates || !liveStreams.isEmpty() ? IDLE_TICKS : Math.max(0, ticksUntilIdle - 1);
         long liveBytes = total(liveStreams);
+        if (calmTicks > 1) carriedBytes = liveBytes;
         if (liveBytes > 0) {
             live.committed(liveBytes, nanos, limited);
-            liveShare = Math.max(first.liveBytes(), level(liveStreams, live.bytes(intervalNanos)));
+            long budget = Math.max(live.bytes(intervalNanos), keepingUpBytes(nanos, intervalNanos));
+            liveShare = Math.max(first.liveBytes(), level(liveStreams, budget));
         }
         long bulkBytes = total(bulkStreams);
         ticksWithoutBulk = bulkStreams.isEmpty() ? ticksWithoutBulk + 1 : 0;
@@ -82,6 +91,15 @@ final class EpochSizer {
                             liveBytes, bulkBytes, BULK_TARGET * (double) intervalNanos / (double) Math.max(1, nanos));
             bulkShare = Math.max(1, level(bulkStreams, Math.max(budget, first.bulkBytes())));
         }
+    }
+
+    /**
+     * What epochs of that length must take to keep up with the load that was carried before. If that load makes them
+     * late now, the cause is a hiccup or a slow disk, and smaller epochs would only add lag.
+     */
+    private long keepingUpBytes(long nanos, long intervalNanos) {
+        return (long)
+                ((double) carriedBytes * Math.clamp((double) nanos / (double) intervalNanos, 1, LONGEST_INTERVALS));
     }
 
     /** @param growth by what factor the last epoch could have been longer */

@@ -54,6 +54,15 @@ class EpochSizerTest {
     }
 
     @Test
+    void aSlowDiskDoesNotCutTheLoadThatWasCarried() {
+        run(10, 0, 10 * MB);
+        fixedMillis = 1000;
+        run(7, 0, ENDLESS);
+
+        assertThat(taken.getFirst().bytes()).isGreaterThan(20 * MB);
+    }
+
+    @Test
     void afterAnOutageTheShareIsWhatEndsOnTime() {
         run(30, 0, 10 * MB, 10 * MB);
         assertThat(sizer.shares().bytes(false)).isGreaterThan(ENDLESS);
