@@ -6,6 +6,7 @@ from .drills import DRILLS, TOPIC_DRILL
 from .probe import Probe
 from .recorder import Recorder
 
+BENCH_VIEWERS = 100_000
 BENCH_WARMUP = 10
 # The last fault or drill may start just before the time is up.
 BENCH_MARGIN = 45
@@ -16,6 +17,8 @@ def add_options(parser):
     parser.add_argument("--drill", action="append", default=[], choices=("all", *DRILLS, TOPIC_DRILL),
                         help="deploy the probe job, and repeat these drills beside the faults")
     parser.add_argument("--bench", type=float, metavar="SCALE", help="also run `tidetable bench` at this share of Tidewater")
+    parser.add_argument("--bench-rows", type=int, metavar="VIEWERS",
+                        help="drive so many viewers and a tenth as many videos, which `bench --only rows` has loaded with this seed")
 
 
 def drills_of(options):
@@ -45,7 +48,9 @@ class Load:
         if self.probe:
             self.probe.start()
         if self.options.bench:
-            words = ("bench", "--faults", f"--scale={self.options.bench}", "--viewers=100000", "--videos=10000",
+            viewers = self.options.bench_rows or BENCH_VIEWERS
+            words = ("bench", "--faults", f"--scale={self.options.bench}", f"--viewers={viewers}", f"--videos={viewers // 10}",
+                     *(["--only=run"] if self.options.bench_rows else []),
                      f"--seed={self.options.seed}", f"--warmup={BENCH_WARMUP}", f"--seconds={round(bench_seconds)}")
             self._bench = threading.Thread(target=self.commands.run, args=words, kwargs={"limit": bench_seconds + 300}, daemon=True)
             self._bench.start()

@@ -1,4 +1,5 @@
 """The Tidewater job, one record at a time."""
+import array
 import functools
 import struct
 
@@ -33,7 +34,7 @@ def packed(key, row):
     """A row as the record holds it: its values in the order of FIELDS, or None."""
     if row is None:
         return None
-    return [[float32(x) for x in row[name]] if name == "model" else row[name] for name in FIELDS[table_of(key)]]
+    return [array.array("f", row[name]).tolist() if name == "model" else row[name] for name in FIELDS[table_of(key)]]
 
 
 class Tidewater:

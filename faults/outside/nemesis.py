@@ -1,14 +1,16 @@
 """Seeded faults on a local cluster. Each starts from a whole cluster, and ends with every process running."""
+import contextlib
 import dataclasses
 import random
 import subprocess
 import time
 
-from . import disks, salvage
+from . import disks, salvage, standbys
 from .local import kill
 
 FAULTS = ("crash", "crash_three_voters", "crash_all", "crash_during_recovery", "pause", "pause_majority", "harm_disks",
-          "crash_all_and_harm_disks", "foreign_disk", "retire", "crash_all_and_retire")
+          "crash_all_and_harm_disks", "foreign_disk", "retire", "crash_all_and_retire", "pass_over",
+          "pass_over_and_lose_two", "let_back_and_lose_two")
 FOREIGN_DISK_LIMIT = 60
 
 
@@ -70,6 +72,27 @@ class Nemesis:
         t0, t1 = self._pause("pause three voters", victims, 4, 8)
         self.recorder.record.add("cut", nodes=[node.address for node in self.nodes if node not in victims], t0=t0, t1=t1)
 
+    def pass_over(self):
+        with self._passed_over():
+            self._wait(0, 3)
+
+    def pass_over_and_lose_two(self):
+        """A node that is passed over still has its disk, so two others may lose theirs (P1)."""
+        with self._passed_over() as others:
+            self._wait(1, 6)
+            victims = self.random.sample(others, 2)
+            self._lose(victims)
+        self._restart(victims)
+
+    def let_back_and_lose_two(self):
+        """The same, while it catches up or gets its places back."""
+        with self._passed_over() as others:
+            self._wait(1, 6)
+        self._wait(0, 15)
+        victims = self.random.sample(others, 2)
+        self._lose(victims)
+        self._restart(victims)
+
     def harm_disks(self):
         victims = self._victims(self.random.randint(1, 2))
         kill(victims)
@@ -124,6 +147,25 @@ class Nemesis:
         self._replace(victims)
         survey("while they are replaced", self.nodes, 5)
         survey("once they are replaced", self.nodes, 15)
+
+    @contextlib.contextmanager
+    def _passed_over(self):
+        """Keeps a node paused, from before it is passed over. Yields the others."""
+        victim, *others = self._victims(len(self.nodes))
+        victim.pause()
+        self._note("pause until passed over", [victim])
+        try:
+            standbys.read_without(self.recorder, victim.name, [node.address for node in others])
+            self.recorder.await_(f"{victim.name} to be passed over",
+                                 lambda: standbys.state_of(victim.name, self.recorder.access, others[0].address) not in ("up", None))
+            yield others
+        finally:
+            victim.resume()
+
+    def _lose(self, victims):
+        kill(victims)
+        for node in victims:
+            self._note("disk empty", [node], disks.harm(node.data, "empty", self.random))
 
     def _replace(self, victims):
         self._note("lost for good", victims)

@@ -4,7 +4,11 @@
     batch    id, stream, offset, events
     send     batches (ids), forged (the cluster must reject it), and a call's fields
     update   id, key, edits, and a call's fields
-    read     keys, epoch, stale, rows, and a call's fields; maybe final, hot, and connected (when its Redis connection opened)
+    read     keys, epoch, stale, rows, and a call's fields; maybe final, hot, connected (when its Redis connection opened),
+             pool (which an update may name too), and without (the one node that was stopped)
+    standby  node, without and epoch of a read that was answered before the stopped node was passed over
+    claim    id, key, round and amount of a conditional update, and a call's fields
+    tally    key, label and strikes of a row that is raced for, and t0; maybe final
     status   what a node said of the cluster, whenever that changed
     fault    kind, nodes
     cut      nodes that could reach no control majority from t0 to t1
@@ -34,6 +38,7 @@ import time
 FORMAT = 1
 OK = 200
 UNCOMPARED = 208
+UNMET = 412
 NOT_SENT = 0
 NO_ANSWER = 1
 

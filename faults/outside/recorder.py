@@ -7,6 +7,8 @@ import traceback
 
 from .clients import Client, HotReader, Knocker, Producer, Reader, Sentry, Tracker, Updater, Watcher
 from .connections import Http
+from .pool import Pool
+from .races import Race
 from .record import FORMAT, OK
 from .redis_clients import RedisReader, RedisUpdater
 
@@ -15,11 +17,14 @@ RECOVERY_LIMIT = 120
 LIMIT_ONCE_STUCK = 10
 ODD_ENDINGS = {1: "é", 2: "☃😀", 3: '"', 4: "\\", 5: "\t x"}
 DRILLS_CAUSE = re.compile("marked stale|has waited|Kafka source|user code|not deterministic|memory is at its limit")
+# Status lists this among its problems for an hour, also while it is healthy.
+NOTICE = "damage was found"
 
 
 def is_whole(status, upset=False):
     """Whether every node is up, every partition has its three copies, and nothing is wrong but what a drill has upset."""
-    is_well = status["healthy"] or upset and status["problems"] and all(map(DRILLS_CAUSE.search, status["problems"]))
+    problems = [problem for problem in status["problems"] if NOTICE not in problem]
+    is_well = status["healthy"] or upset and problems and all(map(DRILLS_CAUSE.search, problems))
     return (is_well and status["partitions"]["short_of_copies"] == 0
             and all(node["state"] != "down" for node in status["nodes"]))
 
@@ -61,6 +66,7 @@ class Recorder:
         clients += [Reader(self, f"reader{n}") for n in range(3)]
         clients += [HotReader(self, f"hot{n}", node) for n, node in enumerate(self.access.nodes[:4])]
         clients += [RedisReader(self, f"redis{n}") for n in range(2)] + [Watcher(self, "watcher", has_session=False)]
+        clients += [Race(self, f"race{n}") for n in range(2)] + [Pool(self, f"pool{n}") for n in range(2)]
         for n, node in enumerate(self.access.nodes):
             clients += [Updater(self, f"updater{n}a", node), RedisUpdater(self, f"updater{n}b", node), Knocker(self, f"knocker{n}", node)]
             clients += [Reader(self, f"stranger{n}", node, has_session=False), Sentry(self, f"sentry{n}", node, has_session=False)]

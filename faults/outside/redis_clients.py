@@ -5,17 +5,17 @@ import time
 from . import model
 from .clients import TIMEOUTS, Client, Updater
 from .connections import Redis, RedisError
-from .record import NO_ANSWER, NOT_SENT, OK
+from .record import NO_ANSWER, NOT_SENT, OK, UNMET
 
 # As the record holds them: by the HTTP status that means the same.
-STATUS_OF = {"STALE": 503, "UNAVAILABLE": 503, "OVERLOADED": 503, "UNKNOWN": 504}
+STATUS_OF = {"STALE": 503, "UNAVAILABLE": 503, "OVERLOADED": 503, "UNKNOWN": 504, "UNMET": UNMET}
 
 
 def failure(error):
     return {"status": STATUS_OF.get(str(error).split()[0], 400), "answer": {"error": str(error)}}
 
 
-def read(record, redis, session, keys):
+def read(record, redis, session, keys, **notes):
     call = {"session": session, "node": redis.node, "connected": redis.connected, "t0": time.monotonic(), "answer": {}}
     try:
         if len(keys) == 1:
@@ -26,7 +26,7 @@ def read(record, redis, session, keys):
                     rows=[model.packed(key, typed(row)) for key, row in zip(keys, rows, strict=True)])
     except RedisError as error:
         call.update(failure(error))
-    record.add("read", keys=keys, t1=time.monotonic(), **call)
+    record.add("read", keys=keys, t1=time.monotonic(), **call, **notes)
 
 
 def typed(pairs):

@@ -2,11 +2,12 @@
 import collections
 import itertools
 
-from . import drill_checks, ledger_checks, promises
+from . import drill_checks, ledger_checks, pool, promises, races, standbys
 from .history import History
 from .ledger import accounts_in
 
-CHECKS = promises.CHECKS | ledger_checks.CHECKS | drill_checks.CHECKS
+FEATURE_CHECKS = {"standbys": standbys.standbys, "conditions": races.conditions, "pools": pool.pools}
+CHECKS = promises.CHECKS | FEATURE_CHECKS | ledger_checks.CHECKS | drill_checks.CHECKS
 SHOWN = 5
 
 
@@ -52,6 +53,10 @@ def coverage(history):
         "P3": {"reads": len(history.judged_reads), "of hot rows": sum("hot" in read for read in history.judged_reads)},
         "P6": {"reads not marked stale": sum(not read["stale"] for read in history.reads)},
         "P7": {"tries": sum(1 for _ in promises.tries_while_cut_off(history))},
+        "standbys": {"reads of every row with a node stopped": sum("without" in read for read in entries["read"]),
+                     "before it was passed over": len(entries["standby"])},
+        "conditions": {"races": len({(call["key"], call["round"]) for call in entries["claim"]}), "tries": len(entries["claim"])},
+        "pools": {"reads not marked stale": sum("pool" in read and not read["stale"] for read in history.reads)},
         "books": {"reads": len(ledger.audits),
                   "entries by HTTP": sum(len(book.entries) for name, book in ledger.books.items() if name not in fed),
                   "from Kafka": sum(len(ledger.books[name].entries) for name in fed)},
