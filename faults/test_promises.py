@@ -120,6 +120,15 @@ class PromisesTest(unittest.TestCase):
     def test_a_new_redis_connection_that_misses_an_update(self):
         self.assertEqual(doctored("new", **read(2.7, None, BEFORE_UPDATES, session="redis", connected=2.6)), {"P4"})
 
+    def test_a_stale_read_of_a_new_redis_connection_lacks_only_updates_of_other_rows(self):
+        def stale(t0, epoch, key, row):
+            return doctored("new", **read(t0, epoch, [row], keys=[key], session="redis", connected=t0, stale=True))
+
+        mark = model.packed(KEYS[2], dict(zip(model.FIELDS["viewers"], rows()[2])) | {"views": 1, "last_ts": 2})
+        self.assertEqual(stale(2.6, 2, KEYS[2], mark), set())
+        self.assertEqual(stale(2.6, 2, KEYS[0], BEFORE_UPDATES[0]), {"P4"})
+        self.assertEqual(stale(3.2, 3, KEYS[2], mark), {"P4"})
+
     def test_a_later_event_that_ran_before_an_update(self):
         self.assertIn("P5", doctored("like sent", answer={"epoch": 2, "next_offset": 4}))
 

@@ -69,9 +69,13 @@ class History:
         for write in self.updates + self.batches:
             write.epoch = min(map(epoch_of, write.acks))
         self.stamped = HighWater((update.acked, update.epoch) for update in self.updates)
+        by_key = collections.defaultdict(list)
+        for update in self.updates:
+            by_key[update.content["key"]].append((update.acked, update.epoch))
+        self.stamped_by_key = {key: HighWater(by_key[key]) for key in self.start["keys"]}
         dated_reads = [read for read in self.reads if read["epoch"] is not None]
-        committed = HighWater([(batch.acked, batch.epoch) for batch in self.batches]
-                              + [(read["t1"], read["epoch"]) for read in dated_reads])
+        committed = self.committed = HighWater([(batch.acked, batch.epoch) for batch in self.batches]
+                                               + [(read["t1"], read["epoch"]) for read in dated_reads])
         for batch in self.batches:
             batch.earliest = max(committed.before(batch.sent) + 1, self.stamped.before(batch.sent))
         # A write that never got an answer fails the run. Epochs that committed before it was sent can still be judged.

@@ -67,11 +67,18 @@ def session(history):
         elif call["op"] == "send":
             reached[name] = max(reached[name], epoch_of(call))
         else:
-            needed = max(reached[name], history.acknowledged.before(call.get("connected", -math.inf)),
-                         *(stamps.get((name, key), 0) for key in call["keys"]))
+            needed = max(reached[name], needed_since_connecting(history, call), *(stamps.get((name, key), 0) for key in call["keys"]))
             if is_behind(history, call, needed):
                 yield f"{describe(call)} is behind epoch {needed}, which its session needs"
             reached[name] = max(reached[name], call["epoch"] or 0)
+
+
+def needed_since_connecting(history, read):
+    """While epochs are late, a new Redis connection does not wait for the uncommitted updates of rows that it does not read."""
+    connected = read.get("connected", -math.inf)
+    if not read["stale"]:
+        return history.acknowledged.before(connected)
+    return max(history.committed.before(connected), *(history.stamped_by_key[key].before(connected) for key in read["keys"]))
 
 
 def next_batch(history):
