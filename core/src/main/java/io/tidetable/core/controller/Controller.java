@@ -43,6 +43,7 @@ final class Controller {
     private final Planner planner;
     private final DamagedCopies damaged;
     private final AdminDesk admin;
+    private final StatusBoard board;
     private final Outage outage;
     private final List<Decision> activations = new ArrayList<>();
     private final List<Decision> checkpoints = new ArrayList<>();
@@ -74,6 +75,7 @@ final class Controller {
                 Math.max(Planner.LEAST_NODES, context.config().seeds().size()));
         admin = new AdminDesk(context, barrier::acceptClock, this::step);
         damaged = new DamagedCopies(state);
+        board = new StatusBoard(context, roster, freshness, planned);
         outage = new Outage(context);
     }
 
@@ -184,12 +186,11 @@ final class Controller {
             case ToController.Checkpointed done -> checkpoints.add(done.checkpoint());
             case ToController.Forward forward
             when forward.request() instanceof Request.GetStatus -> {
-                Status status = new StatusBoard(context, roster, freshness, planned)
-                        .status(
-                                barrier.waitingFor(),
-                                planner.awaited(),
-                                Stream.concat(barrier.problems().stream(), sidelines.problems().stream())
-                                        .toList());
+                Status status = board.status(
+                        barrier.waitingFor(),
+                        planner.awaited(),
+                        Stream.concat(barrier.problems().stream(), sidelines.problems().stream())
+                                .toList());
                 context.send(
                         from,
                         new ToMember.Answer(

@@ -6,11 +6,9 @@ import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
-import io.tidetable.core.state.Placement;
 import io.tidetable.core.state.Trio;
 import io.tidetable.wire.Status;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +17,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Puts together the cluster's status. */
 public final class StatusBoard {
@@ -30,6 +29,9 @@ public final class StatusBoard {
     private final Freshness freshness;
     private final PlannedMoves planned;
 
+    /** Kept, since many ask during a recovery, when the controller has no time for passes over the partitions. */
+    private @Nullable PartitionCounts counts;
+
     StatusBoard(LeaderContext context, Roster roster, Freshness freshness, PlannedMoves planned) {
         this.context = context;
         this.roster = roster;
@@ -40,15 +42,17 @@ public final class StatusBoard {
     Status status(List<String> barrier, Set<String> awaited, List<String> otherProblems) {
         ClusterState state = context.state();
         Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
+        if (counts == null || counts.version() != state.version()) counts = PartitionCounts.of(state, planned);
         ControlLog controlLog = context.ports().controlLog();
         List<Status.NodeStatus> nodes = nodes(
                 state,
                 controlLog.voters(),
                 planned,
+                counts,
                 peer -> Optional.ofNullable(heartbeats.get(peer))
                         .map(ToController.Heartbeat::load)
                         .orElse(NO_LOAD));
-        Status.Partitions partitions = partitions(state, planned, nodes, context.tuning());
+        Status.Partitions partitions = partitions(state, counts, nodes, context.tuning());
         long lagNanos = context.now() - freshness.freshNanos();
         boolean fresh = lagNanos <= 2 * state.intervalNanos();
         List<String> problems = new ArrayList<>();
@@ -98,7 +102,7 @@ public final class StatusBoard {
                 barrier,
                 partitions,
                 nodes,
-                state.layout().ownersAmong(state.members()),
+                counts.owners(),
                 List.copyOf(tally.timings),
                 tally.hotKeys,
                 tally.counters());
@@ -108,7 +112,8 @@ public final class StatusBoard {
     public static Status lastKnown(
             ClusterState state, Tuning tuning, List<String> voters, List<String> problems, long lagNanos) {
         var planned = new PlannedMoves(state);
-        List<Status.NodeStatus> nodes = nodes(state, voters, planned, _ -> NO_LOAD);
+        var counts = PartitionCounts.of(state, planned);
+        List<Status.NodeStatus> nodes = nodes(state, voters, planned, counts, _ -> NO_LOAD);
         return new Status(
                 Long.toHexString(state.cluster()),
                 false,
@@ -120,33 +125,25 @@ public final class StatusBoard {
                 state.jobs().isEmpty() ? 0 : state.job().number(),
                 problems,
                 List.of(),
-                partitions(state, planned, nodes, tuning),
+                partitions(state, counts, nodes, tuning),
                 nodes,
-                state.layout().ownersAmong(state.members()),
+                counts.owners(),
                 List.of(),
                 List.of(),
                 new Tally().counters());
     }
 
-    /** By name, how many partitions a node has in each of a trio's places. */
-    private static Map<String, int[]> holdings(ClusterState state) {
-        Map<String, int[]> holdings = new HashMap<>();
-        for (int partition = 0; partition < state.partitions(); partition++) {
-            List<Peer> trio = state.placement(partition).assigned().peers();
-            for (int place = 0; place < trio.size(); place++)
-                holdings.computeIfAbsent(trio.get(place).name(), _ -> new int[Trio.SIZE])[place]++;
-        }
-        return holdings;
-    }
-
     /** The members, and then the nodes that have left. */
     private static List<Status.NodeStatus> nodes(
-            ClusterState state, List<String> voters, PlannedMoves planned, Function<Peer, Status.NodeLoad> load) {
-        Map<String, int[]> holdings = holdings(state);
+            ClusterState state,
+            List<String> voters,
+            PlannedMoves planned,
+            PartitionCounts counts,
+            Function<Peer, Status.NodeLoad> load) {
         List<Status.NodeStatus> nodes = new ArrayList<>();
         for (Member member : state.members()) {
             String name = member.name();
-            int[] held = holdings.getOrDefault(name, new int[Trio.SIZE]);
+            int[] held = counts.places().getOrDefault(name, new int[Trio.SIZE]);
             int owned = held[0];
             int inherited = held[1] + held[2];
             String condition = member.draining()
@@ -174,26 +171,14 @@ public final class StatusBoard {
     }
 
     private static Status.Partitions partitions(
-            ClusterState state, PlannedMoves planned, List<Status.NodeStatus> nodes, Tuning tuning) {
-        int recovering = 0;
-        int shortOfCopies = 0;
-        int moving = 0;
-        for (int partition = 0; partition < state.partitions(); partition++) {
-            Placement placement = state.placement(partition);
-            boolean moves = planned.underWay(partition);
-            if (moves || placement.hasSuccessor()) moving++;
-            if (moves) continue;
-            boolean settled = state.settled(partition);
-            if (!settled) recovering++;
-            if (!placement.fullyCopied()
-                    || (!settled && !placement.assigned().peers().stream().allMatch(state::isMember))) shortOfCopies++;
-        }
+            ClusterState state, PartitionCounts counts, List<Status.NodeStatus> nodes, Tuning tuning) {
         long debt = nodes.stream()
                 .mapToLong(node -> node.load().replayDebtMillis())
                 .max()
                 .orElse(0);
         // A node's heirs replay side by side, on one core each at the least.
         int heirs = Math.clamp(state.members().size() - 1, 1, tuning.heirSpread());
-        return new Status.Partitions(state.partitions(), recovering, shortOfCopies, moving, debt / heirs);
+        return new Status.Partitions(
+                state.partitions(), counts.recovering(), counts.shortOfCopies(), counts.moving(), debt / heirs);
     }
 }

@@ -1,0 +1,39 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Placement;
+import io.tidetable.core.state.Trio;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the status says of the partitions, as of one version of the state.
+ *
+ * @param places by name, how many partitions a node has in each of a trio's places
+ * @param owners for each partition, its owner's index among the members, or -1
+ */
+record PartitionCounts(
+        long version, Map<String, int[]> places, List<Integer> owners, int recovering, int shortOfCopies, int moving) {
+    static PartitionCounts of(ClusterState state, PlannedMoves planned) {
+        Map<String, int[]> places = new HashMap<>();
+        int recovering = 0;
+        int shortOfCopies = 0;
+        int moving = 0;
+        for (int partition = 0; partition < state.partitions(); partition++) {
+            Placement placement = state.placement(partition);
+            List<Peer> trio = placement.assigned().peers();
+            for (int place = 0; place < trio.size(); place++)
+                places.computeIfAbsent(trio.get(place).name(), _ -> new int[Trio.SIZE])[place]++;
+            boolean moves = planned.underWay(partition);
+            if (moves || placement.hasSuccessor()) moving++;
+            if (moves) continue;
+            boolean settled = state.settled(partition);
+            if (!settled) recovering++;
+            if (!placement.fullyCopied() || (!settled && !trio.stream().allMatch(state::isMember))) shortOfCopies++;
+        }
+        List<Integer> owners = state.layout().ownersAmong(state.members());
+        return new PartitionCounts(state.version(), places, owners, recovering, shortOfCopies, moving);
+    }
+}
