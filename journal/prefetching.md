@@ -54,6 +54,9 @@ The least epochs went from 475 to 420 ns, and a standby's from 235 to 205.
 
 ## What is left
 
+In one run of five nodes at 1x, on a crowded host whose eight cores they nearly filled (7.3), the workers took 2.4 cores: about 790 ns an event, and 380 on its standby.
+The bare kernel had averaged 354 on that host earlier. No run of the older build stands beside it. Two of the nodes had the forced inlining, and did not stand out.
+
 With only 20,000 viewers an event takes 0.93 of its time, so little waiting remains. With an eighth of the partitions it takes 0.90 to 0.92. With one type of event,
 so that the job's branches are predictable, it is no faster. The rest is some two thousand instructions, spread evenly over decoding, the job's fold, its map,
 staging, merging and packing. The fold's compiled code is about 450 of them, with nothing plainly wasted.
