@@ -77,3 +77,15 @@ Every changed or deleted line of a test, a checker or a mutant was read by a rev
 | `P1Saved`, `P2Once` and the model learn of conditional updates | Stricter: the verdict must be the model's, and the same in a retry. | |
 | `ConcurrencyTest` compares a row's first three fields | As strict: only the new padding is left out. | |
 | `ClientPortTest`'s order of reads; `StaleReadsTest.afterAStall…`; `RowUpdateTest`; `SeedsTest` | As strict or stricter. The stall's stale case stays, at a later moment. | |
+
+A second reviewer read the changes after those, and the one that the first had made.
+
+| change | verdict | what followed |
+| --- | --- | --- |
+| `DataCommandsTest.aFileIsAppliedOnce…` | As strict. Its changed file has the same length and differs only in its last line, which is the hardest case to tell apart, and the counts are exact. | |
+| `Scale` counts traffic again, up to five times, while partitions still move | Slightly looser: a count with moves in it is dropped. A cluster that never settles is still counted with them. | |
+| `Wire` lets TCP's acknowledgements ride on answers | It lowers the simulated counts of packets, so those from before and after cannot be compared. No promise is judged by it. | |
+| The simulator's drains are hand-overs three times in ten | Stricter. | |
+| `EpochSizerTest` and `StaleReadsTest` pass a further argument; the other test files only gained tests | As strict. | |
+| `promises.py`: a stale read on a new Redis connection need not reach the stamps of rows that it does not read | Changed by this reviewer, after it failed a run: the wait was given up on purpose. The rows shown must still hold every acknowledged write, and the epoch every known commit. | |
+| `is_whole` ignores the notice of past damage during a drill | Stricter in effect: more of the timetables' disks are harmed. | |
