@@ -28,11 +28,13 @@ class Injector:
         self.state = json.loads(self._file.read_text()) if self._file.exists() else {"id": f"n{machine}", "pid": None, "done": 0}
 
     def switch_on(self):
-        """Starts the node unless it runs, with the harm that a power cut was to do."""
+        """Starts the node unless it runs, with the harm that a power cut was to do, and after a retirement that it cut short."""
         if not self._wait_for_exit(0):
             return
         if harm := self.state.pop("harm", None):
             self._harm(harm)
+        if self.state.get("retiring"):
+            self._retire()
         self._start()
 
     def follow(self, timetable, start):
@@ -74,12 +76,16 @@ class Injector:
             if harm:
                 self._harm(harm)
             if kind == "retire":
-                while not self.commands.run("retire", self.state["id"], "--force")["ok"]:
-                    time.sleep(0.2)
-                shutil.rmtree(self.data)
-                self._save(id=self.state["id"] + "r")
+                self._retire()
             time.sleep(RESTART_AFTER)
             self._start()
+
+    def _retire(self):
+        self._save(retiring=True)
+        while not self.commands.run("retire", self.state["id"], "--force")["ok"]:
+            time.sleep(0.2)
+        shutil.rmtree(self.data, ignore_errors=True)
+        self._save(id=self.state["id"] + "r", retiring=False)
 
     def _is_victim(self, victims, status):
         if victims == "controller":
