@@ -51,12 +51,12 @@ would remove them at just the load at which a cold failover hurts most.
 - A hot row's read went to the standby of the partition that names its borrower. The pair at 0.25x was measured with that fault.
 - Repair sized its pace by the node's memory, which standbys had doubled.
 
-Four mutants break the new rules, and each is caught within seven seeds.
+Four mutants break the new rules, and each is caught within the first 25 seeds.
 
 ## Known limits
 
 - A standby sweeps expired rows and old versions only in epochs that touch its partition, so an idle one can hold more than its owner.
-- A bulk import can outrun the standbys, which come last. They are then built again from disk.
+- Standbys that fall behind by `backlog-size` of lineage catch up from disk, and only once epochs are on time. An import of 11 million rows queued 12 MB at most.
 - A node that is passed over drops its rows, and loads them again when it returns.
 - A Redis read of a new epoch waits until every owner has that epoch. If one goes silent between its prepare and the commit, all Redis reads wait, for up to two intervals.
   Serving the epoch before meanwhile is not safe: another gateway may have heard from that owner.
