@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 record Verdict(Plan plan, Meter meter) {
     private static final int WINDOW_SECONDS = 10;
     private static final int GROWTH_MILLIS = 250;
+    private static final int MOST_SLOW_SECONDS = 20;
 
     /** Prints the lines that bench/per-core prints. */
     void print(FinalCheck.Outcome check, long failedRequests) {
@@ -40,11 +41,23 @@ record Verdict(Plan plan, Meter meter) {
                 worstP99(Timing.UPDATE),
                 failedRequests,
                 whole(Timing.SEND_DELAY).p99Ms());
+        line("  seconds with a read over 50 ms: %s", slowSeconds());
         line("  checked %d rows, %d of them in every field; seed %d", check.rows(), check.whole(), plan.seed());
     }
 
     private Latency whole(Timing timing) {
         return meter.latency(timing, plan.warmupSeconds(), plan.totalSeconds());
+    }
+
+    /** Each as the second after the warm-up, and its longest read. */
+    private String slowSeconds() {
+        List<String> slow = new ArrayList<>();
+        for (int second = 0; second < plan.seconds() && slow.size() < MOST_SLOW_SECONDS; second++) {
+            int from = plan.warmupSeconds() + second;
+            double longest = meter.latency(Timing.READ, from, from + 1).maxMs();
+            if (longest >= 50) slow.add(second + ":" + Math.round(longest));
+        }
+        return String.join(" ", slow);
     }
 
     private double medianLag(int from, int seconds) {
