@@ -20,18 +20,20 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** The readers and moderators, each with its own connection to each shard, in an open loop. */
+/** The readers and moderators, each with its own connections to each shard, in an open loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // The callbacks record both outcomes.
 final class Requests {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int READERS_PER_THREAD = 16;
     private static final int READ_BACK_ONE_IN = 100;
+    /** WAITAOF blocks its connection, so with only one to a shard, an update would often wait out the one before it. */
+    private static final int POOL_SIZE = 8;
 
     private final Workload workload;
     private final Shards shards;
     private final Meter meter;
     private final List<List<StatefulRedisConnection<byte[], byte[]>>> readers = new ArrayList<>();
-    private final List<List<DurableWriter>> moderators = new ArrayList<>();
+    private final List<List<DurableWriter>> writers = new ArrayList<>();
     private final AtomicLong unanswered = new AtomicLong();
     private final AtomicLong failed = new AtomicLong();
 
@@ -41,8 +43,8 @@ final class Requests {
         this.meter = meter;
         Plan.Clients clients = workload.plan().clients();
         while (readers.size() < clients.readers()) readers.add(shards.connectAll(client));
-        while (moderators.size() < clients.moderators())
-            moderators.add(
+        while (writers.size() < clients.moderators() * POOL_SIZE)
+            writers.add(
                     shards.connectAll(client).stream().map(DurableWriter::new).toList());
     }
 
@@ -97,8 +99,10 @@ final class Requests {
     private void update(long number, RunClock clock, long dueNanos) {
         Moderation moderation = workload.update(0, number);
         String key = moderation.target().key();
-        moderators
-                .get((int) (number % moderators.size()))
+        // A key keeps to one connection of the pool, so that a moderator's updates to it stay in order.
+        int moderator = (int) (number % workload.plan().clients().moderators());
+        writers
+                .get(moderator * POOL_SIZE + Math.floorMod(key.hashCode(), POOL_SIZE))
                 .get(shards.of(key))
                 .write(new DurableWriter.Update(moderation, saved -> {
                     if (number % READ_BACK_ONE_IN == 0) {
