@@ -9,17 +9,8 @@ import java.util.List;
  * share what is left of an epoch that ends early enough to keep reads fresh. See journal/sizing-epochs.md.
  */
 final class EpochSizer {
-    /** Reads turn stale when a commit comes 0.95 of an interval after its tick. The rest is for hiccups. */
-    private static final double BULK_TARGET = 0.6;
-
-    /** However late epochs are, bulk input gets this part of what live input takes, so that it ends some day. */
-    private static final int BULK_FLOOR_DIVISOR = 16;
-
     /** After this many ticks with no live input and no update, bulk input has the cluster to itself. */
     private static final int IDLE_TICKS = 20;
-
-    /** Such epochs leave reads fresh for two intervals. This lets even a trial of twice the size end by then. */
-    private static final double BULK_ALONE_TARGET = 0.75;
 
     /** A sender may miss a tick or two. After this many, the next bulk input is another one, whose cost is not known. */
     private static final int BULK_ENDS_AFTER_TICKS = 4;
@@ -29,14 +20,13 @@ final class EpochSizer {
 
     private final Shares first;
     private final EpochBudget live = new EpochBudget();
-    private EpochBudget bulkAlone = new EpochBudget();
+    private BulkBudget bulk = new BulkBudget();
     private long liveShare;
     private long bulkShare;
 
     /** One interval's live input, when the cluster last kept up. */
     private long carriedBytes;
 
-    private long lastSpareBytes = Long.MAX_VALUE;
     private int calmTicks;
     private int ticksUntilIdle;
     private long ticksWithoutBulk;
@@ -80,16 +70,13 @@ final class EpochSizer {
         ticksWithoutBulk = bulkStreams.isEmpty() ? ticksWithoutBulk + 1 : 0;
         if (ticksWithoutBulk >= BULK_ENDS_AFTER_TICKS) {
             bulkShare = first.bulkBytes();
-            bulkAlone = new EpochBudget();
-            lastSpareBytes = Long.MAX_VALUE;
+            bulk = new BulkBudget();
         } else if (bulkBytes > 0) {
-            bulkAlone.committed(bulkBytes, nanos, anyMore(bulkStreams));
+            bulk.committed(liveBytes, bulkBytes, anyMore(bulkStreams), nanos, intervalNanos);
             long budget = ticksUntilIdle == 0
-                    ? Math.max(owners * first.bulkBytes(), bulkAlone.bytes((long)
-                            (BULK_ALONE_TARGET * (double) intervalNanos)))
-                    : spareBytes(
-                            liveBytes, bulkBytes, BULK_TARGET * (double) intervalNanos / (double) Math.max(1, nanos));
-            bulkShare = Math.max(1, level(bulkStreams, Math.max(budget, first.bulkBytes())));
+                    ? Math.max(owners * first.bulkBytes(), bulk.aloneBytes(intervalNanos))
+                    : Math.max(first.bulkBytes(), bulk.besideLiveBytes());
+            bulkShare = Math.max(1, level(bulkStreams, budget));
         }
     }
 
@@ -100,16 +87,6 @@ final class EpochSizer {
     private long keepingUpBytes(long nanos, long intervalNanos) {
         return (long)
                 ((double) carriedBytes * Math.clamp((double) nanos / (double) intervalNanos, 1, LONGEST_INTERVALS));
-    }
-
-    /** @param growth by what factor the last epoch could have been longer */
-    private long spareBytes(long liveBytes, long bulkBytes, double growth) {
-        long spare = (long) ((double) (liveBytes + bulkBytes) * growth) - liveBytes;
-        // A bulk byte may cost far more than a live one, so the budget must be felt for, and one quick epoch proves
-        // little.
-        long safe = Math.min(2 * bulkBytes, Math.min(spare, lastSpareBytes));
-        lastSpareBytes = spare;
-        return Math.max(safe, liveBytes / BULK_FLOOR_DIVISOR);
     }
 
     private static boolean anyMore(List<Demand> streams) {
