@@ -28,7 +28,7 @@ final class Handover {
         deadlineNanos = System.nanoTime() + limit.toNanos();
     }
 
-    /** Returns when the node is in no trio, when the cluster cannot take its partitions, or at the deadline. */
+    /** Returns when the node is in no trio and does not lead, when the cluster cannot take its partitions, or at the deadline. */
     void run() throws InterruptedException {
         LOG.info("handing partitions over");
         Reply reply = ask(new Request.HandOver(0, id));
@@ -37,8 +37,7 @@ final class Handover {
         while (moving) {
             reply = ask(new Request.GetStatus(0));
             if (reply instanceof Reply.StatusReport(long _, Status status)) {
-                if (status.nodes().stream()
-                        .noneMatch(member -> member.id().equals(id) && member.owned() + member.inherited() > 0)) {
+                if (!needs(status)) {
                     LOG.info("handed all partitions over");
                     return;
                 }
@@ -53,6 +52,11 @@ final class Handover {
             default -> "there is no controller";
         };
         LOG.warn("stopping without a full handover, so the heirs will recover the rest: {}", why);
+    }
+
+    private boolean needs(Status status) {
+        return status.controller().equals(id)
+                || status.nodes().stream().anyMatch(member -> member.id().equals(id) && member.owned() + member.inherited() > 0);
     }
 
     private Reply ask(Request request) {

@@ -56,7 +56,7 @@ class RollingRestartTest extends Script {
 
     private void restart(Server node) {
         answer(node, new Request.HandOver(0, node.name));
-        within(30, () -> !state.placed(node.name));
+        within(30, () -> !state.placed(node.name) && !state.controller().name().equals(node.name));
         world.timeline.runFor(100 * MILLI);
         untilSent(ToRunner.Opening.class, () -> {});
         node.kill();
