@@ -56,7 +56,8 @@ final class Handover {
 
     private boolean needs(Status status) {
         return status.controller().equals(id)
-                || status.nodes().stream().anyMatch(member -> member.id().equals(id) && member.owned() + member.inherited() > 0);
+                || status.nodes().stream()
+                        .anyMatch(member -> member.id().equals(id) && member.owned() + member.inherited() > 0);
     }
 
     private Reply ask(Request request) {

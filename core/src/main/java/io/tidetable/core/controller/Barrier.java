@@ -59,7 +59,6 @@ final class Barrier {
     private boolean quiet;
     private long tick;
     private long dueNanos;
-    private long finishedNanos;
     private long tickNanos;
     private long closingNanos;
     private long openNanos;
@@ -268,7 +267,6 @@ final class Barrier {
 
     private void finish() {
         phase = Phase.WAITING;
-        finishedNanos = context.now();
         freshness.ended(reports, manifest);
         if (full.isEmpty())
             sizer.ended(
@@ -294,11 +292,6 @@ final class Barrier {
     boolean commitsWithout(Peer member) {
         ToController.Report report = reports.get(member);
         return phase == Phase.OPEN && (report == null || report.ranges().isEmpty()) && !state.placed(member.name());
-    }
-
-    /** Whether a tick has only just been dealt with, so that reads stay fresh for as long as they can without the next. */
-    boolean justFinished() {
-        return phase == Phase.WAITING && context.now() - finishedNanos < state.intervalNanos() / GRACE_DIVISOR;
     }
 
     boolean betweenEpochs() {

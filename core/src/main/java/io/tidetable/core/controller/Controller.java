@@ -147,7 +147,7 @@ final class Controller {
         roster.age(pauses.look(context.now()));
         admissions.invite();
         reviewMembers();
-        if (inFlight == null) resignation.consider(barrier.justFinished());
+        if (inFlight == null) resignation.consider(barrier.betweenEpochs());
         context.after(POLL.toNanos(), this::poll);
     }
 

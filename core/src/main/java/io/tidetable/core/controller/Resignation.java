@@ -32,9 +32,9 @@ final class Resignation {
     }
 
     /** Call often, while no proposal is in flight. */
-    void consider(boolean afterEpoch) {
+    void consider(boolean betweenEpochs) {
         // The lead may go to another voter that is no better. If each passed it on at once, nothing would get done.
-        if (resigned || context.sinceNanos() < stallNanos || !(unfit(afterEpoch) || outOfReach())) return;
+        if (resigned || context.sinceNanos() < stallNanos || !(unfit(betweenEpochs) || outOfReach())) return;
         ControlLog controlLog = context.ports().controlLog();
         resigned = state.fitMembers().stream()
                 .anyMatch(member -> !member.peer().equals(context.self())
@@ -42,12 +42,12 @@ final class Resignation {
         if (resigned) controlLog.resign();
     }
 
-    /** A draining node is about to be stopped, and a handover just after an epoch is far quicker than an election. A sidelined one is slow at this too. */
-    private boolean unfit(boolean afterEpoch) {
+    /** A draining node is about to be stopped, and a handover between epochs is far quicker than an election. A sidelined one is slow at this too. */
+    private boolean unfit(boolean betweenEpochs) {
         Member self = state.member(context.self().name());
         return self != null
                 && !state.fit(self)
-                && ((afterEpoch && state.layout().settled())
+                && ((betweenEpochs && state.layout().settled())
                         || state.sidelined().contains(self.name()));
     }
 
