@@ -94,3 +94,23 @@ A Redis read cost the gateway 16 to 22 µs, 43% of it in the kernel. No other pa
 
 The wrong guess was that a lighter load would leave room. At 0.1x the cluster was as busy as at 0.5x (6.3 cores against 6.0): a thin stream of updates runs twice the rounds, and the
 protocol thread and the journal took 1.85 cores for 5,000 updates a second, against 1.2 for 25,000. Since those runs, a node that takes 2,000 a second gets whole rounds.
+
+## Less work for each read
+
+One gateway thread served a fifth of the target from rows at home, in one process with its load, so these figures leave out the way to the owners.
+The builds ran side by side on a crowded machine, once each.
+
+| a read | in all, µs | outside the kernel | bytes of heap |
+| --- | --- | --- | --- |
+| Redis, before | 11.9 | 7.2 | 4,200 |
+| Rows formatted from their packed form, one buffer for a connection's replies, and no futures for steps that are done | 10.8 | 5.8 | 2,600 |
+| Rounds do all the flushing, with no task for each connection | 10.5 | 5.7 | 2,600 |
+| HTTP, before | 29.1 | 15.7 | 5,400 |
+| The same flushing, and the answer written as one buffer, without Netty's encoder | 25.6 | 12.5 | 4,800 |
+
+A round also skips its first look for the owners' answers, since four owners that each take a turn a millisecond have seldom all answered after 0.6 ms. That was not measured apart.
+
+On five nodes, with 20,000 events/s and no updates, 50,000 HTTP reads/s then took 1.8 cores in the gateways, half of it in the kernel, at p50 4.9 and p99 10.2 ms. The Java client's reads had a p99 of 3.3 in that run.
+So the rounds themselves are most of an HTTP read's latency, and they save it only the packets to the owners. What is left outside the kernel is flat: no step has over a twentieth of the thread.
+
+Reading a Redis connection cost more than writing to it. The kernel acknowledges at once when it hands over two small packets that it has not yet answered, and on loopback that costs what a send does.

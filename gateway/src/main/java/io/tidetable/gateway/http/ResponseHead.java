@@ -7,7 +7,7 @@ import java.nio.charset.StandardCharsets;
 
 /**
  * A response's status line and headers. Netty's encoder would send a row in two buffers, by way of a map of headers, which
- * costs a sixth of a read (journal/gateway.md).
+ * costs about a tenth of a read (journal/gateway.md).
  */
 final class ResponseHead {
     private final StringBuilder text = new StringBuilder(256);
