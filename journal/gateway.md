@@ -108,9 +108,31 @@ The builds ran side by side on a crowded machine, once each.
 | HTTP, before | 29.1 | 15.7 | 5,400 |
 | The same flushing, and the answer written as one buffer, without Netty's encoder | 25.6 | 12.5 | 4,800 |
 
-A round also skips its first look for the owners' answers, since four owners that each take a turn a millisecond have seldom all answered after 0.6 ms. That was not measured apart.
+A round also skipped its first look for the owners' answers, since four owners that each take a turn a millisecond have seldom all answered after 0.6 ms. That was not measured apart.
 
 On five nodes, with 20,000 events/s and no updates, 50,000 HTTP reads/s then took 1.8 cores in the gateways, half of it in the kernel, at p50 4.9 and p99 10.2 ms. The Java client's reads had a p99 of 3.3 in that run.
 So the rounds themselves are most of an HTTP read's latency, and they save it only the packets to the owners. What is left outside the kernel is flat: no step has over a twentieth of the thread.
 
 Reading a Redis connection cost more than writing to it. The kernel acknowledges at once when it hands over two small packets that it has not yet answered, and on loopback that costs what a send does.
+
+## Short turns in place of rounds
+
+A round held calls for up to 3 ms, looked for the owners' answers in steps, and held all replies for the slowest. The rival is the client port's way: a busy loop takes a whole turn at a fixed pace, and holds nothing.
+That is the plain resting that lost at first, but `Pacing` now spares the callers that it slowed.
+
+One cluster on eight cores changed its way every three seconds ([the patch](../experiments/gateway-rounds/short-turns.patch), against `a28485af`), beside 1,000,000 events and 50,000 updates a second. The machine's other cores were overloaded.
+Each figure is from 12 s, and leaves out stale reads, of which HTTP had 107 and Redis 2%.
+
+| | p50, ms | p90 | p99 | cores in the gateways | in the client loops |
+| --- | --- | --- | --- | --- | --- |
+| 50,000 HTTP reads/s, rounds of 3 ms | 5.9 | 9.1 | 16.5 | 1.84 | 1.04 |
+| turns of 1.5 ms | 4.7 | 8.7 | 19.3 | 1.71 | 1.03 |
+| **turns of 1 ms** | 3.7 | 6.7 | 14.3 | 1.91 | 1.12 |
+| 100,000 Redis reads/s, rounds of 3 ms | 6.7 | 25 | 80 | 1.66 | 1.17 |
+| turns of 1.5 ms | 5.1 | 10 | 43 | 1.63 | 1.21 |
+| **turns of 1 ms** | 4.9 | 17 | 56 | 1.75 | 1.21 |
+
+Turns of 1 ms take 2 ms off the median for about 0.15 cores, and need no queue of held calls, no looks and no special case for repeated reads. The Redis tails follow the run's stalls, and rank nothing.
+The wrong guess was that three times the packets to the owners would cost half a core. The looks had already cost the wake-ups and the reads of the callers' sockets.
+
+The target is still missed, at half of 1x's events. In the product a call also starts as it is read, and not after the turn's last; that form has not been run at the full rate.

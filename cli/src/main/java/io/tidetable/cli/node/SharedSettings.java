@@ -74,7 +74,7 @@ public final class SharedSettings {
             paramLabel = "TIME",
             converter = Units.TimeOrZero.class,
             description =
-                    "How long a busy HTTP or Redis thread gathers requests, and a third of it for Java clients; 0s for never. Default: 3ms.")
+                    "A busy thread for HTTP, Redis or Java clients gathers requests for a third of this; 0s for never. Default: 3ms.")
     Duration gatewayRound = Duration.ofMillis(3);
 
     @Option(

@@ -31,7 +31,7 @@ public final class Pacing {
         windowStartNanos = now;
     }
 
-    /** Counts a request, and says whether it is to wait for a round. */
+    /** Counts a request, and says whether the thread is to sleep between its turns. */
     public boolean onRequest(long now) {
         if (now - windowStartNanos >= WINDOW_NANOS) {
             endWindow(requests * 1e9 / (double) (now - windowStartNanos));

@@ -9,7 +9,6 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,7 +129,6 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
     }
 
     private void run(ChannelHandlerContext context, Slot slot) {
-        boolean again = slot.answer != null;
         slot.answer = null;
         if (slot.charged > 0) budgets.largeReplies().giveBack(slot.charged);
         slot.charged = 0;
@@ -139,7 +137,8 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
             slot.answer = refuse(slot, Failure.Kind.BUSY.because("too many requests are in flight on this node"));
             return;
         }
-        Supplier<CompletableFuture<?>> call = () -> start(slot.call).handle((answer, error) -> {
+        turns.started();
+        var _ = start(slot.call).handle((answer, error) -> {
             budgets.inFlight().giveBack(weight);
             Runnable finish = () -> {
                 slot.answer = error == null ? admit(slot, answer) : refuse(slot, error);
@@ -149,8 +148,6 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
             else context.executor().execute(finish);
             return slot;
         });
-        if (again) turns.repeat(call);
-        else turns.start(slot.call.operation(), call);
     }
 
     private static CompletableFuture<Answer> start(Call call) {

@@ -8,7 +8,6 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class PipelineTest {
@@ -49,14 +48,7 @@ class PipelineTest {
 
     private static final class AtOnce implements Turns {
         @Override
-        public void start(Operation operation, Supplier<CompletableFuture<?>> call) {
-            var _ = call.get();
-        }
-
-        @Override
-        public void repeat(Supplier<CompletableFuture<?>> read) {
-            var _ = read.get();
-        }
+        public void started() {}
 
         @Override
         public void flush(ChannelHandlerContext connection) {

@@ -11,7 +11,6 @@ import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -23,8 +22,7 @@ class RoundsTest {
     private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, Sockets.NIO.io());
     private final SingleThreadEventLoop loop = (SingleThreadEventLoop) loops.next();
     private final BlockingQueue<String> seen = new LinkedBlockingQueue<>();
-    private boolean paced = true;
-    private final Rounds rounds = new Rounds(loop, Duration.ofMillis(3), _ -> paced);
+    private final Rounds rounds = new Rounds(loop, Duration.ofMillis(3), _ -> true);
     private final ChannelHandlerContext connection = new EmbeddedChannel(
                     new ChannelOutboundHandlerAdapter() {
                         @Override
@@ -42,41 +40,28 @@ class RoundsTest {
     }
 
     @Test
-    void aRoundsAnswersLeaveTogetherEvenIfOneReadIsNeverAnswered() throws InterruptedException {
+    void aTurnsAnswersLeaveTogetherAfterItsTasksEvenIfOneCallIsNeverAnswered() throws InterruptedException {
         loop.execute(() -> {
-            rounds.start(Operation.READ, CompletableFuture::new);
-            read("a");
-            read("b");
+            rounds.started();
+            answer("a");
+            loop.execute(() -> answer("b"));
             seen.add("arrived");
         });
-        expect("arrived", "a", "b", "flush");
+        expect("a", "arrived", "b", "flush");
     }
 
     @Test
-    void aCallDoesNotOvertakeThoseHeldWhenThePacingEnds() throws InterruptedException {
-        loop.execute(() -> {
-            read("held");
-            paced = false;
-            read("later");
-        });
-        expect("held", "later", "flush");
+    void aLateAnswerLeavesThoughNoFurtherCallComes() throws InterruptedException {
+        loop.execute(() -> answer("first"));
+        expect("first", "flush");
+        loop.execute(() -> rounds.flush(connection));
+        expect("flush");
     }
 
-    @Test
-    void aRepeatedReadDoesNotWaitForAnotherRound() throws InterruptedException {
-        loop.execute(() -> {
-            read("held");
-            rounds.repeat(() -> CompletableFuture.completedFuture(seen.add("repeated")));
-        });
-        expect("repeated", "held", "flush");
-    }
-
-    private void read(String name) {
-        rounds.start(Operation.READ, () -> {
-            seen.add(name);
-            rounds.flush(connection);
-            return CompletableFuture.completedFuture(name);
-        });
+    private void answer(String name) {
+        rounds.started();
+        seen.add(name);
+        rounds.flush(connection);
     }
 
     private void expect(String... events) throws InterruptedException {
