@@ -1,5 +1,6 @@
 """Restores the probe's latest backup into an empty cluster, and records how that cluster ends."""
 import itertools
+import json
 import time
 
 from . import ledger, model
@@ -29,6 +30,9 @@ class Restore:
         if not self._backup:
             self.recorder.record.stuck("no backup was restored")
             return
+        # A backup from the middle of a drill has the job that hangs on purpose, on entries that are among those sent again.
+        if {"name": "traps", "value": "on"} in json.loads((self._backup / "backup.json").read_text())["parameters"]:
+            self.recorder.await_("the traps to be turned off", lambda: self.commands.run("job", "deploy", "--param=traps=off")["ok"])
         for keeper in self.probe.keepers:
             for start in range(0, len(keeper.entries), ENTRIES_A_REQUEST):
                 entries = keeper.entries[start:start + ENTRIES_A_REQUEST]
