@@ -49,3 +49,18 @@ The default stays at 12, but not for the reason that the design gave.
   spread 4 halves them, and at 300 it saves 3%. A cluster of about a dozen nodes with small state and many updates is better off with 4.
 - What a bound does buy in a large cluster is fewer different trios, and so fewer sets of three machines whose loss together loses data. It also bounds the lineage messages of an epoch.
 - At 300 nodes, 24 halves the busiest heir's share for 1% more messages and twice the trios. With rows as large as Tidewater's 2 TB, that is the better setting.
+
+## Again, with standbys
+
+Standbys make the cold path rare, so a narrow spread was tried as a way to make updates share packets. The aim was 3.5 packets for an update at 1x on 90 nodes.
+These are the simulator's counts, with TCP's acknowledgements and one packet for the client's answer.
+
+| spread | packets an update | if a single update also starts a round's wait | packets an epoch for events |
+| --- | --- | --- | --- |
+| 12 | 5.7 | 5.4 | 112 |
+| 6 | 5.4 | | 91 |
+| 4 | 5.2 | 4.6 | 84 |
+| 2 | 4.5 | 3.7 | 77 |
+
+A node gets fewer than two updates in a round, so little can share a packet, wherever it goes. On 25 real servers at Tidewater's load per machine, one run each, spread 4 sent 10% fewer segments than 12 and kept 0.81 cores busy against 0.85.
+That run also had fewer rows. So no spread reaches the aim, and 4 would give each heir a quarter of a dead node's load where 12 gives a twelfth. With three failure domains, four neighbours also often lack one of them. The default stays at 12.
