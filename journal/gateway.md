@@ -135,4 +135,4 @@ Each figure is from 12 s, and leaves out stale reads, of which HTTP had 107 and 
 Turns of 1 ms take 2 ms off the median for about 0.15 cores, and need no queue of held calls, no looks and no special case for repeated reads. The Redis tails follow the run's stalls, and rank nothing.
 The wrong guess was that three times the packets to the owners would cost half a core. The looks had already cost the wake-ups and the reads of the callers' sockets.
 
-The target is still missed, at half of 1x's events. In the product a call also starts as it is read, and not after the turn's last; that form has not been run at the full rate.
+The target is still missed, at half of 1x's events. In the product a call also starts as it is read, and not after the turn's last; that form has served the full Redis rate with no wrong answer, but only on cores too crowded to time it.

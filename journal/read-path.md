@@ -6,7 +6,7 @@ At 1x the client loops took 2 of the eight cores, and 3.3 to 4.1 µs a request o
 A read was decoded into a record, hashed three times, looked up twice (once to fetch its row ahead, once to read it), put into a reply record and encoded.
 
 All runs are on a virtual AMD EPYC Turin whose other cores were overloaded, with the requests of 1x and 100,000 events a second. Each is a single run.
-The same work took up to a fifth longer from one run to the next, so the kernel's time in the same threads, which these changes leave alone, is the yardstick.
+The same work took up to a fifth longer from one run to the next, so the kernel's time in the same threads, which these changes hardly touch, is the yardstick.
 
 ## The design
 

@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
  * @param node this node, from which the gateway learns the cluster
  * @param ready whether this node serves; called on network threads, so it must not block
  * @param registry the node's meters, to which the gateway adds its own and the cluster's; served at /metrics
- * @param round how long a busy thread gathers requests; zero for not at all
+ * @param round a busy thread takes a turn in each third of it; zero for not at all
  */
 public record GatewayConfig(
         InetSocketAddress http,
