@@ -75,5 +75,8 @@ The ingest of that run fell into the stall of the disk, and got its floor.
 - A node stated its lag from the tick's arrival, and the controller took that from the tick's sending. A pause that began at a tick so aged everything by 300 ms. The node now knows the controller's clock.
 - A node that wakes long after its sockets began to fill reads them before it reports.
 
+With the first change alone, 4.5% of reads were stale at half of Tidewater (2.4 to 6.0% by node). With all three it was 1.6% (0.4 to 4.6%). Epochs took about 225 ms in both runs.
+What is left is arithmetic: a pause of 300 ms fits only beside an epoch of under 175.
+
 Routing later or twice before the tick gained little. With the three taking turns by epoch in one run, the median time from tick to open was 12.1 ms for one pass at 0.8 of the interval,
 9.8 for one at 0.9, and 9.2 for passes at 0.75 and 0.94. The epochs took 234, 233 and 233 ms. Two passes mean half as many blocks again, so the one at 0.8 stays.
