@@ -14,9 +14,6 @@ final class Libc {
     static final int USE_HUGE_PAGES = 14;
     static final int POPULATE = 23;
 
-    private static final int PAGE_BYTES = 4096;
-    private static final int READ_AND_EXECUTE = 5;
-
     private static final MethodHandle ALLOCATE =
             bind("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle FREE = bind("free", FunctionDescriptor.ofVoid(JAVA_LONG));
@@ -48,18 +45,6 @@ final class Libc {
     static void advise(long address, long bytes, int advice) {
         try {
             ADVISE.invokeExact(address, bytes, advice);
-        } catch (Throwable e) {
-            throw new InternalError(e);
-        }
-    }
-
-    /** Returns the address of a copy that can be run and not written, and lasts for ever; or 0 if the system forbids that. */
-    static long executable(byte[] code) {
-        long page = allocate(PAGE_BYTES, PAGE_BYTES);
-        Memory.write(code, 0, page, code.length);
-        MethodHandle protect = bind("mprotect", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
-        try {
-            return (int) protect.invokeExact(page, (long) PAGE_BYTES, READ_AND_EXECUTE) == 0 ? page : 0;
         } catch (Throwable e) {
             throw new InternalError(e);
         }

@@ -3,15 +3,9 @@ package io.tidetable.engine.memory;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 
-/**
- * Brings places into the cache by loading from them, in loops so tight that many of the misses overlap. The thread waits
- * for them, so where it has other work to do meanwhile, a {@link Prefetcher} is better.
- */
+/** Brings places into the cache by loading from them, in loops so tight that many of the misses overlap. */
 public final class Warmer {
     private static final int LINE = 64;
-
-    /** From here on the processor sees the pattern for itself. */
-    private static final int MOST_BYTES = 5 * LINE;
 
     private final MemorySegment addresses;
     private final long first;
@@ -24,14 +18,19 @@ public final class Warmer {
         first = addresses.address();
     }
 
-    /** Loads the first lines of that many bytes. The caller must make some use of the result. */
+    /**
+     * Loads the first three lines of that many bytes and the last three, which is all of up to five lines. A fold of a
+     * wide row uses both its ends. All the bytes must be readable, and the caller must make some use of the result.
+     */
     public static int loadLines(long address, int bytes) {
-        int last = Math.min(bytes, MOST_BYTES) - 1;
+        int last = bytes - 1;
+        int second = Math.min(last, LINE);
+        int third = Math.min(last, 2 * LINE);
         return Memory.getByte(address)
-                + Memory.getByte(address + Math.min(last, LINE))
-                + Memory.getByte(address + Math.min(last, 2 * LINE))
-                + Memory.getByte(address + Math.min(last, 3 * LINE))
-                + Memory.getByte(address + Math.min(last, 4 * LINE))
+                + Memory.getByte(address + second)
+                + Memory.getByte(address + third)
+                + Memory.getByte(address + last - third)
+                + Memory.getByte(address + last - second)
                 + Memory.getByte(address + last);
     }
 
@@ -39,12 +38,17 @@ public final class Warmer {
         Memory.putLong(first + (long) index * Long.BYTES, address);
     }
 
-    /** Loads from each of the first {@code count} addresses. */
-    public void load(int count) {
-        long sum = 0;
-        for (long at = first, end = first + (long) count * Long.BYTES; at != end; at += Long.BYTES)
-            sum += Memory.getByte(Memory.getLong(at));
-        sink += sum;
+    public long get(int index) {
+        return Memory.getLong(first + (long) index * Long.BYTES);
+    }
+
+    /** Does as {@link #loadLines} for each of the first {@code count} addresses. */
+    public void load(int count, int bytes) {
+        // The compiler would take the loops for dead code after an import, in which every row is missing.
+        if (count == 0) return;
+        long end = first + (long) count * Long.BYTES;
+        // Two methods, so that the compiler does not neglect the loop that happened to be rare while it watched.
+        sink += bytes <= LINE + 1 ? loadEachEnd(end, bytes - 1) : loadEachLine(end, bytes);
     }
 
     /** Loads each line of a range. */
@@ -59,5 +63,20 @@ public final class Warmer {
         long sum = 0;
         for (int i = 0; i < arrays.size(); i++) sum += arrays.get(i).length;
         sink += sum;
+    }
+
+    private long loadEachEnd(long end, int last) {
+        long sum = 0;
+        for (long at = first; at != end; at += Long.BYTES) {
+            long address = Memory.getLong(at);
+            sum += Memory.getByte(address) + Memory.getByte(address + last);
+        }
+        return sum;
+    }
+
+    private long loadEachLine(long end, int bytes) {
+        long sum = 0;
+        for (long at = first; at != end; at += Long.BYTES) sum += loadLines(Memory.getLong(at), bytes);
+        return sum;
     }
 }

@@ -4,7 +4,7 @@ import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Memory;
-import io.tidetable.engine.memory.Prefetcher;
+import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.tuple.RecordStore;
 import io.tidetable.engine.tuple.Slots;
@@ -16,9 +16,6 @@ final class Combiner {
     interface Rejects {
         void reject(Plan.Stage stage, Slots record, Throwable cause);
     }
-
-    /** While so many records are merged, the entries of as many more are on their way from memory. */
-    private static final int STEP = 2 * Prefetcher.STEP;
 
     private static final long ADDRESS = (1L << 48) - 1;
 
@@ -33,7 +30,7 @@ final class Combiner {
     private final int leastEntryBytes;
     private final Rejects rejects;
     private final Activity activity;
-    private final Prefetcher prefetcher = new Prefetcher(8 * STEP);
+    private final Warmer warmer = new Warmer(ProbeBatch.SIZE);
 
     /** Each slot holds 16 bits of a hash, and the address of an entry in {@link #merged}. */
     private final Buffer index = new Buffer();
@@ -47,7 +44,6 @@ final class Combiner {
         leastEntryBytes = plan.stages().stream()
                 .filter(stage -> stage.merge() != null)
                 .mapToInt(stage -> RecordStore.leastBytes(stage.input()))
-                .map(bytes -> Math.min(bytes, 2 * Prefetcher.LINE))
                 .min()
                 .orElse(1);
         views = new Views[plan.stages().size()];
@@ -63,21 +59,11 @@ final class Combiner {
     }
 
     void mergeStaged() {
-        int size = staged.size();
-        boolean large = merged.size() > ProbeBatch.SIZE * 4;
-        if (large) {
-            askSlots(0, 2 * STEP);
-            prefetcher.issue();
-            askEntries(0, STEP);
-        }
-        for (int from = 0; from < size; from += STEP) {
-            if (from > 0 && from % ProbeBatch.SIZE == 0) activity.progress();
-            if (large) {
-                askEntries(from + STEP, from + 2 * STEP);
-                askSlots(from + 2 * STEP, from + 3 * STEP);
-                prefetcher.issue();
-            }
-            for (int i = from; i < Math.min(size, from + STEP); i++) merge(staged.entry(i));
+        for (int from = 0; from < staged.size(); from += ProbeBatch.SIZE) {
+            int to = Math.min(staged.size(), from + ProbeBatch.SIZE);
+            if (from > 0) activity.progress();
+            if (merged.size() > ProbeBatch.SIZE * 4) warm(from, to);
+            for (int i = from; i < to; i++) merge(staged.entry(i));
         }
         staged.clear();
     }
@@ -116,24 +102,16 @@ final class Combiner {
         return hash >>> 24 << 48;
     }
 
-    private void askSlots(int from, int limit) {
-        for (int i = from, end = Math.min(limit, staged.size()); i < end; i++) prefetcher.add(homeSlot(i));
-    }
-
-    private void askEntries(int from, int limit) {
+    private void warm(int from, int to) {
+        for (int i = from; i < to; i++) warmer.set(i - from, slot((int) RecordStore.hash(staged.entry(i))));
+        warmer.load(to - from, 1);
         long spare = merged.entry(0);
-        for (int i = from, end = Math.min(limit, staged.size()); i < end; i++) {
-            long guess = Memory.getLong(homeSlot(i)) & ADDRESS;
-            // Without a branch, which the processor would often mispredict.
-            long entry = guess | (spare & ((guess - 1) >> 63));
-            prefetcher.add(entry);
-            prefetcher.add(entry + leastEntryBytes / 2);
-            prefetcher.add(entry + leastEntryBytes - 1);
+        for (int i = from; i < to; i++) {
+            long guess = Memory.getLong(warmer.get(i - from)) & ADDRESS;
+            // Without a branch, whose wrong guesses would keep the misses apart.
+            warmer.set(i - from, guess | (spare & ((guess - 1) >> 63)));
         }
-    }
-
-    private long homeSlot(int stagedIndex) {
-        return slot((int) RecordStore.hash(staged.entry(stagedIndex)));
+        warmer.load(to - from, leastEntryBytes);
     }
 
     private long slot(int probe) {

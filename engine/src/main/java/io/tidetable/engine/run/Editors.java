@@ -36,10 +36,9 @@ final class Editors {
         touched.clear();
         for (int i = 0; i < (mixed ? count : 1); i++) {
             int table = ProbeBatch.table(probes.probe(i));
-            if (!touched.get(table)) probes.use(table, of(task, table));
+            if (!touched.get(table)) probes.touch(of(task, table), table, count);
             touched.set(table);
         }
-        probes.start(count);
     }
 
     /** Leaves the partition, keeping its digests. */

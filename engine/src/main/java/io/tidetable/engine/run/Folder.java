@@ -100,7 +100,7 @@ final class Folder {
         }
         editors.prefetch(task, probes, updates.length, true);
         for (int i = 0; i < updates.length; i++) {
-            RowEditor row = open(task, probes.take(i), updates[i].key());
+            RowEditor row = open(task, probes.probe(i), updates[i].key());
             try {
                 if (!row.apply(updates[i], saturating)) task.unapplied.add(from + i);
                 row.commit();
@@ -137,7 +137,7 @@ final class Folder {
         StageContext context = contexts[stage.id()].in(task);
         int unrecorded = from;
         for (int i = from; i < end; i++) {
-            long probe = probes.take(i);
+            long probe = probes.probe(i);
             activity.at(stage.id(), record.point(batch.slots(i)), stage.key());
             long seed = ProbeBatch.hash(probe) + ++task.records * 0xd1342543de82ef95L;
             if (!task.replaying && untilCheck-- == 0) check(stage, record, row, context, probe, seed);
@@ -190,7 +190,7 @@ final class Folder {
             keep(task, record);
         } else if (stage.fold() == null) {
             RowEditor row = editors.of(task, stage.table());
-            row.open(probes.take(index), record.address(stage.key()), record.length(stage.key()));
+            row.open(probes.probe(index), record.address(stage.key()), record.length(stage.key()));
             row.replace(record, 1);
             row.commit();
         } else if (!task.replaying) {

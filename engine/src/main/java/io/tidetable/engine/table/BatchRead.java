@@ -70,7 +70,7 @@ public final class BatchRead {
             KeyIndex index = indexes[i];
             if (index != null) warmer.set(slots++, index.homeSlot((int) batch.hash(reads[i])));
         }
-        warmer.load(slots);
+        warmer.load(slots, 1);
     }
 
     private void loadRows(Lookups batch) {

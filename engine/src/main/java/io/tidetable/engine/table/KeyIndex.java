@@ -3,7 +3,6 @@ package io.tidetable.engine.table;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
-import io.tidetable.engine.memory.Prefetcher;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -83,33 +82,14 @@ final class KeyIndex {
         return slot(placeOf(hash), hash);
     }
 
-    /** The reference in an entry with that hash, or 0. It looks at no row. */
+    /** The reference in the first entry with that hash, or 0. It looks at no row. */
     int guess(int hash) {
         long place = placeOf(hash);
-        // All the likely slots at once, since the processor would mispredict the end of a loop for a third of the keys.
-        long wanted = entry(hash, 0) ^ Long.MIN_VALUE;
-        long nearest = Math.min(
-                Math.min(Memory.getLong(slot(place, hash)) ^ wanted, Memory.getLong(slot(place, hash + 1)) ^ wanted),
-                Math.min(
-                        Memory.getLong(slot(place, hash + 2)) ^ wanted,
-                        Memory.getLong(slot(place, hash + 3)) ^ wanted));
-        VarHandle.acquireFence();
-        return hash(nearest) == Integer.MIN_VALUE ? (int) nearest : guessFurther(place, hash);
-    }
-
-    private static int guessFurther(long place, int hash) {
         for (int probe = hash; ; probe++) {
             long entry = Memory.getLong(slot(place, probe));
             VarHandle.acquireFence();
             if (entry == 0 || hash(entry) == hash) return (int) entry;
         }
-    }
-
-    /** Adds the two ends of the slots that {@link #guess} looks at first. */
-    void askFor(int hash, Prefetcher prefetcher) {
-        long place = placeOf(hash);
-        prefetcher.add(slot(place, hash));
-        prefetcher.add(slot(place, hash + 3));
     }
 
     /** Adds the entries of all keys with that hash. */

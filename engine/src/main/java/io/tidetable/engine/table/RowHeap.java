@@ -83,7 +83,7 @@ final class RowHeap {
         return places[reference >>> SLOT_BITS];
     }
 
-    /** Brings the start of a slot into the cache. The caller must make some use of the result. */
+    /** Brings the ends of a slot into the cache. The caller must make some use of the result. */
     long load(int reference) {
         long place = place(reference);
         return Warmer.loadLines(address(place, reference), capacityIn(place));

@@ -1,7 +1,6 @@
 package io.tidetable.engine.table;
 
 import io.tidetable.engine.memory.Buffer;
-import io.tidetable.engine.memory.Prefetcher;
 import io.tidetable.engine.memory.Warmer;
 
 /** The off-heap buffers of a thread that reads or restores rows. Nothing in them outlives the call that filled them. */
@@ -11,7 +10,6 @@ final class Scratch {
     final Buffer out = new Buffer();
     final Buffer row = new Buffer();
     final Warmer warmer = new Warmer(ProbeBatch.SIZE);
-    final Prefetcher prefetcher = new Prefetcher(Prefetcher.STEP * Prefetcher.LINES_AT_ENDS);
     final Buffer packed = new Buffer();
 
     final BatchRead batchRead = new BatchRead(this);

@@ -1,16 +1,12 @@
 package io.tidetable.engine.table;
 
 import io.tidetable.engine.memory.Longs;
-import io.tidetable.engine.memory.Prefetcher;
 import io.tidetable.engine.memory.Warmer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Walks one table's versions as of an epoch, in the order of their hashes, so that its whole state is one number. */
 final class TableWalk {
-    /** While so many rows are visited, as many more are on their way from memory. */
-    private static final int STEP = Prefetcher.STEP;
-
     /** Bounds a step that finds little to add, as in a delta of a quiet table. */
     private static final int MOST_KEYS_PER_STEP = 1 << 16;
 
@@ -68,9 +64,8 @@ final class TableWalk {
         // If only part may fit, stopping half way needs the order. Keys with one hash stay together.
         boolean partly = size > room;
         if (partly) entries.sort();
-        askRows(table.heap, scratch.prefetcher, 0);
         for (int i = 0; i < entries.size(); i++) {
-            if (i % STEP == 0) askRows(table.heap, scratch.prefetcher, i + STEP);
+            if (i % ProbeBatch.SIZE == 0) warmRows(table.heap, scratch.warmer, i);
             long hash = unsignedHash(entries.get(i));
             if (partly && i > 0 && scratch.out.size() >= bytes && hash != unsignedHash(entries.get(i - 1))) return hash;
             long row = Chains.steadyAsOf(table.heap, (int) entries.get(i), epoch, scratch.row);
@@ -85,7 +80,7 @@ final class TableWalk {
         for (int from = 0; from < entries.size(); from += ProbeBatch.SIZE) {
             int count = Math.min(ProbeBatch.SIZE, entries.size() - from);
             for (int i = 0; i < count; i++) warmer.set(i, table.heap.address((int) entries.get(from + i)));
-            warmer.load(count);
+            warmer.load(count, 1);
             for (int i = from; i < from + count; i++) {
                 int version = Chains.asOf(table.heap, (int) entries.get(i), epoch);
                 // One that a later epoch has just taken over passes for new, which only makes a delta longer.
@@ -96,10 +91,16 @@ final class TableWalk {
         entries.truncate(kept);
     }
 
-    private void askRows(RowHeap heap, Prefetcher prefetcher, int from) {
-        for (int i = from; i < Math.min(entries.size(), from + STEP); i++)
-            prefetcher.addEnds(heap.address((int) entries.get(i)), heap.capacity((int) entries.get(i)));
-        prefetcher.issue();
+    /** Brings the next batch of rows into the cache. */
+    private void warmRows(RowHeap heap, Warmer warmer, int from) {
+        int count = Math.min(ProbeBatch.SIZE, entries.size() - from);
+        int least = Integer.MAX_VALUE;
+        for (int i = 0; i < count; i++) {
+            int head = (int) entries.get(from + i);
+            warmer.set(i, heap.address(head));
+            least = Math.min(least, heap.capacity(head));
+        }
+        warmer.load(count, least);
     }
 
     private static long unsignedHash(long entry) {
