@@ -8,6 +8,7 @@ So an event took 970 ns and a standby's 675, against 470 and 240 for standard ro
 ## Options
 
 The wide load at one node's size, in ns an event: the least epoch of builds that [took turns in one JVM](prefetching.md#method).
+All had the prefetch instructions, which [are not used](prefetching.md#why-they-are-not-used). Without them the chosen option took about 760 and 490.
 
 | option | owner | standby | MB, both together |
 | --- | --- | --- | --- |
