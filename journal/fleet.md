@@ -119,7 +119,7 @@ It collapsed, with an expulsion every 3 to 11 s and 82 s without an epoch. So it
 
 ## The second design
 
-[docs/fleet.md](../docs/fleet.md) has the results. All are from one set of 100 machines, within 40 minutes. Three servers and two load machines were replaced before the first run, since their hosts withheld the most during a probe.
+[docs/fleet.md](../docs/fleet.md) has the results. All are from one set of 100 machines, within 50 minutes. Three servers and two load machines were replaced before the first run, since their hosts withheld the most during a probe.
 That helped little: the starved machines were other ones in each run.
 
 | run | build | read p99, update p99 | stale | tick to commit | cores | what it showed |
@@ -129,14 +129,15 @@ That helped little: the starved machines were other ones in each run.
 | standard, 120 s | `403aa4e` | 20, 45 ms | 1.5% | 226 ms | 0.95 | The control. |
 | standard, 180 s | `0ad5bfd`, and the change to pauses | 64, 72 ms | 0.2% | 173 ms | 0.86 | Links [stalled on handshakes](grid.md#what-went-wrong) while the rows were loaded. |
 | viral, 150 s | the same cluster | 20, 64 ms | 1.0% | 202 ms | 0.79 | |
-| deaths, 100 s | `95c45ff` | 33, 82 ms | 9.3% | 301 ms | 1.07 | Slower throughout. Whether hosts or code did that is not known. |
+| deaths, 100 s | `95c45ff` | 33, 82 ms | 9.3% | 301 ms | 1.07 | Slower throughout. Probably the hosts, given the next row. |
+| standard, 70 s | the same build | 18, 28 ms | 0.001% | 164 ms | 0.85 | The quietest hosts. Two servers were passed over while the rows were loaded. |
 
-The last three builds also logged one line for each epoch. The probe's p99s were about 12 and 45 ms on the better load machines before the first run on 90. The probe after it was spoilt, probably by the killed nodes' disks, so the control has none before it.
+The builds of the last four rows also logged one line for each epoch. The probe's p99s were about 12 and 45 ms on the better load machines before the first run on 90. The probe after it was spoilt, probably by the killed nodes' disks, so the control has none before it.
 
 **Pauses.** A node counted the time that its protocol thread waited for a core as a pause. A controller waits behind its own packets and its compiler, so each new one passed itself over.
-With that time left out, one did so in two cold starts. On 25 servers we had first blamed this wrongly: the two that were passed over there had been starved by their hosts.
+With that time left out, one did so in three cold starts. On 25 servers we had first blamed this wrongly: the two that were passed over there had been starved by their hosts.
 
-**Where an epoch's time goes**, in the standard run, in ms:
+**Where an epoch's time goes**, in the second standard run's warm-up, in ms:
 
 | step | the median server | the slowest in that epoch |
 | --- | --- | --- |
@@ -150,7 +151,7 @@ With that time left out, one did so in two cold starts. On 25 servers we had fir
 So the packets are no longer the most of it, but the slowest worker is, on a different server each time. Workers yield to everything. Raising them to normal priority in the running cluster, twice for about 20 s,
 took the epoch from 250 to 236 ms and from 270 to 224, and did not raise read p99. That is too little to decide on, but a short round may not be worth yielding.
 
-**A machine vanished** in the last run, 8 s into 1x of events, and took its logs with it. It was passed over as silent, and the first commit came 0.8 s after that. Whether its host took it back or it ran out of memory is not known.
+**A machine vanished** in the overload run, 8 s into 1x of events, and took its logs with it. It was passed over as silent, and the first commit came 0.8 s after that. Whether its host took it back or it ran out of memory is not known.
 
 ## What to try next
 

@@ -38,7 +38,7 @@ The controller's bytes grow with nodes times streams, since every member follows
 ## What went wrong
 
 - **Connections that nobody had made.** The old shuffle connected every pair at the first epoch. With the grid, most pairs first met when a reader sent its first large blocks. Among 90 cold servers, four readers were passed over for stalled links,
-  and 8 s went by without an epoch. A failover, which lays the grid out anew, would have met the same. Nodes now connect that lane ahead of need, and a dial that must lose is refused before TLS. The next cold start had no stall; that is one run.
+  and 8 s went by without an epoch. A failover, which lays the grid out anew, would have met the same. Nodes now connect that lane ahead of need, and a dial that must lose is refused before TLS. The next two cold starts had no stall.
 - **The first model of packets** had TCP acknowledge every write, which gave the controller 1,137 packets and 300 nodes an epoch of 500 ms. On a busy lane the answer carries the acknowledgement.
 
 ## What is left
