@@ -159,6 +159,21 @@ class PassingOverTest extends Script {
         assertThat(state.members()).containsExactlyElementsOf(members);
     }
 
+    /** P4: it was heard a moment ago, so until it learns of the new term it would answer reads as the owner. */
+    @Test
+    void theHeirsOfANodeThatIsPassedOverForPausesWaitForItToHearOfThat() {
+        int partition =
+                partitions().filter(p -> owner(p).equals(node)).findFirst().orElseThrow();
+        while (!world.timeline.runUntil(() -> state.passedOver(node.name), 900 * MILLI))
+            pause(List.of(node), 100 * MILLI);
+        node.setPaused(true);
+        world.timeline.runFor(400 * MILLI);
+        assertThat(state.settled(partition)).isFalse();
+
+        node.setPaused(false);
+        within(1, () -> state.settled(partition));
+    }
+
     @Test
     void aControllerThatStuttersPassesItselfOverAndHandsOn() {
         node = leader();

@@ -89,7 +89,7 @@ final class Sidelines {
         // A node that is short of processor time looks well once it has no work, so it waits long.
         begin(peer.name(), ofProcessor ? REPLACE_STALLS : PROBATION_STALLS);
         LOG.warn("passing over {}: {}", peer.name(), sign.reason);
-        return Optional.of(new Decision.PassOver(peer.name()));
+        return Optional.of(new Decision.PassOver(peer.name(), sign == Sign.SILENCE));
     }
 
     private Optional<Decision> judgeSidelined(Member member) {

@@ -98,13 +98,13 @@ final class OwnedLog {
 
     /**
      * P4: whether the last active owner may still answer reads as the owner, which would lack the updates of this term. One
-     * in the new trio learns of the term with the tail. One that is lost or passed over cannot be waited for, and marks such reads stale.
+     * in the new trio learns of the term with the tail. One that is lost or silent cannot be waited for, and marks such reads stale.
      * Nor is one that only this node cannot reach: within a lease's length it has heard from the controller, or gone stale.
      */
     boolean awaitsFormerOwner(ClusterState state, long now) {
         if (source.term() == 0 || formerOwnerKnows || now - begunNanos >= Lease.LENGTH.toNanos()) return false;
         Peer former = source.owner();
-        return !trio.peers().contains(former) && state.isMember(former) && !state.passedOver(former.name());
+        return !trio.peers().contains(former) && state.isMember(former) && !state.passedOverForSilence(former.name());
     }
 
     /** The members of the last active trio that have not answered. */

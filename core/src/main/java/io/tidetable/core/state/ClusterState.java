@@ -79,7 +79,7 @@ public final class ClusterState implements ControlLog.Machine {
             case Decision.Drain drain -> nodes.drain(drain.node(), drain.draining());
             case Decision.Vacate vacate -> nodes.vacate(vacate.node(), vacate.draining());
             case Decision.Sideline sideline -> nodes.sideline(sideline.node(), sideline.sidelined());
-            case Decision.PassOver passOver -> nodes.passOver(passOver.node());
+            case Decision.PassOver passOver -> nodes.passOver(passOver.node(), passOver.silent());
             case Decision.Retire retire -> nodes.retired.add(retire.node());
             case Decision.Assign assign -> assign(assign.partition(), peers(assign.trio()));
             case Decision.AssignAll group -> {
@@ -287,6 +287,11 @@ public final class ClusterState implements ControlLog.Machine {
     /** Whether the member is sidelined, and still counts as a copy of the history that it held then. */
     public boolean passedOver(String node) {
         return nodes.passedOver.contains(node);
+    }
+
+    /** Whether the member is known to have been passed over for silence, so that its own clock told it to doubt its place. */
+    public boolean passedOverForSilence(String node) {
+        return passedOver(node) && nodes.silent.contains(node);
     }
 
     /** The members that epochs wait for, and that clients are told of. One that is spared may be silent, and has nothing to give to an epoch. */

@@ -29,7 +29,7 @@ public sealed interface Decision {
     record Vacate(String node, boolean draining) implements Decision {}
 
     /** Sidelines a node, which still counts as a copy of its history. Each of its places in trios gets a {@link StandIn}. */
-    record PassOver(String node) implements Disruptive {}
+    record PassOver(String node, boolean silent) implements Disruptive {}
 
     /** Keeps partitions and input off a node that is slow or whose disk is unwell, or lets them back. Either ends a {@link PassOver}. */
     record Sideline(String node, boolean sidelined) implements Decision {}

@@ -28,6 +28,9 @@ final class Nodes {
     /** The sidelined members whose history has not been replaced. */
     final Set<String> passedOver = new TreeSet<>();
 
+    /** Those of them that were passed over for silence. It only saves a wait, so an image leaves it out. */
+    final Set<String> silent = new HashSet<>();
+
     void copy(Nodes other) {
         other.members.values().forEach(this::add);
         absent.putAll(other.absent);
@@ -49,6 +52,7 @@ final class Nodes {
         replace(vacated, image.vacated());
         replace(sidelined, image.sidelined());
         replace(passedOver, image.passedOver());
+        silent.clear();
     }
 
     void admit(Member member) {
@@ -80,7 +84,8 @@ final class Nodes {
         passedOver.remove(node);
     }
 
-    void passOver(String node) {
+    void passOver(String node, boolean wasSilent) {
+        include(silent, node, wasSilent);
         sidelined.add(node);
         passedOver.add(node);
     }

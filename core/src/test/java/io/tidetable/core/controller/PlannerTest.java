@@ -127,7 +127,7 @@ class PlannerTest {
         List<List<String>> before =
                 IntStream.range(0, PARTITIONS).mapToObj(this::trio).toList();
 
-        decideWithRepairs(new Decision.PassOver("n1"));
+        decideWithRepairs(new Decision.PassOver("n1", true));
         state.restore(state.snapshot());
 
         assertThat(IntStream.range(0, PARTITIONS)).noneMatch(p -> trio(p).contains("n1") || state.needsRepair(p));
@@ -140,7 +140,7 @@ class PlannerTest {
     void replacingANodeOrLosingItsStandInCallsForRepair() {
         found(7);
         int partition = ownedBy("n1").getFirst();
-        decideWithRepairs(new Decision.PassOver("n1"));
+        decideWithRepairs(new Decision.PassOver("n1", true));
         byte[] passedOver = state.snapshot();
 
         decideWithRepairs(new Decision.Sideline("n1", true));
@@ -155,7 +155,7 @@ class PlannerTest {
     @Test
     void aGroupedFailoverIsAFewDecisionsWithTheSameEffect() {
         found(7);
-        List<Decision> record = new ArrayList<>(List.of(new Decision.PassOver("n1")));
+        List<Decision> record = new ArrayList<>(List.of(new Decision.PassOver("n1", true)));
         List<Decision.Assign> terms = planner.repairs(state.after(record), StalledLinks.NONE);
         record.addAll(terms);
         terms.forEach(term -> record.add(
