@@ -32,7 +32,7 @@ since a worker has had the core in between.
 | --- | --- |
 | An update as flat bytes from socket to journal, with no object | By the profile it would save 4% of the thread more, for a second copy of the entry's format. |
 | One filter of request ids for the node, before the partitions' ledgers | 4% of the thread, and it must be rebuilt for each inherited partition. |
-| Two fixed followers for each owner's log | On five nodes it halves the rounds' messages, which is a ninth of the thread. But each death, drain and return would start new terms for all partitions of two more owners. [A narrow spread of heirs](heir-spread.md) does as much on a fleet. |
+| Two fixed followers for each owner's log | On five nodes it halves the rounds' messages, which is a ninth of the thread. But each death, drain and return would start new terms for all partitions of two more owners. We guessed that a narrow spread of heirs would do as much on a fleet. [It does not](heir-spread.md): among 90 nodes an update took 5.2 packets in place of 5.7. |
 | Rounds of 10 ms | It would save a third of a core, and use up all the slack that updates have under 20 ms. |
 
 So the target is missed. With rounds of 6 ms their floor alone is about 0.4 cores.
