@@ -121,11 +121,12 @@ class PromisesTest(unittest.TestCase):
         self.assertEqual(doctored("new", **read(2.7, None, BEFORE_UPDATES, session="redis", connected=2.6)), {"P4"})
 
     def test_a_stale_read_of_a_new_redis_connection_lacks_only_updates_of_other_rows(self):
-        def stale(t0, epoch, key, row):
-            return doctored("new", **read(t0, epoch, [row], keys=[key], session="redis", connected=t0, stale=True))
+        def stale(t0, epoch, key, row, waited=1.6):
+            return doctored("new", **read(t0, epoch, [row], t1=t0 + waited, keys=[key], session="redis", connected=t0, stale=True))
 
         mark = model.packed(KEYS[2], dict(zip(model.FIELDS["viewers"], rows()[2])) | {"views": 1, "last_ts": 2})
         self.assertEqual(stale(2.6, 2, KEYS[2], mark), set())
+        self.assertEqual(stale(2.6, 2, KEYS[2], mark, waited=0.1), {"P4"})
         self.assertEqual(stale(2.6, 2, KEYS[0], BEFORE_UPDATES[0]), {"P4"})
         self.assertEqual(stale(3.2, 3, KEYS[2], mark), {"P4"})
 

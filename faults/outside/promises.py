@@ -74,9 +74,9 @@ def session(history):
 
 
 def needed_since_connecting(history, read):
-    """While epochs are late, a new Redis connection does not wait for the uncommitted updates of rows that it does not read."""
+    """While epochs are late, a new Redis connection waits only three intervals for updates of rows that it does not read."""
     connected = read.get("connected", -math.inf)
-    if not read["stale"]:
+    if not read["stale"] or read["t1"] < connected + 3 * history.start["interval"]:
         return history.acknowledged.before(connected)
     return max(history.committed.before(connected), *(history.stamped_by_key[key].before(connected) for key in read["keys"]))
 

@@ -164,8 +164,9 @@ class PassingOverTest extends Script {
     void theHeirsOfANodeThatIsPassedOverForPausesWaitForItToHearOfThat() {
         int partition =
                 partitions().filter(p -> owner(p).equals(node)).findFirst().orElseThrow();
-        while (!world.timeline.runUntil(() -> state.passedOver(node.name), 900 * MILLI))
+        for (int i = 0; i < 60 && !world.timeline.runUntil(() -> state.passedOver(node.name), 900 * MILLI); i++)
             pause(List.of(node), 100 * MILLI);
+        assertThat(state.passedOver(node.name)).isTrue();
         node.setPaused(true);
         world.timeline.runFor(400 * MILLI);
         assertThat(state.settled(partition)).isFalse();
