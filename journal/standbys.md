@@ -11,9 +11,11 @@ Each pair ran back to back unless marked. Figures are with standbys, and then wi
 | | load | longest time without an epoch | read p99 of the worst second, all keys | cores | resident, largest node |
 | --- | --- | --- | --- | --- | --- |
 | a node is killed | 0.1x, 4 million rows | 1.6 s, 3.5 s | 45 ms, 2,047 ms | 4.4, 4.5 | 1.9 GB, 1.6 GB |
+| the same again | 0.1x, 4 million rows | 1.4 s, 4.3 s | 53 ms, 2,605 ms | 5.2, 4.7 | 1.9 GB, 1.6 GB |
 | a node is killed; ten minutes apart | 0.25x, 11 million rows | 3.3 s, 7.4 s | 88 ms, 4,653 ms | 6.2, 5.7 | 4.6 GB, 4.2 GB |
 | a node stops for 100 ms in every second, until it is passed over | 0.1x | 1.7 s, 4.2 s | 23 ms, 2,424 ms | 4.9, 4.3 | 1.8 GB, 1.7 GB |
 
+- After the kills at 0.1x, read p99 was under 10 ms again within 5 to 7 s with standbys. Update p99 stayed over 20 ms for about as long as the repair, 10 to 13 s.
 - While that node stuttered, read p99 was 3 to 7 ms with standbys and 24 to 36 without.
 - With standbys, the dead node's keys are read as fast as any others. What is left of the worst second is the survivors' busy cores.
 - The run at 0.25x with standbys had late epochs before the kill, and the one without did not. The host's load differed too.
@@ -79,5 +81,8 @@ A checkpoint has each key once, so its chunks load side by side, and take turns 
 | 276 MB of 130-byte rows | 740 | 658 | 631 | 739 |
 
 Narrow rows gain nothing, since the index is most of their cost. With batches of 256 rows in place of 2,048, two threads were a sixth slower than one.
+
+With real nodes, after a kill, a checkpoint of 497 MB loaded in 952 ms on one worker and in 494 ms on four, and its keys were served after 1.2 and 0.8 s. An earlier pair on
+cores that other work had filled showed no gain, at 1,371 and 1,658 ms. With a standby they were served after 0.4 s, on those same cores.
 
 Lineage still replays on one core a partition. A digest depends on the order of the records, and released lineage must give the same digests, so it cannot be split by key.
