@@ -39,4 +39,4 @@ The baseline's first run broke off after 50 s, when the cluster refused a reques
 
 With `--load bot --scale 0.75 --warmup 60`, `7c011f9` held twice, with an update p99 of 16.4 and 15.9. It missed a third time, with 24.6, while the host withheld its cores.
 
-[docs/benchmarks.md](../docs/benchmarks.md#against-the-baseline-on-milan) has the later runs, at 0.5x.
+[Earlier benchmarks](earlier-benchmarks.md#against-the-baseline-on-milan) have the later runs, at 0.5x.

@@ -15,7 +15,7 @@ Builds and tests filled the machine's other cores, and two runs of one build dif
 - **Mixed clusters.** The five nodes run different builds or options under one load, and each is charged its threads' time. Equal nodes differ by up to 7%.
 - **Switching.** One running cluster changes a setting every four seconds, in turn. Each figure is a median of 24 to 48 epochs, or of the one-second p99s among them.
 
-Loads are 0.75x or 0.85x. Nothing in this file is a checked run; [the benchmarks](../docs/benchmarks.md) have those.
+Loads are 0.75x or 0.85x. Nothing in this file is a checked run; [the benchmarks](earlier-benchmarks.md) have those.
 
 ## What was kept
 

@@ -1,0 +1,129 @@
+# Earlier benchmarks
+
+These runs are of builds without standbys. [docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
+
+On a Turin whose host was at its fastest, all three loads held 2x. An hour later the same machine missed 1x, and an unchanged build needed 5.8 cores where it had needed 3.7.
+None of the three loads held three runs at one rate and commit.
+
+## Method
+
+    bench/per-core --load standard --scale 2 --warmup 60 --seconds 180
+
+This starts five nodes with default settings on eight cores, and runs [the load generator](../docs/bench.md) on eight others. 1x is 2,000,000 events, 200,000 reads and
+50,000 updates a second, on 11 million rows in 4,096 partitions, from 80 clients with their own connections. A stale read counts as 10 s. 2x needs 55 GB of disk.
+
+There are two machines, both virtual and on shared hosts, with 32 processors and one disk that all five nodes share: an AMD EPYC Turin and an AMD EPYC Milan.
+Times are in milliseconds. Each row is one run with a fresh seed, and no run had a wrong answer.
+
+## Load on Turin
+
+These are all the finished runs of two mornings, in order; the second begins with `8f432d6`. The first four had 80 to 100 s of warm-up. Tests or a second cluster ran on other cores during some, and most during those marked †.
+The generator's work depends only on the load, so its share of its cores shows how the host's speed changed.
+
+| load | seconds | held | read p99 | update p99 | readable p99.9 | worst 10 s: read, update p99 | stale reads | cores used | generator | commit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| standard, 1x † | 180 | yes | 7.0 | 13.1 | 737 | 7.1, 14.0 | 0 | 3.7 | 27% | `c1afa15` |
+| standard, 2x † | 180 | yes | 9.1 | 17.5 | 934 | 9.9, 19.6 | 0.02% | 5.6 | 44% | `c1afa15` |
+| bot, 2x † | 60 | yes | 8.6 | 17.0 | 934 | 9.3, 20.0 | 0 | 5.6 | 40% | `c1afa15` |
+| viral, 2x † | 60 | yes | 8.2 | 16.8 | 872 | 8.4, 17.4 | 0 | 5.5 | 39% | `c1afa15` |
+| bot, 2x | 180 | yes | 8.7 | 17.7 | 872 | 10.5, 25.2 | 0 | 5.7 | 42% | `5d25084` |
+| standard, 2x | 180 | **no** | stale | 26.1 | 1,139 | stale, 56.6 | 1.6% | 6.7 | 53% | `5d25084` |
+| viral, 2x | 180 | **no** | stale | 33.8 | 1,663 | stale, 79.9 | 4.5% | 6.8 | 55% | `5d25084` |
+| bot, 1.5x † | 180 | **no** | 15.0 | 22.7 | 1,004 | stale, 39.7 | 0.7% | 6.1 | 47% | `937b38d` |
+| standard, 1.5x | 180 | **no** | stale | 159 | 2,441 | stale, 399 | 51% | 7.1 | 62% | `937b38d` |
+| bot, 1x | 180 | **no** | stale | 31.4 | 1,319 | stale, 57.6 | 3.1% | 6.2 | 49% | `7c011f9` |
+| bot, 1x | 180 | **no** | stale | 123 | 5,997 | stale, 283 | 20% | 6.3 | 51% | `44fe15a` |
+| standard, 1x: the first run's build again | 180 | **no** | stale | 30.0 | 1,327 | stale, 53.5 | 7.3% | 5.8 | 47% | `c1afa15` |
+| bot, 0.5x | 180 | yes | 7.1 | 15.4 | 737 | 7.8, 17.4 | 0 | 4.4 | 34% | `44fe15a` |
+| bot, 1x | 180 | **no** | stale | 60.9 | 1,344 | stale, 93.7 | 29% | 7.1 | 57% | `8f432d6` |
+| standard, 0.5x | 180 | **no** | 10.9 | 23.7 | 881 | 15.7, 34.0 | 0 | 5.1 | 40% | `8f432d6` |
+| viral, 0.5x | 180 | **no** | stale | 261 | 2,736 | stale, 344 | 68% | 4.5 | 38% | `8f432d6` |
+| bot, 0.5x † | 180 | **no** | 11.5 | 24.8 | 930 | 18.7, 35.8 | 0.07% | 5.5 | 44% | `8f432d6` |
+| bot, 0.5x, as a control † | 180 | yes | 8.6 | 19.5 | 860 | 12.7, 27.3 | 0 | 5.3 | 43% | `44fe15a` |
+
+The last two runs were 20 minutes apart, so they neither show nor rule out that `8f432d6` is slower. The viral run used fewer cores than the others and was far slower; the cause is not known.
+
+In the overloaded standard run at 1.5x, two epochs were also read unmarked over a second after an event that they lacked was sent ([P6](../docs/guarantees.md) counts from when a node holds it).
+
+![The bot load at 2x](../docs/scenarios/bot-2x.svg)
+
+### Where the processor time goes
+
+By thread, in cores, with the cost of each request or event:
+
+| work | standard, 1x | standard, 2x | wide rows, 0.25x |
+| --- | --- | --- | --- |
+| Client connections, for a read or update | 1.4: 5.4 µs | 1.9: 3.7 µs | 1.6: 25 µs |
+| Protocol thread and journal, for an update | 0.8: 16 µs | 1.1: 11 µs | 1.4: 114 µs |
+| Workers, for an event: read tasks, both stages, checkpoints | 1.0: 490 ns | 1.7: 440 ns | 0.9: 1,700 ns |
+| Bulk links, lineage and checkpoint files, for an event | 0.5: 230 ns | 0.8: 200 ns | 0.5: 1,000 ns |
+| MB/s to a disk that takes 1,000 to 1,600 | 390 | 700 | 250 |
+
+The first two columns are the first two runs above. Packets and rounds have a large fixed cost, so requests cost more each at a light load.
+
+The wide run was `NODE_OPTIONS="--param N=1024" bench/per-core --load wide --viewers 1000000 --scale 0.25 --warmup 60 --seconds 120` at `4f15751`, on a slow and busy Turin with five cores for the load.
+**It missed**, with an update p99 of 22.9 ms. Read p99 was 6.6, and readable p99.9 897.
+
+[journal/twice-tidewater.md](twice-tidewater.md) says what limits 2x, and [journal/table-layout.md](table-layout.md) has the engine alone, and its memory for rows.
+
+## Against the baseline, on Milan
+
+`bench/per-core --load bot --scale 0.5 --warmup 60 --seconds 180`, in this order, on a machine that ran nothing else. Both builds ran under the script of `b664ba3`, so their load had the same eight cores.
+**`b664ba3` held one run of three, and [`baseline`](baseline.md) none.** At the median it used 4.4 cores against 6.2, and wrote 224 MB/s against 356.
+
+| build | held | read p99, p99.9 | update p99 | readable p99.9 | stale reads | cores used | MB/s to disk |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `baseline` | **no** | 13.0, stale | 30.0 | 926 | 0.46% | 6.1 | 356 |
+| `b664ba3` | **no** | stale, stale | 200 | 3,211 | 2.7% | 4.3 | 224 |
+| `baseline` | **no** | 13.8, stale | 31.2 | 913 | 0.35% | 6.3 | 356 |
+| `b664ba3` | yes | 7.1, 10.2 | 15.0 | 721 | 0 | 4.4 | 222 |
+| `baseline` | **no** | stale, stale | 32.3 | 1,057 | 1.1% | 6.2 | 353 |
+| `b664ba3`, while the host withheld its cores | **no** | 18.4, stale | 26.6 | 991 | 0.84% | 5.2 | 228 |
+
+In the first miss of `b664ba3`, updates stalled for up to 524 ms during the first 22 s. The cause is not known. In the second, the machine's processors waited 283 s for the host's, against 2 to 4 s in the other runs.
+
+## Against Flink and Valkey, on Milan
+
+[The peer](../bench/peer) runs the same job under the same load on the same cores, with weaker promises. These ran in this order on a machine that ran nothing else, with Tidetable at `8f432d6` and the peer at `b664ba3`:
+
+    bench/peer/run --scale 0.025 --warmup 60 --seconds 180
+    bench/per-core --load standard --scale 0.5 --warmup 60 --seconds 180
+
+| system | load | held | read p99, p99.9 | update p99 | readable p99.9 | stale reads | cores used |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| peer | standard, 0.025x | **no** | 3.9, 123 | 11.3 | 881 | – | 3.1 |
+| Tidetable | standard, 0.5x | **no** | 7.1, 10.8 | 21.8 | 885 | 0.05% | 4.4 |
+| peer | standard, 0.01x | **no** | 2.9, 124 | 9.2 | 893 | – | 2.2 |
+| Tidetable | viral, 0.5x | yes | 7.0, 10.6 | just under 20 | 819 | 0 | 4.5 |
+| peer | standard, 0.005x | **no** | 2.3, 125 | 9.0 | 877 | – | 1.7 |
+| Tidetable | standard, 0.5x | yes | 7.1, 9.5 | 14.0 | 713 | 0 | 4.5 |
+
+**Tidetable held 0.5x in two runs of three, and the peer held no load.** The peer missed only the read p99.9, and by as much at every load. That pause [lay in our setup of the peer](peer.md#the-pause-of-124-ms), so these runs are no fair comparison.
+Without that limit the peer holds 0.025x, a twentieth of Tidetable's load, and [it missed the update p99 at 0.05x](peer.md#at-full-size).
+
+## An hour, and no load
+
+`bench/soak --scale 0.05 --viewers 1000000 --videos 100000 --warmup 60 --seconds 3600` at `20eae00`, on an AMD EPYC Genoa, with nodes and load on four cores. For all five nodes together:
+
+| tenth of the run | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a median second's read p99 | 3.4 | 2.5 | 2.4 | 2.3 | 2.7 | 2.4 | 2.7 | 2.4 | 2.8 | 6.4 |
+| the same for updates | 12.7 | 8.0 | 7.8 | 7.5 | 9.2 | 7.9 | 9.0 | 8.4 | 11.4 | 22.0 |
+| resident GB | 7.9 | 7.9 | 7.6 | 6.2 | 5.9 | 5.8 | 5.9 | 5.9 | 6.1 | 6.3 |
+| disk GB | 3.5 | 3.6 | 3.2 | 3.8 | 3.8 | 3.3 | 3.8 | 3.9 | 3.4 | 3.8 |
+
+Rows took 0.38 GB throughout. Another cluster ran on the same cores during the last tenth, and the whole run's update p99 was 20.6 ms, a miss.
+
+Idle in its second minute, with 4,096 partitions, a node used 4.8% of a core, on the slow Turin at `7c011f9`. **The controller used 9.8%, over the target of 5.** About a third of that is its compilers.
+
+## When standbys were new, on Milan
+
+`bench/per-core --scale 1 --warmup 40 --seconds 40`, in this order, on a machine that ran nothing else. Standbys cost 1.4 to 1.8 cores, and 1x held only without them.
+
+| build | held | read p99, p99.9 | update p99 | readable p99.9 | stale reads | cores used | tick to commit | bytes to disk an event |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `403aa4e` | **no** | stale, stale | 37.4 | 1,253 | 5.1% | 6.5 | | 210 |
+| `74a0e84` | **no** | stale, stale | 65.3 | 1,360 | 6.6% | 7.4 | 316 | 138 |
+| `403aa4e` | **no** | stale, stale | 21.2 | 971 | 1.3% | 6.0 | | 210 |
+| `74a0e84`, `--standbys false` | yes | 8.4, 24.3 | 17.9 | 795 | 0 | 5.6 | 240 | 134 |
+| `74a0e84` | **no** | 22.5, stale | 33.5 | 1,036 | 0.7% | 7.0 | 312 | 140 |
