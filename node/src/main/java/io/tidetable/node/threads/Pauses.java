@@ -2,6 +2,7 @@ package io.tidetable.node.threads;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +14,8 @@ final class Pauses {
     private static final long LEAST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final Path SCHEDULER = Path.of("/proc/thread-self/schedstat");
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final LongSupplier runnableNanos;
     private long runnableBefore;
@@ -51,7 +54,7 @@ final class Pauses {
 
     /** Only Linux tells of the waiting. */
     private static long runnableNanos() {
-        long ran = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        long ran = THREADS.getCurrentThreadCpuTime();
         try {
             return ran + Long.parseLong(Files.readString(SCHEDULER).split(" ", -1)[1]);
         } catch (IOException unknown) {
