@@ -67,6 +67,16 @@ Four threads that scanned beside half of Tidewater made epochs take 570 to 830 m
 
 The ingest of that run fell into the stall of the disk, and got its floor.
 
+Beside half of Tidewater, where this machine's epochs took some 230 ms alone, little was left of the 300, and **the aim of no stale read was missed**:
+
+| | rate | stale reads | epoch: median, most |
+| --- | --- | --- | --- |
+| ingest | 149,000 events/s | 3.1% | 278, 603 ms |
+| import | 24 MB/s | 0 | 259, 448 ms |
+| scans | 46 MB/s | 7.1% | 335, 675 ms |
+
+Scans still lengthen epochs by about 100 ms although their pages wait. The cause was not found; the old row versions that a pinned epoch keeps are a guess.
+
 ## Slack
 
 `scenario pauses` stops each node in turn for 300 ms every two seconds.
@@ -77,6 +87,15 @@ The ingest of that run fell into the stall of the disk, and got its floor.
 
 With the first change alone, 4.5% of reads were stale at half of Tidewater (2.4 to 6.0% by node). With all three it was 1.6% (0.4 to 4.6%). Epochs took about 225 ms in both runs.
 What is left is arithmetic: a pause of 300 ms fits only beside an epoch of under 175.
+
+**Committing twice an interval has far more slack.** The same scenario with `--interval 250ms`:
+
+| interval | epoch, median | time in which reads lacked input older than 975 ms | event to readable, p99.9 | cores | disk bytes an event |
+| --- | --- | --- | --- | --- | --- |
+| 500 ms | 223 ms | 1.4% | 1,188 ms | 5.4 | 119 |
+| 250 ms | 121 ms | 0 | 782 ms | 5.3 | 134 |
+
+The two runs were half an hour apart. The mark follows the interval, so at 250 ms it called 14% of reads stale. A switch that commits twice and keeps the one-second mark was not built.
 
 Routing later or twice before the tick gained little. With the three taking turns by epoch in one run, the median time from tick to open was 12.1 ms for one pass at 0.8 of the interval,
 9.8 for one at 0.9, and 9.2 for passes at 0.75 and 0.94. The epochs took 234, 233 and 233 ms. Two passes mean half as many blocks again, so the one at 0.8 stays.
