@@ -81,7 +81,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: Losing a node of {{ $labels.job }} would halt epochs for about {{ $value | humanizeDuration }}.
+          summary: Losing a node of {{ $labels.job }} would, without standbys, halt epochs for about {{ $value | humanizeDuration }}.
           description: Checkpoints are not keeping up. Look at the disk of the node with the most replay debt.
 
       - alert: TidetableDamagedFiles
