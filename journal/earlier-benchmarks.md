@@ -99,7 +99,7 @@ In the first miss of `b664ba3`, updates stalled for up to 524 ms during the firs
 | Tidetable | standard, 0.5x | yes | 7.1, 9.5 | 14.0 | 713 | 0 | 4.5 |
 
 **Tidetable held 0.5x in two runs of three, and the peer held no load.** The peer missed only the read p99.9, and by as much at every load. That pause [lay in our setup of the peer](peer.md#the-pause-of-124-ms), so these runs are no fair comparison.
-Without that limit the peer holds 0.025x, a twentieth of Tidetable's load, and [it missed the update p99 at 0.05x](peer.md#at-full-size).
+Without that limit the peer holds 0.025x, a twentieth of Tidetable's load, and [it missed the update p99 at 0.05x](peer.md#at-full-size-as-first-set-up).
 
 ## An hour, and no load
 

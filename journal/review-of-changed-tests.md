@@ -1,7 +1,7 @@
 # Review of tests that were changed after they failed
 
-A failing test can be made to pass by asking less. An independent review therefore read these changes to tests and checks,
-and asked of each whether it was right, and whether the test is as strict as before.
+A failing test can be made to pass by asking less. A model therefore read these changes to tests and checks,
+and asked of each whether it was right, and whether the test is as strict as before. Each reviewer named here is a model.
 
 | change | verdict | what followed |
 | --- | --- | --- |

@@ -1,8 +1,8 @@
 # Wrong answers of the first full release, and their tests
 
-A list of 28 faults was drawn up against `403aa4e`. Most of the new tests use types that it lacks, so a reviewer who wrote none of the fixes
+A list of 28 faults was drawn up against `403aa4e`. Most of the new tests use types that it lacks, so a model that wrote none of the fixes
 checked each row there: by the test itself (**test**), or by the row's own steps against real nodes of both versions (**steps**).
-**Authors** means that the fix's authors ran the test there, and the reviewer only read it.
+**Authors** means that the fix's authors ran the test there, and that model only read it.
 
 | # | fault | test | how | on `403aa4e` | now |
 | --- | --- | --- | --- | --- | --- |
