@@ -35,7 +35,7 @@ public record Status(
     /**
      * @param recovering being loaded, or starting a new log segment
      * @param shortOfCopies whose history is not yet whole on all three of the trio
-     * @param recoveryMillis the estimated time to replay the node with the most debt
+     * @param recoveryMillis the estimated time for its heirs to replay the node with the most debt, without standbys
      */
     public record Partitions(int total, int recovering, int shortOfCopies, int moving, long recoveryMillis) {}
 

@@ -82,7 +82,7 @@ final class TuningSettings {
             names = "--checkpoint-age",
             paramLabel = "TIME",
             converter = Units.Time.class,
-            description = "The oldest that a partition's lineage may get.")
+            description = "The age of a partition's lineage, above which it is checkpointed.")
     Duration checkpointAge = DEFAULTS.checkpointAge();
 
     @Option(
@@ -103,7 +103,7 @@ final class TuningSettings {
             names = "--bulk-rate",
             paramLabel = "RATE",
             converter = Units.Rate.class,
-            description = "The pace of one node's checkpoints and repairs.")
+            description = "The most for one node's checkpoints and repairs.")
     long bulkBytesPerSecond = DEFAULTS.bulkBytesPerSecond();
 
     @Option(

@@ -90,7 +90,7 @@ final class ClusterMetrics {
                         .orElse(0));
         seconds(
                 "recovery_estimate",
-                "The time to replay the node with the most debt",
+                "The time for its heirs to replay the node with the most debt",
                 status.partitions().recoveryMillis());
         addPhases(status);
         addCounters(status.counters());

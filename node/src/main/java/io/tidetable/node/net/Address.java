@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 
 /** A node's base address. Its other ports follow the base port. */
 public record Address(String host, int port) {
-    /** The ports that one node uses: clients and peers, HTTP, Redis, and seven for the control log. */
+    /** The ports of one node: clients and peers, HTTP, Redis, the control log, and six in reserve. */
     public static final int PORTS = 10;
 
     private static final Pattern FORM = Pattern.compile("(?:\\[([0-9A-Fa-f:.]+)]|([\\w.-]+)):(\\d{1,5})");
