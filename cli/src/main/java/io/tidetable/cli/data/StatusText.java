@@ -58,9 +58,8 @@ final class StatusText {
                 "Totals      %,d events, %,d updates, %,d dead letters, %,d aborted epochs (under this controller)",
                 totals.events(), totals.updates(), totals.deadLetters(), totals.abortedEpochs());
         add(
-                "Stragglers  %,d attempts discarded, %,d shadows, %,d takeovers, %,d partitions moved, %,d nodes set aside",
+                "Stragglers  %,d attempts discarded, %,d takeovers, %,d partitions moved, %,d nodes set aside",
                 totals.discardedAttempts(),
-                totals.shadowsStarted(),
                 totals.shadowTakeovers(),
                 totals.partitionsMoved(),
                 totals.nodesSetAside());

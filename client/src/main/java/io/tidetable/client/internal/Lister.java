@@ -11,8 +11,10 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -32,13 +34,19 @@ final class Lister {
     /** A filter that few rows pass must not keep its caller waiting, so a page ends after this time. */
     private static final Duration PAGE_TIME = Duration.ofSeconds(1);
 
+    private static final int MOST_AHEAD = 64;
+
     private final Dispatcher dispatcher;
     private final Schema table;
     private final Predicate<Listing.Entry> keep;
     private final long epoch;
     private final List<Listing.Entry> rows = new ArrayList<>();
+    /** The first slices of the partitions after the one at {@link #place}, so that a small table takes few round trips. */
+    private final Deque<CompletableFuture<Reply.Slice>> ahead = new ArrayDeque<>();
     /** The cursor without its epoch. A partition's last rank is followed by the next one's first. */
     private long place;
+
+    private int partitionsDone;
 
     private Lister(Dispatcher dispatcher, Schema table, Predicate<Listing.Entry> keep, long epoch, long place) {
         this.dispatcher = dispatcher;
@@ -100,7 +108,9 @@ final class Lister {
     private boolean addSlice(int limit) {
         int partition = (int) (place >>> Integer.SIZE);
         long start = (long) partition << Integer.SIZE;
-        Reply.Slice slice = fetch(partition, place - start);
+        var asked = place == start && !ahead.isEmpty() ? ahead.remove() : ask(partition, place - start);
+        askAhead(partition);
+        Reply.Slice slice = await(asked);
         List<Listing.Entry> found = new ArrayList<>();
         new RowPage(table, slice.rows()).forEach((key, row) -> {
             var entry = new Listing.Entry(key, row);
@@ -111,6 +121,7 @@ final class Lister {
         rows.addAll(found.subList(0, taken));
         place = start
                 + (taken < found.size() ? Partitioning.rank(found.get(taken).key()) : slice.next());
+        if (place >>> Integer.SIZE > partition) partitionsDone++;
         return taken == found.size() && rows.size() < limit;
     }
 
@@ -127,13 +138,24 @@ final class Lister {
                 .count();
     }
 
-    private Reply.Slice fetch(int partition, long from) {
+    /** No more than this page has already gone through, so that at most half of its reading is wasted when it ends. */
+    private void askAhead(int partition) {
+        int left = dispatcher.view().topology().partitions() - partition - 1;
+        int wanted = Math.min(left, Math.min(partitionsDone, MOST_AHEAD));
+        while (ahead.size() < wanted) ahead.add(ask(partition + 1 + ahead.size(), 0));
+    }
+
+    private CompletableFuture<Reply.Slice> ask(int partition, long from) {
+        return PinnedSnapshot.ask(
+                dispatcher,
+                dispatcher.view().topology().owner(partition),
+                Reply.Slice.class,
+                id -> new Request.ScanFrom(id, Request.Pin.ofListings(epoch), table.number(), partition, from));
+    }
+
+    private static Reply.Slice await(CompletableFuture<Reply.Slice> asked) {
         try {
-            return Futures.await(PinnedSnapshot.ask(
-                    dispatcher,
-                    dispatcher.view().topology().owner(partition),
-                    Reply.Slice.class,
-                    id -> new Request.ScanFrom(id, Request.Pin.ofListings(epoch), table.number(), partition, from)));
+            return Futures.await(asked);
         } catch (RefusedException e) {
             if (e.reason() != Refusal.EPOCH_GONE) throw e;
             throw new RefusedException(
