@@ -59,10 +59,7 @@ final class StatusText {
                 totals.events(), totals.updates(), totals.deadLetters(), totals.abortedEpochs());
         add(
                 "Stragglers  %,d attempts discarded, %,d takeovers, %,d partitions moved, %,d nodes set aside",
-                totals.discardedAttempts(),
-                totals.shadowTakeovers(),
-                totals.partitionsMoved(),
-                totals.nodesSetAside());
+                totals.discardedAttempts(), totals.shadowTakeovers(), totals.partitionsMoved(), totals.nodesSetAside());
     }
 
     private void problems(Status status) {
