@@ -18,3 +18,7 @@ clocks came back. Batch time now goes at half speed then, and the return is a ju
 
 Left open: with no expiring table, clocks that are wrong at the very moment of a start or a failover are believed. No row is lost by expiry,
 but batch time stays ahead, at half speed, until the clocks have caught up.
+
+The outside check then showed that the price was higher than "a command after a long stop". A few outages in a row left batch time 80 to 170 s behind, and the
+cluster unhealthy for half an hour unless an operator came. A lag of under ten minutes is now a note, which does not count against health. The lag itself remains.
+A new controller that ran throughout could measure the gap on its own monotonic clock, which would leave only restarts of all. That is not built.

@@ -17,13 +17,13 @@ RECOVERY_LIMIT = 120
 LIMIT_ONCE_STUCK = 10
 ODD_ENDINGS = {1: "é", 2: "☃😀", 3: '"', 4: "\\", 5: "\t x"}
 DRILLS_CAUSE = re.compile("marked stale|has waited|Kafka source|user code|not deterministic|memory is at its limit")
-# Status lists this among its problems for an hour, also while it is healthy.
-NOTICE = "damage was found"
+# Status lists these among its problems also while it is healthy.
+NOTICE = re.compile("^note: |damage was found")
 
 
 def is_whole(status, upset=False):
     """Whether every node is up, every partition has its three copies, and nothing is wrong but what a drill has upset."""
-    problems = [problem for problem in status["problems"] if NOTICE not in problem]
+    problems = [problem for problem in status["problems"] if not NOTICE.search(problem)]
     is_well = status["healthy"] or upset and problems and all(map(DRILLS_CAUSE.search, problems))
     return (is_well and status["partitions"]["short_of_copies"] == 0
             and all(node["state"] != "down" for node in status["nodes"]))

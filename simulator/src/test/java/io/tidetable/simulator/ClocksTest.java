@@ -59,6 +59,18 @@ class ClocksTest extends Script {
         assertThat(status().problems()).noneMatch(problem -> problem.contains("accept-clock"));
     }
 
+    @Test
+    void aStopOfMinutesLeavesTheClusterHealthyAndOneOfDaysDoesNot() {
+        stepClocks(180_000);
+        restartAll();
+        within(20, () -> status().healthy());
+        assertThat(status().problems()).anyMatch(problem -> problem.contains("accept-clock"));
+
+        stepClocks(AHEAD_MILLIS);
+        world.timeline.runFor(2 * SECOND);
+        assertThat(status().healthy()).isFalse();
+    }
+
     private void stepClocks(long millis) {
         world.servers.forEach(server -> server.handicaps.wallStepMillis = millis);
     }

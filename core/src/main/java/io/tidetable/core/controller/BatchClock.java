@@ -1,6 +1,7 @@
 package io.tidetable.core.controller;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Status;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -72,10 +73,12 @@ final class BatchClock {
         accepted = true;
     }
 
+    /** A few outages leave a lag of minutes, which it makes up by itself. The cluster must not need an operator to be healthy after them. */
     Optional<String> problem() {
         if (behindMillis < WORTH_TELLING.toMillis()) return Optional.empty();
-        return Optional.of(
-                "batch time is %d s behind the nodes' clocks; if they are right, run accept-clock, and the rows that are due by then expire"
+        String weight = behindMillis < PROBATION.toMillis() ? Status.NOTE : "";
+        return Optional.of(weight
+                + "batch time is %d s behind the nodes' clocks; if they are right, run accept-clock, and the rows that are due by then expire"
                         .formatted(TimeUnit.MILLISECONDS.toSeconds(behindMillis)));
     }
 }

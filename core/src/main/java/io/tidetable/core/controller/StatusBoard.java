@@ -73,8 +73,8 @@ public final class StatusBoard {
         if (partitions.shortOfCopies() > 0)
             problems.add(partitions.shortOfCopies() + " partitions are short of three whole copies");
         if (!fresh) problems.add("input is more than two intervals behind, so reads are marked stale");
-        problems.addAll(otherProblems);
         Set<String> notes = new TreeSet<>();
+        otherProblems.forEach(line -> (line.startsWith(Status.NOTE) ? notes : problems).add(line));
         heartbeats.forEach((peer, heartbeat) -> {
             for (String line : heartbeat.problems()) {
                 if (line.startsWith(Status.NOTE)) notes.add(line);
