@@ -229,6 +229,21 @@ class ProducerTest {
     }
 
     @Test
+    void aProducerThatIsTurnedAwayAgainAndAgainTriesWithOneBatch() throws Exception {
+        Producer producer = cluster.connect().producer(options);
+        var unused = List.of(send(producer), send(producer), send(producer));
+        for (int node = 0; node < 2; node++)
+            List.of(cluster.next(), cluster.next(), cluster.next()).forEach(got -> got.refuse(Refusal.UNAVAILABLE));
+
+        cluster.next().refuse(Refusal.UNAVAILABLE);
+        var next = cluster.next();
+        assertThat(next.produce().from()).isZero();
+        commit(next, new Reply.Mark(11, 0, 2));
+        assertThat(cluster.next().produce().from()).isEqualTo(2);
+        producer.abort();
+    }
+
+    @Test
     void aBulkProducerSendsOnlyAsMuchAsItsNodeAllows() throws Exception {
         Producer producer = cluster.connect().producer(options.asBulk());
         var question = cluster.nextWatermark();

@@ -47,6 +47,10 @@ final class Pipeline implements WatermarkSender.Stream {
     private long end;
     private long progressNanos;
     private boolean paused;
+
+    /** Whether anything has committed since it last changed nodes. If not, the next node gets one batch until it asks for more. */
+    private boolean answered = true;
+
     private boolean ticking;
     private int gapRetries;
     private String lastTrouble = "no node answered";
@@ -186,6 +190,10 @@ final class Pipeline implements WatermarkSender.Stream {
         dispatcher.wantMap(now);
         node = null;
         turn++;
+        // In an outage it goes from node to node. A window's worth for each would swamp this thread, and so silence its
+        // watermarks.
+        if (!answered) allowedBytes = 0;
+        answered = false;
         tickSoon();
         goBackTo(sent.peekFirst());
     }
@@ -232,6 +240,7 @@ final class Pipeline implements WatermarkSender.Stream {
 
     private void onCommitted(Slot slot, Reply.Committed reply) {
         slot.epoch = reply.epoch();
+        answered = true;
         replayed.heard(reply, sentTo);
         try {
             marks.onCommitted(reply.marks(), slot.batch.to(), sentTo);
