@@ -47,9 +47,12 @@ final class Partitions {
     boolean activate(Decision.Activate activate) {
         Placement old = placements[activate.partition()];
         if (old.assigned().term() != activate.term() || old.activated()) return false;
-        placements[activate.partition()] =
-                new Placement(old.assigned(), old.assigned(), activate.whole(), old.successor());
-        standIns.nowWhole(activate.partition(), activate.whole());
+        // An accepted replay's base may have reached all three without their knowing yet that it counts.
+        // A repair would write that base again under the same name, and mix the parts of the two.
+        boolean basedInTerm = checkpoints[activate.partition()].baseTerm() == activate.term();
+        List<String> whole = basedInTerm ? old.assigned().names() : activate.whole();
+        placements[activate.partition()] = new Placement(old.assigned(), old.assigned(), whole, old.successor());
+        standIns.nowWhole(activate.partition(), whole);
         return true;
     }
 

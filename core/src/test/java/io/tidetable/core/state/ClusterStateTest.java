@@ -39,6 +39,25 @@ AAAAAAMBAAAAAAAAAAAAAAAAAAAAAwAAAAAAAAAE
     }
 
     @Test
+    void aBaseThatIsRecordedBeforeItsTermBeginsNeedsNoRepair() {
+        state.restore(Base64.getMimeDecoder().decode(FORMAT_1));
+        for (String name : List.of("n2", "n3"))
+            decide(new Decision.Admit(new Member(new Peer(name, 1, name), 1, "", false)));
+        List<String> trio = List.of("n1", "n2", "n3");
+
+        decide(new Decision.Assign(0, trio));
+        decide(new Decision.Checkpoint(0, 1, 5, true));
+        decide(new Decision.Activate(0, 1, List.of("n1", "n2")));
+        assertThat(state.needsRepair(0)).isFalse();
+
+        decide(new Decision.Assign(0, trio));
+        decide(new Decision.Activate(0, 2, List.of("n1", "n2")));
+        assertThat(state.needsRepair(0))
+                .as("in a later term, the members' word counts")
+                .isTrue();
+    }
+
+    @Test
     void aRestartEndsAHandoverButNotAnOperatorsDrain() {
         state.restore(Base64.getMimeDecoder().decode(FORMAT_1));
         restartN1(6);
