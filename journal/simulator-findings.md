@@ -68,6 +68,14 @@ ran out and the sweeper removed it, which counts as no change. A checkpoint was 
 and a read at exactly 11 missed the row that an earlier read at 11 had seen. The wrong guess was that an unchanged partition reads the same at every epoch.
 A rebuilt partition now answers only from the epoch that was committed when it began to serve. Its test is a script in `LimitsOfThePromisesTest`, which misses the row without the fix.
 
+## A base written twice under one name
+
+A run of 100,000 seeds on `58f88c0` failed once (seed 61,741): two untouched disks found their copies of one partition not whole.
+An accepted replay's base was recorded before its term was activated. One heir answered the term's start before it had heard of that record, so it said that its copy was not whole, and the activation believed it.
+The repair then wrote a base of the same term and epoch. Its pace gave it six parts where the first had eight, and it replaced them one by one, on all three disks. Until the next repair, the rows were whole only in the owner's memory.
+
+An activation now leaves all three copies whole if a base was recorded in its term, so no repair follows. Skipping the repair alone would have left the partition short of copies until it next changed. The test is in `ClusterStateTest`.
+
 ## Choices
 
 - **P1 is checked on the disks' bytes.** Surviving faults alone would catch a missing copy only when the right two disks
