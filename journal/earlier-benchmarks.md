@@ -127,3 +127,11 @@ Idle in its second minute, with 4,096 partitions, a node used 4.8% of a core, on
 | `403aa4e` | **no** | stale, stale | 21.2 | 971 | 1.3% | 6.0 | | 210 |
 | `74a0e84`, `--standbys false` | yes | 8.4, 24.3 | 17.9 | 795 | 0 | 5.6 | 240 | 134 |
 | `74a0e84` | **no** | 22.5, stale | 33.5 | 1,036 | 0.7% | 7.0 | 312 | 140 |
+
+## The last release at 0.5x, on Milan
+
+`403aa4e` missed 0.5x in this one run. On another machine it later held 0.75x in [one run of three](../docs/benchmarks.md#results), so this is not its limit.
+
+| system | load | seconds | held | read p99, p99.9 | update p99 | readable p99.9 | worst 10 s: read, update p99 | stale reads | cores used | generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| last release | standard, 0.5x | 40 | **no** | 7.4, 12.2 | 21.4 | 807 | 8.1, 24.6 | 0 | 4.7 | 34% |
