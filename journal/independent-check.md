@@ -280,6 +280,58 @@ and served all 206 rows. C's 79 s include its pause of 75 s. The last six runs h
 The recorder's own unmarked reads lacked events that had been posted up to 7.0 s before to a node that was cut off or paused, which the manual excludes.
 For every other node the most was 1.11 s, against 2.0 s in the fourth round. That includes the way to the node, so it shows no violation.
 
+## The sixth round: standbys, passing over, conditional updates and pools
+
+Its keeper wrote none of the product, but read the protocol's changes, and made the two fixes below. The checker gained racers of conditional updates, Redis pools,
+reads of every row while one node is stopped, and faults that pass a node over and then lose two other disks. `faults/test_features.py` doctors a record for each.
+`faults/inject` now holds the injector, which had been lost twice.
+
+### On one crowded machine
+
+| commit | run | result |
+| --- | --- | --- |
+| `0ad5bfd5` | CI's | **failed** P4: two stale reads on new Redis connections were one epoch behind an update of other rows. The wait had been given up on purpose, so [the check was changed](review-of-changed-tests.md). |
+| `0ad5bfd5` | 4 nodes passed over, 3 of them with two lost disks; kills and a pause | passed |
+| `3c2c5523` | 7 nodes with TLS under `faults/inject`, 6 faults | passed |
+| `d849a5e2` | CI's; and a mix of 10 faults on 10 nodes, which relay their shuffles | both passed |
+| `28d2e835` | all drills and a restore, no faults | **failed**, by the runner's mistake: the backup came from the middle of `dice`, so the restored job hung as it was told to. The runner now turns the traps off. |
+| `28106bb2` | 7 nodes passed over, 6 of them with two lost disks | passed. 30 of 42 reads of every row were answered before the node was passed over. |
+
+Reading found one hole, which was not reproduced. A node that is passed over for pauses or a slow disk has been heard lately, so it did not mark a pool's reads stale, while its heirs
+did not wait for it. They now do. Nothing was found in stand-ins, standbys' reads and ledgers, verdicts or relays. Not followed up: a producer whose watermark is refused as
+`BUSY` sends no more of them to that node, and a `send` that waits for room never counts as lag, however long it waits.
+
+### On separate machines
+
+`b3c022c7` ran as it was before the formatter wrapped one comment. The runs of each commit went side by side, each on machines of its own. Faults struck within 3 s of their times. The hosts withheld 2 to 12% of the processors' time, and the second set of runs was much slower than the first.
+D's data lay outside the reach of a power cut, but for the control log, since that part of the disk had only 8 GiB.
+
+| commit | timetable | harmed disks | longest times without a commit | result |
+| --- | --- | --- | --- | --- |
+| `7f772b7e` | A | 5 | 49 s, 37 s | **failed**: it stayed unhealthy, with batch time 111 s behind |
+| `7f772b7e` | B | 8 | 100 s, 46 s | **failed** in the same way, 159 s behind. P1 to P3 held. The other verdicts were lost, as the machines were wiped too soon. |
+| `7f772b7e` | C | 0 | 77 s, 43 s | **failed** in the same way, 77 s behind, and by old reads in five epochs, of 74 to 76 s |
+| `7f772b7e` | D at 0.1 | 0 | 71 s, 11 s | passed |
+| `b3c022c7` | A | 3 | 101 s, 38 s | passed |
+| `b3c022c7` | B | 6 | 84 s, 67 s | passed. With three machines lost, all 206 rows were served and right. |
+| `b3c022c7` | C | 1 | 79 s, 44 s | passed |
+| `b3c022c7` | D at 0.2 | 0 | 65 s, 39 s | passed, at 236,000 of 400,000 events a second |
+| `b3c022c7` | D at 0.1 | 0 | 132 s, 27 s | **failed**: `bench` gave up |
+
+The runs of `b3c022c7` judged 151,000 updates, 430,000 reads, 3,071 races, 3,033 reads by pools and 325 writes through cut-off nodes, besides what `bench` checked.
+D's empty disk never struck, since status was not yet whole 55 s after the fault before. One retirement struck, under A on `7f772b7e`.
+
+To size D, like machines with the same rows were driven for 50 s at each load, without faults. At 0.1 and 0.2 they kept up, with some stale reads in 3 of 9 and in 5 of 8 of the seconds sampled.
+At 0.3 and 0.4 all reads were stale, though at 0.4 they still took about what was offered. So 0.1 is half of what stays mostly fresh, and 0.2 half of what they take at all.
+
+| finding | state |
+| --- | --- |
+| **Outages left the cluster unhealthy until an operator ran `accept-clock`.** Each new controller starts batch time from the last commit. | A lag of under ten minutes is [now a note](batch-time.md). That changes only what status calls it: A ended 195 s behind. |
+| **Reads that lacked 75 s of events were not marked stale**, for 2 s, some 15 s after C's long pause. No stream committed in the 2 s before. | The cause is inferred, not shown: producers sent a whole window to node after node, which swamped the client's thread until all its watermarks had been silent for 5 s. They now try with one batch. It was not seen in the one run of C since. The first guess was a `send` that waited for room, but 64 MiB last for minutes at that rate. |
+| **Under D, nodes reach their memory limit after failovers**, in both runs of `b3c022c7`. Once a node stayed there from its load until the power cut, 55 s later, and no event committed. Its pressure was 0.7 at rest, with 2.2 GB of rows and standbys in 8 GB. | Open. What held the memory is not known. |
+| With a gigabyte of rows a node, a power cut of all costs 55 to 71 s. In all three runs a node was passed over for stalled links while all were loading, so others loaded up to 72 partitions in place of 37. | Open. |
+| With that state, a failover took 11 to 17 s when partitions lacked standbys and had to be loaded. | Open. |
+
 ## What this does not show
 
 - **Torn or reordered writes.** These power cuts drop unsynced buffered writes, but keep direct ones and tear no block. So the store's own fsyncs were tested only
@@ -287,6 +339,6 @@ For every other node the most was 1.11 s, against 2.0 s in the fourth round. Tha
 - **A prompt refusal under P7.** No try through a cut-off machine was acknowledged, but most timed out in the client or found
   the node down. Of the first round's 373, eight got 503 and eight 504, since the HTTP port tries for 5 s first.
 - Physical machines, and lossy links since the first round.
-- Full load and large state. The Java client is checked only through `bench`.
+- Full load, and more than a gigabyte of rows a node. The Java client is checked only through `bench`.
 - Resending dead letters, closing streams, Kafka partitions that are added or expire, a throw in a later stage, and expiry after a restore.
 - Three machines lost while writers still run.
