@@ -8,6 +8,7 @@ import io.tidetable.core.port.Host;
 import io.tidetable.core.port.Lane;
 import io.tidetable.core.port.Peer;
 import io.tidetable.node.net.Transport;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -35,6 +36,9 @@ final class Link implements Redialler.Owner, Segments.Listener {
     private final Outbound outbound = new Outbound();
     private final AtomicBoolean pumpDue = new AtomicBoolean();
     private @Nullable Channel channel;
+    /** Ends the wait for the rest of a message. A new connection cancels it, or a flapping link would never finish a large one. */
+    private @Nullable Future<?> givingUp;
+
     private volatile boolean opened;
     private boolean closed;
     private boolean ticking;
@@ -106,6 +110,8 @@ final class Link implements Redialler.Owner, Segments.Listener {
     public void connected(Channel connection, long received) {
         redialler.stop();
         death.disprove();
+        if (givingUp != null) givingUp.cancel(false);
+        givingUp = null;
         replace(connection);
         connection.pipeline().addLast(new Segments(this));
         var _ = connection.closeFuture().addListener(_ -> lost(connection));
@@ -147,9 +153,8 @@ final class Link implements Redialler.Owner, Segments.Listener {
         if (connection.equals(channel)) channel = null;
         if (channel != null || loop.isShuttingDown()) return;
         if (wantsConnection()) redialler.start();
-        if (inbound.midMessage()) {
-            var _ = loop.schedule(this::dropUnfinished, KEEP_UNFINISHED_SECONDS, TimeUnit.SECONDS);
-        }
+        if (inbound.midMessage() && givingUp == null)
+            givingUp = loop.schedule(this::dropUnfinished, KEEP_UNFINISHED_SECONDS, TimeUnit.SECONDS);
     }
 
     private void pump() {

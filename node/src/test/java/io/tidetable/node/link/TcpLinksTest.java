@@ -72,8 +72,6 @@ class TcpLinksTest {
         assertThat(sender.links.gone(receiver.self)).isFalse();
     }
 
-    /** With TLS, its many handshakes and resends take from 5 s to a minute on busy cores. */
-    @Timeout(300)
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void bothDirectionsSurviveBreaksThatBothEndsRushToMend(boolean tls) throws Exception {
