@@ -58,3 +58,9 @@ small, and a local user who could append to it could deploy code.
 
 Certificates were first made with Bouncy Castle. Netty found it on the class path and loaded 766 of its classes, from a signed jar, into
 every node at start. The JDK's `keytool` does the job with no dependency.
+
+## A timer that outlived its connection
+
+Each break in the middle of a message set a timer to drop that message ten seconds later, if the link was then without a connection. No new connection cancelled it.
+So after ten seconds of frequent breaks, a large message was dropped again and again. `TcpLinksTest` showed it as a timeout, which we first took for busy cores.
+With twelve copies of its TLS case running at once, four took 32 s or more and the others 15 to 19. Now that a connection cancels the timer, all twelve take 16 to 23 s.
