@@ -64,3 +64,10 @@ every node at start. The JDK's `keytool` does the job with no dependency.
 Each break in the middle of a message set a timer to drop that message ten seconds later, if the link was then without a connection. No new connection cancelled it.
 So after ten seconds of frequent breaks, a large message was dropped again and again. `TcpLinksTest` showed it as a timeout, which we first took for busy cores.
 With twelve copies of its TLS case running at once, four took 32 s or more and the others 15 to 19. Now that a connection cancels the timer, all twelve take 16 to 23 s.
+
+## A failed write that threw away what had arrived
+
+The timer was only half of it, and the same test timed out again. A trace of each handshake showed 3,000 connections in a row over which not one byte was counted.
+Each end encrypted its whole window of 8 MB before it read anything. By then the connection had broken, the write failed, and Netty closed the channel with the peer's bytes unread.
+Now a failed write ends only the writing. The TLS case takes 150 to 720 connections, and passed 24 times of 24 with six copies running at once.
+Fifteen seconds for 22 MB on loopback should have told us the first time that something was still wrong.

@@ -119,7 +119,8 @@ final class Link implements Redialler.Owner, Segments.Listener {
         // The old connection may have lost it.
         told = -1;
         pace();
-        pump();
+        // Not yet, since the handshake's handler is still in place, and would close the connection if the write failed.
+        Transport.submit(loop, this::pump);
     }
 
     @Override

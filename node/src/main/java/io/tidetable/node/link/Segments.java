@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelOutputShutdownException;
+import java.nio.channels.ClosedChannelException;
 
 /**
  * Reads one connection after its handshake. Each side writes segments, so an acknowledgement rides on whatever goes the
@@ -58,6 +60,8 @@ final class Segments extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // After a failed write, the reading goes on until it meets the break too.
+        if (cause instanceof ChannelOutputShutdownException || cause instanceof ClosedChannelException) return;
         var _ = context.close();
     }
 
