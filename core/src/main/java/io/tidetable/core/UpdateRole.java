@@ -34,6 +34,7 @@ final class UpdateRole implements Role {
 
     @Override
     public void beat() {
+        logs.advance();
         updates.reconcile();
     }
 

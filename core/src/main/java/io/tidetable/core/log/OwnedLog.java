@@ -1,11 +1,9 @@
 package io.tidetable.core.log;
 
-import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.message.Tail;
 import io.tidetable.core.message.ToLog;
 import io.tidetable.core.port.Peer;
-import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Placement;
 import io.tidetable.core.state.Trio;
@@ -21,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * FENCING     it asks the last active trio for the tail; skipped if it holds that tail already
- * LOADING     it waits for the replica, which holds the request ids, and for the former owner to stop answering reads
+ * LOADING     it waits for the replica, which holds the request ids, and for the {@link Leavers} to stop answering reads
  * STARTING    it copies the tail to the new trio
  * ACTIVATING  it waits for the control log to switch to the new segment
  * ACTIVE      it takes updates
@@ -43,10 +41,9 @@ final class OwnedLog {
     final Set<Peer> asked = new HashSet<>();
     private final Set<String> answered = new HashSet<>();
     private final List<String> whole = new ArrayList<>();
-    private final long begunNanos;
     private @Nullable Tail longest;
     private int started;
-    private boolean formerOwnerKnows;
+    Leavers leavers;
     Trio trio;
     /** The trio's, once an update has been sent to it. */
     GroupCommit.@Nullable Outlet outlet;
@@ -61,7 +58,7 @@ final class OwnedLog {
     long nextPosition;
 
     OwnedLog(int partition, Placement placement, long now) {
-        begunNanos = now;
+        leavers = new Leavers(now);
         this.partition = partition;
         trio = placement.assigned();
         term = trio.term();
@@ -70,7 +67,9 @@ final class OwnedLog {
     }
 
     /** Goes on under a new term of the same owner. Its own entries hold all that any member has. */
-    void renew(Trio next) {
+    void renew(Trio next, long now) {
+        if (phase == Phase.ACTIVE) leavers = new Leavers(now);
+        else leavers.waitAnew(now);
         trio = next;
         term = next.term();
         outlet = null;
@@ -89,22 +88,6 @@ final class OwnedLog {
         answered.add(member.name());
         if (tail != null && (longest == null || tail.end() > longest.end())) longest = tail;
         return Optional.empty();
-    }
-
-    /** Takes note of a member that knows of a later term than the last active one. */
-    void heardFrom(Peer member) {
-        formerOwnerKnows |= source.ownedBy(member);
-    }
-
-    /**
-     * P4: whether the last active owner may still answer reads as the owner, which would lack the updates of this term. One
-     * in the new trio learns of the term with the tail. One that is lost or silent cannot be waited for, and marks such reads stale.
-     * Nor is one that only this node cannot reach: within a lease's length it has heard from the controller, or gone stale.
-     */
-    boolean awaitsFormerOwner(ClusterState state, long now) {
-        if (source.term() == 0 || formerOwnerKnows || now - begunNanos >= Lease.LENGTH.toNanos()) return false;
-        Peer former = source.owner();
-        return !trio.peers().contains(former) && state.isMember(former) && !state.passedOverForSilence(former.name());
     }
 
     /** The members of the last active trio that have not answered. */

@@ -75,6 +75,7 @@ public final class OwnedLogs {
                 || placement.active().term() != log.term) return false;
         log.phase = OwnedLog.Phase.ACTIVE;
         log.source = log.trio;
+        log.asked.clear();
         inactive.remove(log);
         return true;
     }
@@ -88,7 +89,7 @@ public final class OwnedLogs {
                 && owned
                 && log.phase != OwnedLog.Phase.FENCING
                 && log.source.term() == placement.active().term()) {
-            log.renew(placement.assigned());
+            log.renew(placement.assigned(), context.now());
             inactive.add(log);
             return false;
         }
@@ -100,7 +101,8 @@ public final class OwnedLogs {
         return log != null;
     }
 
-    private void advance() {
+    /** Call several times a second too, since the wait for a leaver can end with time alone. */
+    public void advance() {
         Map<Peer, List<ToLog.Takeover>> fences = new LinkedHashMap<>();
         Map<Peer, List<Tail>> starts = new LinkedHashMap<>();
         List<OwnedLog> loaded = new ArrayList<>();
@@ -110,14 +112,12 @@ public final class OwnedLogs {
             if (log.phase == OwnedLog.Phase.FENCING) {
                 for (String name : log.awaited(state.retired())) {
                     Member member = state.member(name);
-                    if (member != null && log.asked.add(member.peer()))
-                        fences.computeIfAbsent(member.peer(), _ -> new ArrayList<>())
-                                .add(log.takeover());
+                    if (member != null) ask(log, member.peer(), fences);
                 }
-            } else if (log.phase == OwnedLog.Phase.LOADING
-                    && replicas.serving(log.partition) != null
-                    && !log.awaitsFormerOwner(state, context.now())) {
-                loaded.add(log);
+            } else if (log.phase == OwnedLog.Phase.LOADING) {
+                List<Peer> leavers = log.leavers.awaited(log.source, log.trio, state, context.now());
+                for (Peer leaver : leavers) ask(log, leaver, fences);
+                if (leavers.isEmpty() && replicas.serving(log.partition) != null) loaded.add(log);
             }
         }
         if (!loaded.isEmpty()) {
@@ -130,6 +130,11 @@ public final class OwnedLogs {
         }
         fences.forEach((peer, takeovers) -> context.send(peer, Lane.PROMPT, new ToLog.Fence(takeovers)));
         starts.forEach((peer, tails) -> context.send(peer, Lane.PROMPT, new ToLog.Start(tails)));
+    }
+
+    private static void ask(OwnedLog log, Peer member, Map<Peer, List<ToLog.Takeover>> fences) {
+        if (log.asked.add(member))
+            fences.computeIfAbsent(member, _ -> new ArrayList<>()).add(log.takeover());
     }
 
     private void adopt(OwnedLog log, Tail tail) {
@@ -150,7 +155,7 @@ public final class OwnedLogs {
 
     private void fenced(Peer from, ToLog.Takeover takeover, @Nullable Tail tail) {
         OwnedLog log = logs[takeover.partition()];
-        if (log != null && takeover.activeTerm() == log.source.term()) log.heardFrom(from);
+        if (log != null && takeover.activeTerm() == log.source.term()) log.leavers.heardFrom(from);
         if (log != null && log.phase == OwnedLog.Phase.FENCING && log.takeover().equals(takeover))
             log.fenced(from, tail).ifPresent(whole -> adopt(log, whole));
     }

@@ -1,0 +1,56 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.state.Placement;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** P4 for a pool: one connection updates a row, and another reads it at a standby that has not heard that it left the trio. */
+class FormerStandbyTest extends AccountScript {
+    private static final String SERVICE = "moderation";
+
+    FormerStandbyTest() {
+        super(setup(8, 16, 2, false));
+    }
+
+    @AfterEach
+    void end() {
+        trial.close();
+    }
+
+    @Test
+    void noFreshReadLacksTheUpdate() {
+        serve();
+        world.timeline.runFor(2 * SECOND);
+        Server former = world.serverAt(placement().standby().address());
+        assertThat(former).isNotEqualTo(leader());
+
+        ask(leader(), new Request.Drain(0, former.name, true));
+        within(30, () -> !placement().assigned().names().contains(former.name));
+        world.network.cut(leader(), former);
+
+        List<List<Reply>> tries = new ArrayList<>();
+        while (tries.stream().flatMap(List::stream).noneMatch(Reply.Saved.class::isInstance)) {
+            assertThat(tries).hasSizeLessThan(1000);
+            world.timeline.runFor(5 * MILLI);
+            tries.add(askAs(SERVICE, addOne(Request.Update.CALLER_KEY)));
+        }
+
+        var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
+        List<Reply> replies = askAs(former, SERVICE, new Request.ReadStandby(read, true, SERVICE));
+        within(5, () -> !replies.isEmpty());
+        assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && !row.found() && !row.stale());
+    }
+
+    private Placement placement() {
+        return state.placement(partition(ACCOUNT));
+    }
+}
