@@ -10,6 +10,7 @@ import io.tidetable.cli.data.BackupCommand;
 import io.tidetable.cli.data.CloseStreamsCommand;
 import io.tidetable.cli.data.DeadLettersCommand;
 import io.tidetable.cli.data.DrainCommand;
+import io.tidetable.cli.data.EraseCommand;
 import io.tidetable.cli.data.ExportCommand;
 import io.tidetable.cli.data.GetCommand;
 import io.tidetable.cli.data.ImportCommand;
@@ -62,6 +63,7 @@ public final class Main {
             CloseStreamsCommand.class,
             JobCommand.class,
             DeadLettersCommand.class,
+            EraseCommand.class,
             DrainCommand.class,
             RetireCommand.class,
             AcceptReplayCommand.class,

@@ -90,6 +90,16 @@ public interface Tidetable extends Operator {
      */
     Listing list(String table, Predicate<Listing.Entry> keep, int limit, long cursor);
 
+    /**
+     * Deletes these rows and the dead letters that name their keys, and has the cluster remove all earlier history from its
+     * disks, which goes on after this returns. That writes all stored rows anew, so give many keys at once. It needs the
+     * read, update and admin rights. It blocks, and is safe to call again after any failure.
+     */
+    Erasure erase(List<RowKey> rows);
+
+    /** How far the erasure of that {@link Erasure#number} has got. It needs the admin right. Blocks. */
+    Erasure.Progress erasure(long number);
+
     /** Pins an epoch that holds everything acknowledged so far, for scans. Blocks. */
     Snapshot snapshot();
 

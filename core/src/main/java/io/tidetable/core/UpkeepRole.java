@@ -1,5 +1,6 @@
 package io.tidetable.core;
 
+import io.tidetable.core.history.DiskPurge;
 import io.tidetable.core.history.Keeper;
 import io.tidetable.core.history.Scrub;
 import io.tidetable.core.member.Context;
@@ -8,10 +9,12 @@ import io.tidetable.core.member.Context;
 final class UpkeepRole implements Role {
     final Scrub scrub;
     private final Keeper keeper;
+    private final DiskPurge purge;
 
     UpkeepRole(Context context, ReplicaRole rows, UpdateRole log) {
         keeper = rows.keeper;
         scrub = new Scrub(context, rows.audit, log.copies::snapshot);
+        purge = new DiskPurge(context, keeper, log.copies::purge);
     }
 
     @Override
@@ -22,5 +25,6 @@ final class UpkeepRole implements Role {
     @Override
     public void beat() {
         scrub.beat();
+        purge.beat();
     }
 }

@@ -5,6 +5,7 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 
 import io.tidetable.simulator.check.Epochs;
 import io.tidetable.simulator.check.Violation;
+import io.tidetable.simulator.client.Eraser;
 import io.tidetable.simulator.client.Scanner;
 import io.tidetable.simulator.fault.Nemesis;
 import io.tidetable.simulator.job.LedgerJob;
@@ -83,6 +84,10 @@ public final class Run {
         if (mode != Mode.BEYOND_PROMISE && dice.chance(0.3)) {
             for (int deploys = dice.between(1, 3); deploys > 0; deploys--) sometime(nanos, trial.operator::deploy);
         }
+        Eraser eraser = mode != Mode.BEYOND_PROMISE && dice.chance(0.3)
+                ? new Eraser(trial.clients, trial.epochs.state())
+                : null;
+        if (eraser != null) sometime(nanos, eraser::start);
         world.timeline.every(2 * SECOND, () -> operate(nemesis));
         world.timeline.runFor(nanos + SECOND);
         nemesis.heal();
@@ -93,7 +98,10 @@ public final class Run {
             return;
         }
         if (nemesis.rotted()) trial.awaitScrub();
+        trial.clients.stop();
+        if (eraser != null) trial.await(eraser::awaited);
         trial.settle(nemesis.gone());
+        if (eraser != null) eraser.searchAgain();
         world.trace.count("damage found while running", damageFound());
         if (!nemesis.rotted() && damageFound() > 0)
             throw new Violation("R13", "a node found its copy damaged, though its disk had been left alone");

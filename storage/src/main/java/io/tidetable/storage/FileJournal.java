@@ -10,14 +10,18 @@ import org.jspecify.annotations.Nullable;
 final class FileJournal implements Journal {
     static final List<String> FILES = List.of("journal-a", "journal-b");
 
-    /** A snapshot has no callback. */
-    private record Entry(byte[] record, @Nullable Runnable synced) {}
+    /** A snapshot has no {@code synced}, and only a snapshot may have {@code purged}. */
+    private record Entry(
+            byte[] record,
+            @Nullable Runnable synced,
+            @Nullable Runnable purged) {}
 
     private final Folder folder;
     private final JournalFiles files;
 
     // The protocol thread's.
     private @Nullable List<byte[]> recovered;
+    private @Nullable Runnable purged;
     private long snapshotBytes;
     private long appendedBytes;
 
@@ -50,7 +54,7 @@ final class FileJournal implements Journal {
     public void append(byte[] record, Runnable synced) {
         appendedBytes += Frame.roundUp(
                 (long) record.length + Frame.FIXED_BYTES, folder.disk().blockBytes());
-        enqueue(new Entry(record, synced));
+        enqueue(new Entry(record, synced, null));
     }
 
     /** Waits for as many bytes as the last snapshot had, so that large snapshots at most double what is written. */
@@ -63,7 +67,13 @@ final class FileJournal implements Journal {
     public void snapshot(byte[] record) {
         snapshotBytes = record.length;
         appendedBytes = 0;
-        enqueue(new Entry(record, null));
+        enqueue(new Entry(record, null, purged));
+        purged = null;
+    }
+
+    @Override
+    public void purgeAtNextSnapshot(Runnable done) {
+        purged = done;
     }
 
     /** Any thread. */
@@ -97,6 +107,7 @@ final class FileJournal implements Journal {
     private void drain() throws IOException {
         List<byte[]> records = new ArrayList<>();
         List<Runnable> callbacks = new ArrayList<>();
+        List<Runnable> purges = new ArrayList<>(0);
         int base = -1;
         if (carried != null) {
             records.addAll(carried);
@@ -110,11 +121,17 @@ final class FileJournal implements Journal {
                 records.clear();
                 base = 1;
             }
+            if (entry.purged() != null) purges.add(entry.purged());
             records.add(entry.record());
         }
+        if (!purges.isEmpty()) files.deleteIdle();
         if (base >= 0) files.switchFile(base);
         files.write(records);
         folder.tasks().post(() -> callbacks.forEach(Runnable::run));
+        if (!purges.isEmpty()) {
+            files.deleteIdle();
+            folder.tasks().post(() -> purges.forEach(Runnable::run));
+        }
         drainLater();
     }
 }

@@ -152,6 +152,17 @@ final class JournalFiles {
         end = 0;
     }
 
+    /** Deletes, for good, the file that is not in use. All of the one in use must be synced. */
+    void deleteIdle() throws IOException {
+        int idle = 1 - current;
+        if (files[idle] != null) file(idle).close();
+        files[idle] = null;
+        resize(idle, 0);
+        String name = FileJournal.FILES.get(idle);
+        if (folder.disk().list().contains(name)) folder.disk().delete(name);
+        folder.disk().syncFolder();
+    }
+
     /** Returns once the records are synced. */
     void write(List<byte[]> records) throws IOException {
         try (var writer = new FrameWriter(folder.buffers(), file(current), marker(current), end)) {

@@ -112,6 +112,11 @@ final class LoggedPieces implements PieceStore {
     }
 
     @Override
+    public void purge(long epoch, Pause pause, Runnable done) {
+        new FilePurge(folder, logs(), epoch, pause, done).step();
+    }
+
+    @Override
     public void trySync(Consumer<Boolean> worked) {
         new TrialWrites(folder).trySync(worked);
     }

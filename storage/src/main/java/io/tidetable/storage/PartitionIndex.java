@@ -101,7 +101,7 @@ final class PartitionIndex {
 
     private void release(int row) {
         segments[row].liveBytes -= length(row);
-        segments[row].dense = false;
+        segments[row].dropped(id(row));
     }
 
     private void move(int from, int to, int count) {

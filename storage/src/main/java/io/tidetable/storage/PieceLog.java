@@ -41,6 +41,8 @@ final class PieceLog {
     private final Deque<Put> queue = new ArrayDeque<>();
     private final BitSet harmed = new BitSet();
     private long queuedBytes;
+    private long putsTaken;
+    private long putsWritten;
     private @Nullable Compaction compaction;
     private boolean writing;
     private boolean planPosted;
@@ -128,8 +130,23 @@ final class PieceLog {
         for (Piece piece : pieces) bytes += piece.bytes();
         queue.add(new Put(List.copyOf(pieces), bytes, synced));
         queuedBytes += bytes;
+        putsTaken++;
         folder.checkQueue(queuedBytes);
         if (!writing) plan();
+    }
+
+    long putsTaken() {
+        return putsTaken;
+    }
+
+    long putsWritten() {
+        return putsWritten;
+    }
+
+    /** Copies a file's live pieces forward, and then deletes it. */
+    void evict(Segment segment) {
+        segment.evicted = true;
+        plan();
     }
 
     /** Frees what has died, once for a whole burst of calls. */
@@ -145,8 +162,9 @@ final class PieceLog {
     private void plan() {
         segments.tidy();
         if (writing) return;
-        if (hasWritten && (compaction == null || compaction.finished())) {
-            Segment victim = segments.toCompact();
+        if (compaction == null || compaction.finished()) {
+            Segment victim = segments.toEmpty();
+            if (victim == null && hasWritten) victim = segments.toCompact();
             compaction = victim == null ? null : new Compaction(index, victim);
         }
         int stepBytes = folder.sizes().stepBytes();
@@ -216,13 +234,14 @@ final class PieceLog {
                 Place fresh = moved.get(old);
                 if (fresh == null) lose(old);
                 else if (index.holds(old)) index.put(fresh);
-                else target.dense = false;
+                else target.dropped(old.id());
             }
             // Each put appears only with its own callback, so an earlier callback's drop cannot take it.
             Iterator<Place> places = added.iterator();
             for (Put put : puts) {
                 for (int i = 0; i < put.pieces().size(); i++) index.put(places.next());
                 target.dense = false;
+                putsWritten++;
                 put.synced().run();
             }
             pin(-1);

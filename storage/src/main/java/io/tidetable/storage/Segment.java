@@ -27,6 +27,15 @@ final class Segment {
     /** Its name may now stand for another file than the open one, so it is neither appended to nor recycled. */
     boolean damaged;
 
+    /** A purge wants it gone, so it is sealed, emptied and deleted. */
+    boolean evicted;
+
+    /** The earliest epoch that a dropped piece in it tells of. A file that was found at opening may hold anything. */
+    long droppedEpoch;
+
+    /** The same for what the file held before it was recycled, which lasts until all of it has been written over. */
+    private long leftoverEpoch = Long.MAX_VALUE;
+
     /** The frames that the index points to. */
     long liveBytes;
 
@@ -59,6 +68,22 @@ final class Segment {
     void recycle(Segment dead) {
         recycled = dead;
         diskBytes = dead.diskBytes;
+        leftoverEpoch = dead.earliestDropped();
+    }
+
+    /** Notes that a piece's bytes are still in the file, though no longer needed. A delta tells of the rows deleted since its start. */
+    void dropped(PieceId id) {
+        boolean delta = id.kind() == PieceId.Kind.CHECKPOINT && id.from() > 0;
+        droppedEpoch = Math.min(droppedEpoch, delta ? id.from() : id.to());
+        dense = false;
+    }
+
+    long earliestDropped() {
+        return end < diskBytes ? Math.min(droppedEpoch, leftoverEpoch) : droppedEpoch;
+    }
+
+    boolean reusable() {
+        return !damaged && !evicted;
     }
 
     void open(Disk disk) throws IOException {

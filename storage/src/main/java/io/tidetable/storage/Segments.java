@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class Segments {
     private final PieceId.Kind kind;
     private final List<Segment> sealed = new ArrayList<>();
     private final Deque<Segment> spares = new ArrayDeque<>();
+    private final AtomicInteger deleting = new AtomicInteger();
     private @Nullable Segment active;
     private long activeRecycledBytes;
     private long lastNumber;
@@ -69,6 +71,7 @@ final class Segments {
             String name = String.format(Locale.ROOT, "%s%012d", prefix, ++lastNumber);
             active = new Segment(name, folder.mark().marker(name));
             active.dense = true;
+            active.droppedEpoch = Long.MAX_VALUE;
             if (!spares.isEmpty()) active.recycle(spares.remove());
             activeRecycledBytes = active.diskBytes;
         }
@@ -82,7 +85,7 @@ final class Segments {
         long fileBytes = fileBytes();
         long full = Math.clamp(activeRecycledBytes, fileBytes, 2 * fileBytes);
         boolean largeAndDead = active != null && active.liveBytes == 0 && active.diskBytes > fileBytes;
-        if (active != null && active.pins == 0 && (active.end >= full || largeAndDead || active.damaged)) {
+        if (active != null && active.pins == 0 && (active.end >= full || largeAndDead || !active.reusable())) {
             sealed.add(active);
             active = null;
             sealedSinceDeletion++;
@@ -98,7 +101,7 @@ final class Segments {
             // A larger file would be sealed with a dead tail, which no compaction could win back.
             boolean waits = isLarge(spare) && sealedSinceDeletion < SEALS_PER_DELETION;
             long room = waits ? 2 * liveBytes : liveBytes / 4;
-            if (!spare.damaged
+            if (spare.reusable()
                     && spare.diskBytes <= 2 * fileBytes
                     && spareBytes + spare.diskBytes <= Math.max(2 * fileBytes, room)) {
                 spareBytes += spare.diskBytes;
@@ -106,12 +109,21 @@ final class Segments {
             }
             each.remove();
             sealedSinceDeletion = 0;
+            deleting.incrementAndGet();
             folder.tasks().run(folder.threads().readers(), () -> {
                 spare.file().close();
                 folder.disk().delete(spare.name);
+                deleting.decrementAndGet();
             });
         }
         diskBytes = diskBytes(sealed) + spareBytes + (active == null ? 0 : active.diskBytes);
+    }
+
+    /** The evicted file, once it is sealed and for as long as it has live pieces. */
+    @Nullable
+    Segment toEmpty() {
+        for (Segment segment : sealed) if (segment.evicted && segment.liveBytes > 0) return segment;
+        return null;
     }
 
     /**
@@ -131,6 +143,23 @@ final class Segments {
         boolean waits = kind == PieceId.Kind.LINEAGE && emptiest != null && emptiest.emptying && isLarge(emptiest);
         double mostGrowth = waits ? 3 : 1.75;
         return diskBytes(sealed) > sealedLiveBytes * mostGrowth + fileBytes() ? emptiest : null;
+    }
+
+    /** A file that holds the bytes of a dropped piece of that epoch or an earlier one. Spares come first, or they would be reused. */
+    @Nullable
+    Segment withDropped(long epoch) {
+        return all().filter(segment -> segment.earliestDropped() <= epoch)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Whether a file is on its way out. */
+    boolean removing() {
+        return deleting.get() > 0 || all().anyMatch(segment -> segment.evicted);
+    }
+
+    private Stream<Segment> all() {
+        return Stream.concat(spares.stream(), inUse().stream());
     }
 
     /** As of the last {@link #tidy}. Any thread. */

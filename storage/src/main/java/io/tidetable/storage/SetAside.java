@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -20,6 +21,7 @@ final class SetAside {
 
     private final Disk disk;
     private final Set<String> names = new TreeSet<>();
+    private final AtomicInteger deletions = new AtomicInteger();
     private long lastNumber;
 
     SetAside(Disk disk) throws IOException {
@@ -70,12 +72,19 @@ final class SetAside {
         }
     }
 
+    /** Whether files that it has forgotten are still on the disk. */
+    boolean deleting() {
+        return deletions.get() > 0;
+    }
+
     /** Forgets the files, and returns the work of deleting them. */
     synchronized Tasks.Io deletion() {
         List<String> doomed = List.copyOf(names);
         names.clear();
+        deletions.incrementAndGet();
         return () -> {
             for (String name : doomed) disk.delete(name);
+            deletions.decrementAndGet();
             LOG.info(
                     "deleted the {} files that were set aside, since all partitions have three whole copies",
                     doomed.size());

@@ -113,6 +113,14 @@ public sealed interface Reply {
 
     record StatusReport(long id, Status status) implements Reply {}
 
+    /**
+     * A purge is over when no node is left.
+     *
+     * @param partitions how many have yet to write a base, before which no node can start
+     * @param nodes those, up or down, that have yet to remove their older files
+     */
+    record PurgeProgress(long id, int partitions, List<String> nodes) implements Reply {}
+
     record UsageReport(long id, Usage usage) implements Reply {}
 
     record CurrentJob(long id, int version, JobSpec job) implements Reply {}

@@ -187,6 +187,9 @@ public sealed interface Request {
     /** Answered by {@link Reply.StatusReport}: the node's own view if it reaches no controller. */
     record GetStatus(long id) implements ForController {}
 
+    /** Answered by {@link Reply.PurgeProgress}, for the {@link Purge} of that epoch. It needs the admin right. */
+    record GetPurge(long id, long epoch) implements ForController {}
+
     /** Requests that need the admin right. Answered by {@link Reply.Done}. */
     sealed interface Admin extends ForController {}
 
@@ -213,6 +216,9 @@ public sealed interface Request {
 
     /** Says that the nodes' clocks are right, so that batch time jumps ahead to them. */
     record AcceptClock(long id) implements Admin {}
+
+    /** Starts removing from all disks what they hold of that committed epoch and the earlier ones, but for the rows that were live then. */
+    record Purge(long id, long epoch) implements Admin {}
 
     /** Answered by {@link Reply.CurrentJob}. Parameters may hold secrets, so it needs the admin right. */
     record GetJob(long id) implements Admin {}

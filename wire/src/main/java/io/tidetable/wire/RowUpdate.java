@@ -73,6 +73,14 @@ public record RowUpdate(int table, byte[] key, boolean delete, List<Edit> edits)
                 + ByteBuffer.wrap(encoded).getInt();
     }
 
+    /** Whether an encoded update deletes its row on no condition, so that only a flag and an empty list follow its key. */
+    public static boolean isPlainDelete(byte[] encoded) {
+        if (encoded.length < Integer.BYTES + 2 || encoded[encoded.length - 2] != 1) return false;
+        PackedReader in = new PackedReader(encoded, Integer.BYTES, encoded.length);
+        int keyBytes = in.length();
+        return in.position() + keyBytes + 2 == encoded.length;
+    }
+
     public static long rowHash(int table, byte[] key) {
         return rowHash(table, Partitioning.hash(key, 0, key.length));
     }

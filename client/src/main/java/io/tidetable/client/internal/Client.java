@@ -7,12 +7,14 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidetable.client.Admin;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.DatedKey;
+import io.tidetable.client.Erasure;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Listing;
 import io.tidetable.client.Operator;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Session;
 import io.tidetable.client.Snapshot;
@@ -22,6 +24,7 @@ import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import io.tidetable.wire.Usage;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -134,6 +137,16 @@ public final class Client implements Tidetable {
     @Override
     public Listing list(String table, Predicate<Listing.Entry> keep, int limit, long cursor) {
         return Lister.page(this, dispatcher, table(table), keep, limit, cursor);
+    }
+
+    @Override
+    public Erasure erase(List<RowKey> rows) {
+        return new Eraser(this, dispatcher).erase(rows);
+    }
+
+    @Override
+    public Erasure.Progress erasure(long number) {
+        return new Eraser(this, dispatcher).progress(number);
     }
 
     @Override

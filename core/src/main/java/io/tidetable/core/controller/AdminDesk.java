@@ -47,7 +47,8 @@ final class AdminDesk {
 
     void request(Peer from, ToController.Forward forward) {
         Asked asked = new Asked(from, forward);
-        if (waiting.size() < MOST_WAITING) waiting.add(asked);
+        if (forward.request() instanceof Request.GetPurge get) answer(asked, progress(get));
+        else if (waiting.size() < MOST_WAITING) waiting.add(asked);
         else
             answer(
                     asked,
@@ -91,9 +92,24 @@ final class AdminDesk {
                 context.after(0, wake);
             }
             case Request.AcceptReplay _ -> prepared = List.of(new Decision.AcceptReplay());
-            case Request.GetStatus _, Request.GetJob _, Request.Retire _ ->
+            case Request.Purge purge
+            when purge.epoch() > state.committed() -> refuse(asked, "epoch " + purge.epoch() + " has not committed");
+            case Request.Purge purge
+            when purge.epoch() <= state.purges().wanted() -> {
+                done(asked);
+                context.after(0, wake);
+            }
+            case Request.Purge _ -> prepared = List.of(new Decision.Purge());
+            case Request.GetStatus _, Request.GetPurge _, Request.GetJob _, Request.Retire _ ->
                 refuse(asked, "this is not for the controller");
         }
+    }
+
+    private Reply progress(Request.GetPurge get) {
+        ClusterState state = context.state();
+        return get.epoch() <= state.purges().wanted()
+                ? state.purgeProgress(get.id(), get.epoch())
+                : new Reply.Refused(get.id(), Refusal.INVALID, "there has been no erasure " + get.epoch());
     }
 
     private void deploy(Asked asked, JobSpec given, List<String> dropped, Catalog previous) {

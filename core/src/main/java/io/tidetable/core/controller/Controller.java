@@ -184,6 +184,7 @@ final class Controller {
             }
             case ToController.CopiesDamaged report -> damaged.reported(report);
             case ToController.Checkpointed done -> checkpoints.add(done.checkpoint());
+            case ToController.Purged done -> checkpoints.add(new Decision.Purged(from.name(), done.epoch()));
             case ToController.Forward forward
             when forward.request() instanceof Request.GetStatus -> {
                 Status status = board.status(

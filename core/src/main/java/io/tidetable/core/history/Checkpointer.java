@@ -77,7 +77,9 @@ public final class Checkpointer {
         Checkpoints recorded = state.checkpoints(replica.partition());
         boolean done = job.written
                 && recorded.newest() == job.checkpoint.epoch()
-                && recorded.newestTerm() == job.checkpoint.term();
+                && recorded.newestTerm() == job.checkpoint.term()
+                // A purge may want a base of the very epoch that a recorded delta reaches.
+                && (!job.checkpoint.base() || recorded.base() == job.checkpoint.epoch());
         if (!done && state.placement(replica.partition()).assigned().term() == job.checkpoint.term()) return false;
         replica.pinned = 0;
         replica.deltaFrom = done && !replica.diverged ? job.checkpoint.epoch() : 0;
@@ -123,12 +125,16 @@ public final class Checkpointer {
         Replica costliest = null;
         Replica largest = null;
         Replica aged = null;
+        Replica unpurged = null;
         for (Replica replica : replicas.serving()) {
             int partition = replica.partition();
             Placement placement = state.placement(partition);
             if (replica.head == 0 || replica.head > state.committed() || jobs.containsKey(partition)) continue;
             if (state.needsRepair(partition) && state.settled(partition)) return Optional.of(replica);
             if (!settled) continue;
+            if (state.purgeAwaits(partition)
+                    && !placement.hasSuccessor()
+                    && (unpurged == null || replica.debt.nanos() > unpurged.debt.nanos())) unpurged = replica;
             long newest = state.checkpoints(partition).newest();
             if (replica.head == newest) continue;
             if (placement.hasSuccessor()) {
@@ -141,6 +147,7 @@ public final class Checkpointer {
             if (costliest == null || replica.debt.nanos() > costliest.debt.nanos()) costliest = replica;
             if (largest == null || replica.debt.bytes() > largest.debt.bytes()) largest = replica;
         }
+        if (unpurged != null) return Optional.of(unpurged);
         ReplayDebt.Total debt = ReplayDebt.total(replicas.serving(), now);
         if (debt.nanos() > tuning.replayDebt().toNanos()) return Optional.ofNullable(costliest);
         return Optional.ofNullable(debt.bytes() > tuning.lineageBytes() ? largest : aged);
@@ -158,8 +165,11 @@ public final class Checkpointer {
     private void start(Replica replica) {
         int partition = replica.partition();
         Placement placement = state.placement(partition);
-        boolean base =
-                replica.deltaFrom == 0 || replica.diverged || state.needsRepair(partition) || replica.debt.wantsBase();
+        boolean base = replica.deltaFrom == 0
+                || replica.diverged
+                || state.needsRepair(partition)
+                || state.purgeAwaits(partition)
+                || replica.debt.wantsBase();
         long epoch = replica.diverged ? state.acceptedEpoch() : replica.head;
         replica.pinned = state.committed();
         Job job = new Job(

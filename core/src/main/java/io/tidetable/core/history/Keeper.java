@@ -132,7 +132,7 @@ public final class Keeper {
             case ToKeeper.Store(long ticket, List<Piece> pieces) -> {
                 pieces.forEach(piece -> noLongerEmpty(piece.id().partition()));
                 DiskWatch disk = pieces.getFirst().id().kind() == PieceId.Kind.LINEAGE ? lineageDisk : checkpointDisk;
-                store.put(pieces, disk.watching(() -> {
+                store.put(unpurged(pieces), disk.watching(() -> {
                     pieces.forEach(piece -> stored(piece.id()));
                     context.send(from, Lane.PROMPT, new ToKeeper.Stored(ticket));
                 }));
@@ -155,8 +155,26 @@ public final class Keeper {
         noLongerEmpty(partition);
         // The end of that epoch is a decision, after which all partitions are cleaned.
         if (id.kind() == PieceId.Kind.LINEAGE && id.to() == state.nextEpoch()) return;
-        if (state.checkpoints(partition).cover(id)) store.drop(partition, id::equals);
+        if (state.checkpoints(partition).cover(id) || purged(id)) store.drop(partition, id::equals);
         clean(partition);
+    }
+
+    /** A piece that comes late would bring back the bytes that a purge has removed. */
+    private List<Piece> unpurged(List<Piece> pieces) {
+        if (state.purges().rebased() == 0) return pieces;
+        return pieces.stream().filter(piece -> !purged(piece.id())).toList();
+    }
+
+    /** The lineage of an aborted epoch may lie beyond its partition's head, where no checkpoint covers it. */
+    private boolean purged(PieceId id) {
+        long rebased = state.purges().rebased();
+        return id.kind() == PieceId.Kind.LINEAGE
+                ? id.to() <= rebased
+                : id.from() < rebased && state.checkpoints(id.partition()).cover(id);
+    }
+
+    void dropPurged() {
+        for (int partition = 0; partition < cleanedFor.length; partition++) store.drop(partition, this::purged);
     }
 
     private void noLongerEmpty(int partition) {

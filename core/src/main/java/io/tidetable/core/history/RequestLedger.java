@@ -3,6 +3,7 @@ package io.tidetable.core.history;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.RowUpdate;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
@@ -17,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class RequestLedger {
     /** @param storedPosition as in {@link LogEntry#unapplied} */
     public record Answer(long bodyHash, long stamp, long storedPosition, long expires) {
+        /** Earlier releases hashed the whole of a delete too, and a retry may cross the upgrade. */
+        public boolean isFor(byte[] body) {
+            return bodyHash == RequestLedger.bodyHash(body) || bodyHash == Partitioning.hash(body, 0, body.length);
+        }
+
         public boolean applied() {
             return storedPosition >= 0;
         }
@@ -63,8 +69,12 @@ public final class RequestLedger {
 
     private volatile long bytes;
 
+    /**
+     * A plain delete is known by its table alone. A checkpoint may keep the hash long after an erasure, and one of the key
+     * would confirm a guess of it. Two rows never share a request id, so nothing is lost.
+     */
     public static long bodyHash(byte[] body) {
-        return Partitioning.hash(body, 0, body.length);
+        return Partitioning.hash(body, 0, RowUpdate.isPlainDelete(body) ? Integer.BYTES : body.length);
     }
 
     /** Updates in the ledger's own form. Any thread may make it, and adding it is quick. */

@@ -109,7 +109,9 @@ public final class LogCopies {
 
     /** @param generation the sender's, which every new term raises */
     public void receive(Peer from, long generation, ToLog.ToCopy message) {
-        if (message instanceof ToLog.Append append && generation == state.generation()) {
+        if (message instanceof ToLog.Append append
+                && generation == state.generation()
+                && !purged(append.newestStamp())) {
             unsorted.add(append);
             write(append.record(), from, NONE_FENCED);
             return;
@@ -130,13 +132,18 @@ public final class LogCopies {
         return term < state.placement(partition).assigned().term();
     }
 
+    /** An entry that comes this late is committed, and writing it would bring back the bytes that a purge has removed. */
+    private boolean purged(long stamp) {
+        return stamp <= state.purges().rebased();
+    }
+
     private void append(Peer from, List<ToLog.Appended> entries) {
         List<ToLog.Appended> accepted = new ArrayList<>(entries.size());
         List<Integer> refused = new ArrayList<>(0);
         for (ToLog.Appended appended : entries) {
             if (fenced(appended.entry().partition(), appended.term()))
                 refused.add(appended.entry().partition());
-            else accepted.add(appended);
+            else if (!purged(appended.entry().stamp())) accepted.add(appended);
         }
         write(new JournalRecord.Entries(accepted), from, new ToLog.Synced(refused));
     }
@@ -215,6 +222,13 @@ public final class LogCopies {
                 .toList())));
         unsorted.forEach(append -> records.add(append.record()));
         gate.snapshot(JournalRecord.CODEC.encode(new JournalRecord.Summary(records)));
+    }
+
+    /** Leaves no committed update in the journal's files. */
+    public void purge(Runnable done) {
+        sort();
+        journal.purgeAtNextSnapshot(done);
+        snapshot();
     }
 
     public long diskWaitNanos() {

@@ -178,7 +178,7 @@ public final class Updates {
         }
         RequestLedger.Answer first = ledger.find(id.high(), id.low(), leastExpiry);
         if (first == null) return false;
-        if (first.bodyHash() != RequestLedger.bodyHash(request.body())) refuseReuse(update);
+        if (!first.isFor(request.body())) refuseReuse(update);
         else if (update.conditional) update.caller.reply(Verdicts.judged(request.id(), first, state.committed()));
         else update.caller.saved(request.id(), first.stamp(), first.position(), first.expires() - first.stamp());
         return true;

@@ -131,6 +131,9 @@ public sealed interface ToController extends Message {
 
     record Checkpointed(Decision.Checkpoint checkpoint) implements ToController {}
 
+    /** The sender has removed its files of that epoch and the earlier ones. It repeats this until the control log has it. */
+    record Purged(long epoch) implements ToController {}
+
     /** The sender counts as a whole copy of these, and is none. It repeats this until each has a new term. */
     record CopiesDamaged(List<DamagedCopy> copies) implements ToController {}
 

@@ -15,4 +15,7 @@ public interface Journal {
 
     /** Appends a record that stands for all before it. They are dropped once it is synced. */
     void snapshot(byte[] record);
+
+    /** Makes the next snapshot also remove the bytes of all records before it from the disk, for good. */
+    void purgeAtNextSnapshot(Runnable done);
 }

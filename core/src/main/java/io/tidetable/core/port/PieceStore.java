@@ -20,6 +20,17 @@ public interface PieceStore {
     /** Forgets synced pieces, and frees their space in time. Some may be back after a restart. */
     void drop(int partition, Predicate<PieceId> unwanted);
 
+    /** Runs the next step of some long work, after a time that suits the bytes of the last. */
+    interface Pause {
+        void after(long bytes, Runnable next);
+    }
+
+    /**
+     * Removes from the disk, for good, the bytes of the dropped pieces that tell of this epoch or an earlier one. It waits
+     * for the puts under way, whose callbacks may drop more. One purge at a time.
+     */
+    void purge(long epoch, Pause pause, Runnable done);
+
     long diskBytes();
 
     /** Overwrites and syncs one block of a scratch file. A failure ends nothing. It calls back on any thread. */

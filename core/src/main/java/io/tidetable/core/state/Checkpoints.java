@@ -10,7 +10,7 @@ public record Checkpoints(long base, long baseTerm, long newest, long newestTerm
     public boolean cover(PieceId id) {
         return switch (id.kind()) {
             case LINEAGE -> id.to() <= newest;
-            case CHECKPOINT -> id.to() < base || (id.to() == base && id.term() < baseTerm);
+            case CHECKPOINT -> id.to() < base || (id.to() == base && (id.term() < baseTerm || id.from() > 0));
         };
     }
 }

@@ -3,6 +3,7 @@ package io.tidetable.core.state;
 import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Reply;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -30,6 +31,7 @@ public final class ClusterState implements ControlLog.Machine {
     private List<JobVersion> jobs = new ArrayList<>();
     private final Streams streams = new Streams();
     private final Nodes nodes = new Nodes();
+    private final Purges purges = new Purges();
     private Partitions partitions = new Partitions(0);
     private @Nullable Layout layout;
     private @Nullable List<Integer> ownerPlaces;
@@ -47,6 +49,7 @@ public final class ClusterState implements ControlLog.Machine {
         if (proposal.decisions().stream().anyMatch(Decision.Disruptive.class::isInstance)) generation++;
         proposal.decisions().forEach(this::decide);
         while (jobs.size() > 1 && partitions.noLineageBefore(jobs.get(1).firstEpoch())) jobs.removeFirst();
+        purges.advance(partitions, nodes);
         return true;
     }
 
@@ -95,6 +98,8 @@ public final class ClusterState implements ControlLog.Machine {
             case Decision.Commit commit -> commit(commit);
             case Decision.Deploy deploy -> jobs.add(new JobVersion(deploy.job(), deploy.catalog(), nextEpoch));
             case Decision.AcceptReplay _ -> acceptedEpoch = nextEpoch++;
+            case Decision.Purge _ -> purges.want(committed());
+            case Decision.Purged done -> purges.nodePurged(done);
         }
     }
 
@@ -155,7 +160,8 @@ public final class ClusterState implements ControlLog.Machine {
                         List.copyOf(nodes.vacated),
                         List.copyOf(nodes.sidelined),
                         List.copyOf(nodes.passedOver),
-                        partitions.standIns.all())
+                        partitions.standIns.all(),
+                        purges.image())
                 .encode();
     }
 
@@ -174,6 +180,7 @@ public final class ClusterState implements ControlLog.Machine {
         jobs = new ArrayList<>(image.jobs());
         streams.restore(image.streams());
         nodes.restore(image);
+        purges.restore(image.purges());
         partitions = new Partitions(image);
         layout = null;
         ownerPlaces = null;
@@ -371,6 +378,20 @@ public final class ClusterState implements ControlLog.Machine {
         Placement placement = placement(partition);
         return !placement.fullyCopied()
                 && placement.whole().size() + standIns(partition).size() < Trio.SIZE;
+    }
+
+    public Purges purges() {
+        return purges;
+    }
+
+    /** Whether the purge under way waits for a base of the partition. */
+    public boolean purgeAwaits(int partition) {
+        return purges.awaitsBase(partition, partitions);
+    }
+
+    public Reply.PurgeProgress purgeProgress(long id, long epoch) {
+        return new Reply.PurgeProgress(
+                id, purges.partitionsBehind(epoch, partitions), purges.nodesBehind(epoch, nodes));
     }
 
     public Checkpoints checkpoints(int partition) {

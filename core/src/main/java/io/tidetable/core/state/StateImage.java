@@ -31,9 +31,10 @@ record StateImage(
         List<String> vacated,
         List<String> sidelined,
         List<String> passedOver,
-        List<StandIn> standIns) {
+        List<StandIn> standIns,
+        List<Purges.Image> purges) {
     static final int FORMAT = 3;
-    private static final int LISTS_SINCE_FORMAT_2 = 2;
+    private static final int LISTS_SINCE_FORMAT_2 = 3;
     private static final Codec<StateImage> CODEC = Codec.of(StateImage.class);
 
     byte[] encode() {

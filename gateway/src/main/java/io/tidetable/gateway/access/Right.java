@@ -33,7 +33,7 @@ public enum Right {
                     Request.GetStatus _ -> Optional.of(READ);
             case Request.Update _ -> Optional.of(UPDATE);
             case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
-            case Request.Admin _, Request.RestoreStream _ -> Optional.of(ADMIN);
+            case Request.Admin _, Request.GetPurge _, Request.RestoreStream _ -> Optional.of(ADMIN);
             case Request.Watermark _, Request.Leave _ -> Optional.of(INGEST);
         };
     }

@@ -16,6 +16,9 @@ record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
             case Route.UpdateRow update ->
                 client(request).thenCompose(client -> data.update(client, request, update.row()));
             case Route.SendEvents events -> client(request).thenCompose(client -> data.send(client, request, events));
+            case Route.Erase _ -> client(request).thenCompose(client -> ErasureEndpoints.begin(client, request));
+            case Route.GetErasure get ->
+                client(request).thenCompose(client -> ErasureEndpoints.progress(client, get.number()));
             case Route.Fixed.STATUS -> status.status(operator(request));
             case Route.Fixed.TABLES -> client(request).thenCompose(status::tables);
             case Route.Fixed.METRICS -> status.metrics(operator(request));

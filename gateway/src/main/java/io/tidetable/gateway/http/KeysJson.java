@@ -35,7 +35,7 @@ final class KeysJson {
             expect(in.currentToken() == JsonToken.END_ARRAY
                     && in.nextToken() == JsonToken.END_OBJECT
                     && in.nextToken() == null);
-            if (keys.isEmpty()) throw Failure.Kind.INVALID.because("a read needs at least one key");
+            if (keys.isEmpty()) throw Failure.Kind.INVALID.because("give at least one key");
             return keys;
         } catch (JacksonException e) {
             throw Failure.Kind.INVALID.because("malformed JSON: " + e.getOriginalMessage());

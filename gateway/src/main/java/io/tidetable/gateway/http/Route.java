@@ -18,6 +18,10 @@ sealed interface Route {
 
     record SendEvents(String source, String stream, long offset) implements Route {}
 
+    record Erase() implements Route {}
+
+    record GetErasure(long number) implements Route {}
+
     /** Calls that are not reads or writes. */
     enum Fixed implements Route {
         STATUS,
@@ -34,11 +38,12 @@ sealed interface Route {
             case GetRow _, ReadRows _ -> Operation.READ;
             case UpdateRow _ -> Operation.UPDATE;
             case SendEvents _ -> Operation.INGEST;
-            case ListRows _, Fixed _, Page _ -> Operation.OTHER;
+            case Erase _, GetErasure _, ListRows _, Fixed _, Page _ -> Operation.OTHER;
         };
     }
 
     default Right right() {
+        if (this instanceof Erase || this instanceof GetErasure) return Right.ADMIN;
         return switch (operation()) {
             case UPDATE -> Right.UPDATE;
             case INGEST -> Right.INGEST;

@@ -20,6 +20,7 @@ final class Router {
     private static final String ROWS = "/rows/";
     private static final Pattern EVENTS = Pattern.compile("/v1/sources/([^/]+)/events");
     private static final Pattern LISTING = Pattern.compile("/v1/tables/[^/]+/rows");
+    private static final Pattern ERASURE = Pattern.compile("/v1/erasures/([1-9][0-9]{0,17})");
     private static final Pattern OFFSET = Pattern.compile("[0-9]{1,18}");
     private static final Map<String, Route> READ_ONLY = Map.of(
             "/v1/status", Route.Fixed.STATUS,
@@ -51,6 +52,10 @@ final class Router {
         if (isListing(path))
             return only(isGet(method), target, listRows(text(path.substring(TABLES.length(), endOfTable)), target));
         if (path.equals("/v1/read")) return only(method.equals(HttpMethod.POST), target, new Route.ReadRows());
+        if (path.equals("/v1/erasures")) return only(method.equals(HttpMethod.POST), target, erase(target));
+        Matcher erasure = ERASURE.matcher(path);
+        if (erasure.matches())
+            return only(isGet(method), target, new Route.GetErasure(Long.parseLong(erasure.group(1))));
         Matcher events = EVENTS.matcher(path);
         if (events.matches()) {
             if (!method.equals(HttpMethod.POST)) throw wrongMethod(target);
@@ -65,7 +70,7 @@ final class Router {
     /** The value of the Allow header, for a target that exists. */
     static String allowed(String target) {
         String path = pathOf(target);
-        if (isListing(path)) return "GET, HEAD";
+        if (isListing(path) || ERASURE.matcher(path).matches()) return "GET, HEAD";
         if (path.startsWith(TABLES)) return "GET, HEAD, POST";
         return READ_ONLY.containsKey(path) ? "GET, HEAD" : "POST";
     }
@@ -75,6 +80,12 @@ final class Router {
         if (target.contains("?"))
             throw Failure.Kind.INVALID.because("an update takes no query; a ? in a key is written %3F");
         return new Route.UpdateRow(row);
+    }
+
+    /** A query could ask for a trial run, which would go unheeded. */
+    private static Route erase(String target) {
+        if (target.contains("?")) throw Failure.Kind.INVALID.because("an erasure takes no query");
+        return new Route.Erase();
     }
 
     private static boolean isListing(String path) {

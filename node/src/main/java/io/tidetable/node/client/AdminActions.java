@@ -17,6 +17,7 @@ final class AdminActions {
             case Request.Retire retire -> "retire " + printable(retire.node());
             case Request.AcceptClock _ -> "accept the clocks";
             case Request.AcceptReplay _ -> "accept replayed state";
+            case Request.Purge purge -> "remove the history up to epoch " + purge.epoch() + ", for an erasure";
             case Request.GetJob _ -> "fetch the job";
         };
     }

@@ -16,6 +16,9 @@ public final class Clients {
     final Lookups lookups = new Lookups();
     final Dice dice;
     final List<Invariant> invariants;
+    /** Whether producers use the key that is to be erased. */
+    boolean namesErasable;
+
     private final int keysPerTable;
     private long requests;
     private double lossRate;
@@ -71,6 +74,11 @@ public final class Clients {
 
     Ledger.Key anyKey() {
         return anyKey(dice.between(Ledger.ACCOUNTS, Ledger.TARGETS));
+    }
+
+    /** The model counts dead letters, so none may need erasing. */
+    Ledger.Key targetFor(long amount) {
+        return namesErasable && amount != Ledger.THROWS && dice.chance(0.2) ? Eraser.KEY : anyKey(Ledger.TARGETS);
     }
 
     Server anyServer() {

@@ -65,7 +65,7 @@ final class Producer {
                 clients.anyKey(Ledger.ACCOUNTS),
                 clients.world.now(),
                 new Write.Event.Place(stream, events.size()),
-                clients.anyKey(Ledger.TARGETS),
+                clients.targetFor(amount),
                 amount));
         clients.owe(1);
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A machine's disk, which outlives its processes. It keeps just what a real one is bound to keep. */
 public final class Drive {
@@ -31,6 +32,7 @@ public final class Drive {
     private Map<String, Inode> durableFolder = new TreeMap<>();
     private boolean rotten;
     private boolean full;
+    private boolean isCopy;
     private int syncsToFail;
 
     /** @param watcher sees bytes at the moment from which no power cut can take them */
@@ -68,7 +70,21 @@ public final class Drive {
         Drive copy = new Drive(dice, blockBytes, watcher);
         durableFolder.forEach((name, inode) -> copy.folder.put(name, inode.durableCopy()));
         copy.syncFolder();
+        copy.isCopy = true;
         return copy;
+    }
+
+    public boolean isCopy() {
+        return isCopy;
+    }
+
+    /** The files that hold these bytes, or would after a power cut. */
+    public List<String> filesWith(byte[] bytes) {
+        return Stream.concat(folder.entrySet().stream(), durableFolder.entrySet().stream())
+                .filter(file -> file.getValue().holds(bytes))
+                .map(Map.Entry::getKey)
+                .distinct()
+                .toList();
     }
 
     public Drive blank() {

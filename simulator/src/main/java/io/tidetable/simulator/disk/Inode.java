@@ -2,6 +2,7 @@ package io.tidetable.simulator.disk;
 
 import io.tidetable.simulator.time.Dice;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -72,6 +73,12 @@ final class Inode {
         durableSize = dice.between(0, durableSize);
         durable = Arrays.copyOf(durable, durableSize);
         showDurable();
+    }
+
+    boolean holds(byte[] bytes) {
+        String sought = new String(bytes, StandardCharsets.ISO_8859_1);
+        return new String(visible, 0, size, StandardCharsets.ISO_8859_1).contains(sought)
+                || new String(durable, 0, durableSize, StandardCharsets.ISO_8859_1).contains(sought);
     }
 
     Inode durableCopy() {

@@ -1,0 +1,116 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.client.Erasure;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Refusal;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+        name = "erase",
+        description =
+                "Erases keys from rows, dead letters, logs, lineage and checkpoints, and returns once no node's files hold them. All stored rows are written anew, so give many keys at once.",
+        footer = "%nExample: tidetable erase viewers,sessions alice bob --dir D")
+public final class EraseCommand extends DataCommand {
+    private static final Duration POLL = Duration.ofMillis(250);
+    private static final int POLLS_BETWEEN_REMARKS = 20;
+
+    @Parameters(
+            index = "0",
+            arity = "0..1",
+            paramLabel = "TABLES",
+            description = "Those whose rows have these keys, separated by commas.")
+    private String tables = "";
+
+    @Parameters(index = "1..*", paramLabel = "KEY")
+    private List<String> keys = new ArrayList<>();
+
+    @Option(names = "--keys", paramLabel = "FILE", description = "More keys, one on each line.")
+    private @Nullable Path keysFile;
+
+    @Option(names = "--no-wait", description = "Return once the rows are deleted. The cluster goes on by itself.")
+    private boolean noWait;
+
+    @Option(names = "--resume", paramLabel = "NUMBER", description = "Only wait for an erasure that has begun.")
+    private @Nullable Long resumed;
+
+    @Override
+    void run(Tidetable client) throws IOException {
+        if (resumed != null && (!tables.isEmpty() || keysFile != null))
+            throw new IllegalArgumentException("--resume takes no tables or keys");
+        ObjectNode json = object();
+        long number = resumed != null ? resumed : begin(client, json);
+        Erasure.Progress progress = noWait ? client.erasure(number) : awaitGone(client, number);
+        json.put("erasure", number).put("gone", progress.gone()).put("partitions_left", progress.partitions());
+        progress.nodes().forEach(json.putArray("nodes_left")::add);
+        report(
+                progress.gone()
+                        ? "erasure " + number + " is done: it is gone from every node's files"
+                        : waits(number, progress),
+                json);
+    }
+
+    private long begin(Tidetable client, ObjectNode json) throws IOException {
+        Erasure erasure = client.erase(rows());
+        remark("deleted %d rows and %d dead letters; if this is interrupted, wait again with --resume %d"
+                .formatted(erasure.rows(), erasure.deadLetters(), erasure.number()));
+        if (!erasure.keptIn().isEmpty())
+            remark("rows with the same keys stay in tables that were not named: "
+                    + String.join(", ", erasure.keptIn()));
+        json.put("rows", erasure.rows()).put("dead_letters", erasure.deadLetters());
+        erasure.keptIn().forEach(json.putArray("kept_in")::add);
+        return erasure.number();
+    }
+
+    private List<RowKey> rows() throws IOException {
+        List<String> all = new ArrayList<>(keys);
+        if (keysFile != null)
+            // Some editors start a file with a byte order mark, with which the first key would match nothing.
+            Files.readString(keysFile)
+                    .replaceFirst("^\uFEFF", "")
+                    .lines()
+                    .filter(line -> !line.isEmpty())
+                    .forEach(all::add);
+        if (tables.isEmpty() || all.isEmpty())
+            throw new IllegalArgumentException("name the tables, and at least one key");
+        List<RowKey> rows = new ArrayList<>();
+        for (String table : tables.split(",", -1)) all.forEach(key -> rows.add(RowKey.of(table, key)));
+        return rows;
+    }
+
+    private Erasure.Progress awaitGone(Tidetable client, long number) {
+        for (int polls = 1; ; polls++) {
+            String state;
+            try {
+                Erasure.Progress progress = client.erasure(number);
+                if (progress.gone()) return progress;
+                state = waits(number, progress);
+            } catch (RefusedException e) {
+                if (e.reason() != Refusal.UNAVAILABLE && e.reason() != Refusal.BUSY) throw e;
+                state = "the cluster does not answer just now: " + e.getMessage();
+            }
+            if (polls % POLLS_BETWEEN_REMARKS == 0) remark(state);
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+
+    private static String waits(long number, Erasure.Progress progress) {
+        return "erasure " + number + " waits for "
+                + (progress.partitions() > 0
+                        ? "new checkpoints of " + progress.partitions() + " partitions"
+                        : printable(String.join(", ", progress.nodes()))
+                                + " to remove older files; a node that is down does so when it returns");
+    }
+}

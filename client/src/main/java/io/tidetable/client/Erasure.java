@@ -1,0 +1,22 @@
+package io.tidetable.client;
+
+import java.util.List;
+
+/**
+ * An erasure whose rows and dead letters are deleted. The cluster goes on to clear its disks by itself.
+ *
+ * @param number for {@link Tidetable#erasure}; it is the epoch from which the rows are missing
+ * @param rows how many of the rows existed
+ * @param keptIn the tables that still have a row with one of the keys, since it was not named
+ */
+public record Erasure(long number, int rows, int deadLetters, List<String> keptIn) {
+    /**
+     * @param partitions how many have yet to write a new checkpoint
+     * @param nodes those, up or down, whose files may still hold the keys
+     */
+    public record Progress(int partitions, List<String> nodes) {
+        public boolean gone() {
+            return nodes.isEmpty();
+        }
+    }
+}

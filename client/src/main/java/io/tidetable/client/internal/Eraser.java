@@ -1,0 +1,112 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.Erasure;
+import io.tidetable.client.Futures;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Session;
+import io.tidetable.client.Snapshot;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.Update;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+
+/** Deletes rows and the dead letters that name their keys, and then has the cluster purge its history. Each step may be repeated. */
+final class Eraser {
+    private static final int CALLS_AT_ONCE = 500;
+    private static final int SCAN_THREADS = 4;
+
+    private final Tidetable client;
+    private final Dispatcher dispatcher;
+
+    Eraser(Tidetable client, Dispatcher dispatcher) {
+        this.client = client;
+        this.dispatcher = dispatcher;
+    }
+
+    Erasure erase(List<RowKey> named) {
+        if (named.isEmpty()) throw RefusedException.invalid("an erasure needs at least one key");
+        // Without the admin right this fails now, before anything is deleted.
+        progress(0);
+        Futures.await(client.refresh());
+        Set<RowKey> rows = new LinkedHashSet<>(named);
+        rows.forEach(row -> client.table(row.table()));
+
+        Session session = client.session();
+        session.sync();
+        List<RowKey> found = existing(session, inEveryTable(rows));
+        var mentions = new KeyMentions(rows.stream().map(RowKey::key).toList());
+        List<RowKey> letters = client.withSnapshot(snapshot -> deadLetters(snapshot, mentions));
+        delete(session, letters);
+        delete(session, List.copyOf(rows));
+        long epoch = session.sync();
+        ask(Reply.Done.class, id -> new Request.Purge(id, epoch));
+
+        List<RowKey> kept = found.stream().filter(row -> !rows.contains(row)).toList();
+        return new Erasure(
+                epoch,
+                found.size() - kept.size(),
+                letters.size(),
+                kept.stream().map(RowKey::table).distinct().toList());
+    }
+
+    Erasure.Progress progress(long number) {
+        Reply.PurgeProgress left = ask(Reply.PurgeProgress.class, id -> new Request.GetPurge(id, number));
+        return new Erasure.Progress(left.partitions(), left.nodes());
+    }
+
+    private List<RowKey> inEveryTable(Set<RowKey> rows) {
+        return client.map().catalog().tables().stream()
+                .flatMap(table -> rows.stream().map(row -> new RowKey(table.name(), row.key())))
+                .distinct()
+                .toList();
+    }
+
+    private static List<RowKey> existing(Session session, List<RowKey> rows) {
+        List<Boolean> exist = forEach(rows, row -> session.getAsync(row).thenApply(read -> read.row() != null));
+        List<RowKey> found = new ArrayList<>();
+        for (int i = 0; i < rows.size(); i++) if (exist.get(i)) found.add(rows.get(i));
+        return found;
+    }
+
+    private static List<RowKey> deadLetters(Snapshot snapshot, KeyMentions mentions) {
+        Queue<RowKey> found = new ConcurrentLinkedQueue<>();
+        snapshot.scan(
+                Catalog.DEAD_LETTERS,
+                SCAN_THREADS,
+                page -> page.forEach((key, letter) -> {
+                    if (mentions.inDeadLetter(letter, snapshot.catalog()))
+                        found.add(new RowKey(Catalog.DEAD_LETTERS, key));
+                }));
+        return List.copyOf(found);
+    }
+
+    private static void delete(Session session, List<RowKey> rows) {
+        forEach(rows, row -> session.updateAsync(Update.of(row).delete()));
+    }
+
+    private static <T> List<T> forEach(List<RowKey> rows, Function<RowKey, CompletableFuture<T>> call) {
+        List<T> results = new ArrayList<>();
+        for (int from = 0; from < rows.size(); from += CALLS_AT_ONCE) {
+            List<CompletableFuture<T>> calls = rows.subList(from, Math.min(from + CALLS_AT_ONCE, rows.size())).stream()
+                    .map(call)
+                    .toList();
+            calls.forEach(answer -> results.add(Futures.await(answer)));
+        }
+        return results;
+    }
+
+    private <T extends Reply> T ask(Class<T> answer, LongFunction<Request> request) {
+        return dispatcher.await(() -> dispatcher.submit(new NodeCall<>(dispatcher, answer, request)));
+    }
+}

@@ -1,0 +1,47 @@
+package io.tidetable.gateway.http;
+
+import io.tidetable.client.Erasure;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.json.JsonText;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Begins erasures, and says how far they have got. The client's calls block, so each has a virtual thread. */
+final class ErasureEndpoints {
+    private ErasureEndpoints() {}
+
+    static CompletableFuture<Response> begin(Tidetable client, Exchange request) {
+        byte[] body = request.takeBody();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    Erasure erasure = client.erase(KeysJson.parse(body));
+                    return Response.json(202, out -> {
+                        out.name("erasure").number(erasure.number());
+                        out.name("rows").number(erasure.rows());
+                        out.name("dead_letters").number(erasure.deadLetters());
+                        write(erasure.keptIn(), out.name("kept_in"));
+                    });
+                },
+                Thread::startVirtualThread);
+    }
+
+    static CompletableFuture<Response> progress(Tidetable client, long number) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    Erasure.Progress progress = client.erasure(number);
+                    return Response.json(200, out -> {
+                        out.name("erasure").number(number);
+                        out.name("gone").raw(Boolean.toString(progress.gone()));
+                        out.name("partitions_left").number(progress.partitions());
+                        write(progress.nodes(), out.name("nodes_left"));
+                    });
+                },
+                Thread::startVirtualThread);
+    }
+
+    private static void write(List<String> names, JsonText out) {
+        out.raw("[");
+        for (int i = 0; i < names.size(); i++) out.raw(i == 0 ? "" : ",").string(names.get(i));
+        out.raw("]");
+    }
+}
