@@ -22,6 +22,14 @@ public interface Flow {
 
     Flow flatMap(Schema to, FlatMapper mapper);
 
+    /** Adds each record to the output, whose schema this flow must have. Several flows may go to one output. */
+    void sendTo(Output output);
+
+    /** Adds one record to the output for each of this flow. */
+    default void sendTo(Output output, Mapper mapper) {
+        map(output, mapper).sendTo(output);
+    }
+
     /** Sends each record to the row that this field names. A key takes 1 to 1,024 bytes. */
     KeyedFlow keyBy(BinaryField key);
 }

@@ -6,4 +6,7 @@ import java.time.Duration;
 public interface Table extends Schema {
     /** Makes each row vanish that long, in batch time, after its last write. */
     Table expireAfter(Duration lifetime);
+
+    /** The flow of this table's changes. Call it after declaring every stage that folds into the table. */
+    Changes changes();
 }

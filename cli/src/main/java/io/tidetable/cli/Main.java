@@ -12,6 +12,7 @@ import io.tidetable.cli.data.DeadLettersCommand;
 import io.tidetable.cli.data.DrainCommand;
 import io.tidetable.cli.data.EraseCommand;
 import io.tidetable.cli.data.ExportCommand;
+import io.tidetable.cli.data.FollowCommand;
 import io.tidetable.cli.data.GetCommand;
 import io.tidetable.cli.data.ImportCommand;
 import io.tidetable.cli.data.IngestCommand;
@@ -56,6 +57,7 @@ public final class Main {
             GetCommand.class,
             UpdateCommand.class,
             IngestCommand.class,
+            FollowCommand.class,
             ExportCommand.class,
             ImportCommand.class,
             BackupCommand.class,

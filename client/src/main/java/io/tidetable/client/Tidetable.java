@@ -2,6 +2,7 @@ package io.tidetable.client;
 
 import io.tidetable.client.internal.Client;
 import io.tidetable.wire.Reply;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -99,6 +100,14 @@ public interface Tidetable extends Operator {
 
     /** How far the erasure of that {@link Erasure#number} has got. It needs the admin right. Blocks. */
     Erasure.Progress erasure(long number);
+
+    /**
+     * At most {@code limit} committed records of an output. If there are none yet, it waits that long for one. A call that
+     * fails has changed nothing, and can be made again with the same cursor.
+     */
+    OutputPage readOutput(String output, OutputCursor cursor, int limit, Duration wait);
+
+    CompletableFuture<OutputPage> readOutputAsync(String output, OutputCursor cursor, int limit, Duration wait);
 
     /** Pins an epoch that holds everything acknowledged so far, for scans. Blocks. */
     Snapshot snapshot();

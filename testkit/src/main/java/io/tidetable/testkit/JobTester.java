@@ -2,6 +2,7 @@ package io.tidetable.testkit;
 
 import io.tidetable.api.Job;
 import io.tidetable.client.EventBatch;
+import io.tidetable.client.OutputRecord;
 import io.tidetable.client.Row;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Schema;
@@ -10,6 +11,7 @@ import io.tidetable.core.port.Program;
 import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.RowUpdate;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -103,6 +105,21 @@ public final class JobTester implements AutoCloseable {
         for (byte[] page : partitions.scan(schema.number()))
             new RowPage(schema, page).forEach((key, row) -> rows.put(new String(key, StandardCharsets.UTF_8), row));
         return rows;
+    }
+
+    /** The records of an output that are still kept, in the order of their epochs, and one key's in the order made. */
+    public List<OutputRecord> output(String output) {
+        Catalog catalog = deployed.catalog;
+        int table = known(catalog.tableIndex(Outputs.PREFIX + output), "output", output);
+        var schema = new Schema(
+                output,
+                table,
+                catalog.sources()
+                        .get(catalog.sourceIndex(Outputs.PREFIX + output))
+                        .fields());
+        return partitions.output(table).stream()
+                .flatMap(batch -> OutputRecord.of(schema, batch).stream())
+                .toList();
     }
 
     /** The records that failed so far, each with its {@code cause} and {@code stage}. */

@@ -6,10 +6,16 @@ import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.port.Workers;
+import io.tidetable.core.serve.OutputShard;
+import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -65,6 +71,23 @@ final class Partitions {
     List<byte[]> scan(int table) {
         return tasks.stream()
                 .flatMap(task -> drain(task.rows().scan(table, epoch, timeMillis)).stream())
+                .toList();
+    }
+
+    /** All that is kept of an output, in the order of the epochs. */
+    List<Reply.OutputBatch> output(int table) {
+        return IntStream.range(0, Outputs.SHARDS)
+                .mapToObj(shard -> new OutputShard(
+                        tasks.get(Outputs.partitionOf(shard, COUNT)).rows(),
+                        table,
+                        shard,
+                        new CommittedEpoch(epoch, timeMillis)))
+                .flatMap(shard ->
+                        shard
+                                .read(0, Request.ReadOutput.OLDEST, Integer.MAX_VALUE, Integer.MAX_VALUE)
+                                .batches()
+                                .stream())
+                .sorted(Comparator.comparingLong(Reply.OutputBatch::epoch))
                 .toList();
     }
 

@@ -102,6 +102,28 @@ public sealed interface Reply {
      */
     record Slice(long id, byte[] rows, long next) implements Reply {}
 
+    /**
+     * @param epoch the committed epoch at which the shard was read
+     * @param complete the batches hold all wanted records that are kept, up to and including this epoch
+     * @param first the number of the first record of the batches
+     * @param end the number of the shard's next record
+     * @param lostThrough the last epoch with a wanted record that is no longer kept, or 0
+     */
+    record OutputSlice(
+            long id,
+            long epoch,
+            boolean stale,
+            int catalogVersion,
+            long complete,
+            long first,
+            long end,
+            long lostThrough,
+            List<OutputBatch> batches)
+            implements Reply {}
+
+    /** @param records a {@link Packed} batch, all of that epoch */
+    record OutputBatch(long epoch, long timeMillis, byte[] records) {}
+
     record Streams(long id, List<StreamOffset> streams) implements Reply {}
 
     record StreamOffset(int source, String stream, long nextOffset) {}

@@ -163,6 +163,28 @@ public sealed interface Request {
     /** Some of a partition's rows at the scan's epoch, from that {@link Partitioning#rank} on. Answered by {@link Reply.Slice}. */
     record ScanFrom(long id, long scan, int table, int partition, long rank) implements Request {}
 
+    /**
+     * Some records of one shard of an {@link Outputs output}, from its owner. Answered by {@link Reply.OutputSlice}.
+     *
+     * @param fromEpoch records of earlier epochs are left out
+     * @param offset the number of the first record that is wanted, or {@link #OLDEST}
+     * @param records about how many are wanted
+     * @param epoch the node waits up to {@code waitMillis} to reach this one
+     */
+    record ReadOutput(
+            long id,
+            long cluster,
+            int table,
+            int shard,
+            long fromEpoch,
+            long offset,
+            int records,
+            long epoch,
+            int waitMillis)
+            implements Request {
+        public static final long OLDEST = -1;
+    }
+
     /** Page 0, 1, 2 ... of a partition at the scan's epoch, asked of its owner one after another. Answered by {@link Reply.Page}. */
     record Scan(long id, long scan, int table, int partition, int page) implements Request {}
 

@@ -37,6 +37,8 @@ public record RowUpdate(int table, byte[] key, boolean delete, List<Edit> edits)
      */
     public void check(Catalog catalog) {
         checkKey(catalog, table, key);
+        if (Outputs.isLog(catalog.tables().get(table).name()))
+            throw new MalformedException("only the job can write to an output");
         List<Catalog.Field> fields = catalog.tables().get(table).fields();
         BitSet named = new BitSet();
         boolean changes = false;

@@ -1,6 +1,7 @@
 package io.tidetable.cli.data;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,12 +19,12 @@ final class BackupCatalog {
 
     private BackupCatalog() {}
 
-    /** Leaves out what an earlier restore replaced. */
+    /** Leaves out what an earlier restore replaced, and outputs' records, whose epochs would mean nothing in another cluster. */
     static Catalog of(Catalog cluster) {
         return new Catalog(
                 cluster.version(),
                 cluster.tables().stream()
-                        .filter(table -> !Catalog.isReplaced(table.name()))
+                        .filter(table -> !Catalog.isReplaced(table.name()) && !Outputs.isLog(table.name()))
                         .toList(),
                 cluster.sources().stream()
                         .filter(source -> !Catalog.isReplaced(source.name()))

@@ -11,6 +11,8 @@ import io.tidetable.client.Erasure;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Listing;
 import io.tidetable.client.Operator;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.RefusedException;
@@ -147,6 +149,16 @@ public final class Client implements Tidetable {
     @Override
     public Erasure.Progress erasure(long number) {
         return new Eraser(this, dispatcher).progress(number);
+    }
+
+    @Override
+    public CompletableFuture<OutputPage> readOutputAsync(String output, OutputCursor cursor, int limit, Duration wait) {
+        return OutputRead.start(dispatcher, output, cursor, limit, wait);
+    }
+
+    @Override
+    public OutputPage readOutput(String output, OutputCursor cursor, int limit, Duration wait) {
+        return dispatcher.await(() -> readOutputAsync(output, cursor, limit, wait));
     }
 
     @Override

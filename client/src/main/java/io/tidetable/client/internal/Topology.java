@@ -5,6 +5,7 @@ import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
 import io.tidetable.client.UnknownNameException;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -86,6 +87,13 @@ final class Topology {
         return find(sources, "source", name);
     }
 
+    /** The fields of an output's records, with the number of its table. */
+    Schema output(String name) {
+        Schema log = tables.get(Outputs.PREFIX + name);
+        if (log == null) throw new UnknownNameException("output", name, Outputs.names(map.catalog()));
+        return new Schema(name, log.number(), source(log.name()).fields());
+    }
+
     private static Schema find(Map<String, Schema> schemas, String kind, String name) {
         Schema schema = schemas.get(name);
         if (schema == null)
@@ -93,7 +101,7 @@ final class Topology {
                     kind,
                     name,
                     schemas.keySet().stream()
-                            .filter(known -> !Catalog.isReplaced(known))
+                            .filter(known -> !Catalog.isReplaced(known) && !known.contains(Outputs.PREFIX))
                             .toList());
         return schema;
     }

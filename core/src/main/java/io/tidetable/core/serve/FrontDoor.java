@@ -34,6 +34,7 @@ public final class FrontDoor {
     private final PlainReads plainReads;
     private final Loans loans;
     private final Scans scans;
+    private final OutputReads outputs;
     private final Updates updates;
     private final Intake intake;
     private final StandbyMap standbys;
@@ -46,6 +47,7 @@ public final class FrontDoor {
         plainReads = new PlainReads(context.ports().engine(), reads, ownReads);
         this.loans = loans;
         this.scans = scans;
+        outputs = new OutputReads(context, reads);
         this.updates = updates;
         this.intake = intake;
         standbys = new StandbyMap(context);
@@ -59,6 +61,7 @@ public final class FrontDoor {
         View view = reads.view();
         long cluster = switch (request) {
             case Request.RowRead row -> row.read().cluster();
+            case Request.ReadOutput read -> read.cluster();
             case Request.Update update -> update.cluster();
             case Request.Produce produce -> produce.cluster();
             case Request.RestoreStream restore -> restore.cluster();
@@ -129,6 +132,10 @@ public final class FrontDoor {
             case Request.Scan scan -> {
                 checkPlace(scan.table(), scan.partition(), view);
                 yield () -> scans.page(scan, caller);
+            }
+            case Request.ReadOutput read -> {
+                OutputReads.check(read, view.catalog());
+                yield () -> outputs.read(read, caller);
             }
             case Request.RestoreStream restore -> restoring(restore, view, caller);
             case Request.ScanChecksums page -> () -> scans.scanChecksums(page, caller);

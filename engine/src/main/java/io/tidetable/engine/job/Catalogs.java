@@ -6,6 +6,7 @@ import static io.tidetable.engine.job.Definition.require;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.Outputs;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,12 @@ public final class Catalogs {
             Catalog.Source old = sources.get(source.name);
             addLive(sources, source.name, merge(source, old == null ? List.of() : old.fields()));
         }
+        for (DeclaredOutput output : job.all(DeclaredOutput.class)) {
+            Catalog.Source old = sources.get(output.catalogName());
+            List<Catalog.Field> fields = merge(output, old == null ? List.of() : old.fields());
+            checkSize(output.toString(), fields, Outputs.RECORD_BYTES);
+            sources.put(output.catalogName(), new Catalog.Source(output.catalogName(), fields, false));
+        }
         for (Catalog.Table table : tables.values())
             addLive(
                     sources,
@@ -72,7 +79,7 @@ public final class Catalogs {
     static String retrySource(DeclaredStage stage, Catalog catalog) {
         if (stage.input() instanceof DeclaredSource source
                 && source.flow.steps.size() == 1
-                && stage.from() == source.flow) return source.name;
+                && stage.from().equals(source.flow)) return source.name;
         List<Catalog.Field> fields = Planner.placed(stage.input(), catalog);
         for (int attempt = 1; ; attempt++) {
             String name = Catalog.RETRY_PREFIX + stage.name() + (attempt == 1 ? "" : ":" + attempt);
@@ -88,16 +95,19 @@ public final class Catalogs {
     }
 
     static void checkSize(String owner, List<Catalog.Field> fields) {
+        checkSize(owner, fields, MOST_RECORD_BYTES);
+    }
+
+    private static void checkSize(String owner, List<Catalog.Field> fields, int most) {
         long bytes = fields.stream()
                 .mapToLong(field -> 10L + (long) field.size() * (field.type() == FieldType.FLOATS ? Float.BYTES : 1))
                 .sum();
-        require(
-                bytes <= MOST_RECORD_BYTES,
-                "the fields of " + owner + " may take " + bytes + " bytes, but the limit is " + MOST_RECORD_BYTES);
+        require(bytes <= most, "the fields of " + owner + " may take " + bytes + " bytes, but the limit is " + most);
     }
 
+    /** Every table and stage has its source, but only the job may write to an output. */
     private static void addLive(Map<String, Catalog.Source> sources, String name, List<Catalog.Field> fields) {
-        sources.put(name, new Catalog.Source(name, List.copyOf(fields), true));
+        sources.put(name, new Catalog.Source(name, List.copyOf(fields), !name.contains(":" + Outputs.PREFIX)));
     }
 
     private static List<Catalog.Field> merge(DeclaredSchema schema, List<Catalog.Field> before) {

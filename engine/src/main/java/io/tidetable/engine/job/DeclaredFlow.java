@@ -3,6 +3,7 @@ package io.tidetable.engine.job;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.Flow;
 import io.tidetable.api.KeyedFlow;
+import io.tidetable.api.Output;
 import io.tidetable.api.Schema;
 import io.tidetable.api.Table;
 import io.tidetable.api.Tuple;
@@ -12,7 +13,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A point in the job's graph, and the steps that its records take from there. */
-final class DeclaredFlow implements Flow {
+class DeclaredFlow implements Flow {
     /** A step, once the catalog has placed every field. */
     @FunctionalInterface
     interface Pending {
@@ -24,7 +25,7 @@ final class DeclaredFlow implements Flow {
     final List<Pending> steps = new ArrayList<>();
 
     /** The round of the stages that this flow feeds. */
-    private final int round;
+    final int round;
 
     DeclaredFlow(DeclaredSchema schema, String origin, int round) {
         this.schema = schema;
@@ -54,6 +55,11 @@ final class DeclaredFlow implements Flow {
     }
 
     @Override
+    public void sendTo(Output output) {
+        schema.job.own(output, DeclaredOutput.class).takeFrom(this);
+    }
+
+    @Override
     public KeyedFlow keyBy(BinaryField key) {
         Definition.require(
                 schema.declares(key),
@@ -61,7 +67,12 @@ final class DeclaredFlow implements Flow {
         return new Keyed(key, null);
     }
 
-    private DeclaredFlow next(Schema to, String operation) {
+    /** Its name has a colon, and so is none of the job's. */
+    void addBuiltInStage(String name, BinaryField key, DeclaredTable table, KeyedFlow.Fold fold) {
+        new Keyed(key, null).addStage(name, table, schema, fold);
+    }
+
+    DeclaredFlow next(Schema to, String operation) {
         Definition job = schema.job;
         return job.mustLeadOn(
                 new DeclaredFlow(job.own(to, DeclaredSchema.class), operation + " after " + origin, round));
@@ -89,8 +100,17 @@ final class DeclaredFlow implements Flow {
 
         @Override
         public Flow fold(String name, Table table, Schema emits, Fold fold) {
+            schema.job.own(table, DeclaredTable.class).noteWriter(name, round);
+            return addStage(checked(name), table, emits, fold);
+        }
+
+        private String checked(String name) {
+            Definition.checkName("stage", name, schema.job.stages.stream().map(DeclaredStage::name));
+            return name;
+        }
+
+        private DeclaredFlow addStage(String name, Table table, Schema emits, Fold fold) {
             Definition job = schema.job;
-            Definition.checkName("stage", name, job.stages.stream().map(DeclaredStage::name));
             DeclaredFlow output =
                     new DeclaredFlow(job.own(emits, DeclaredSchema.class), "stage '" + name + "'", round + 1);
             int number = job.stages.size();
@@ -107,7 +127,7 @@ final class DeclaredFlow implements Flow {
 
         @Override
         public Flow lookUp(String stage, Table table, Schema emits, LookUp lookUp) {
-            return schema.job.mustLeadOn((DeclaredFlow) fold(stage, table, emits, lookUp::apply));
+            return schema.job.mustLeadOn(addStage(checked(stage), table, emits, lookUp::apply));
         }
     }
 }

@@ -4,6 +4,7 @@ import io.tidetable.api.BinaryField;
 import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.KeyedFlow;
+import io.tidetable.api.Output;
 import io.tidetable.api.Schema;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
@@ -47,6 +48,11 @@ final class DeclaredSource extends DeclaredSchema implements Source {
     @Override
     public Flow flatMap(Schema to, FlatMapper mapper) {
         return flow.flatMap(to, mapper);
+    }
+
+    @Override
+    public void sendTo(Output output) {
+        flow.sendTo(output);
     }
 
     @Override

@@ -1,11 +1,19 @@
 package io.tidetable.engine.job;
 
+import io.tidetable.api.Changes;
 import io.tidetable.api.Table;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** A table as the job declared it. */
 final class DeclaredTable extends DeclaredSchema implements Table {
     long expiryMillis;
+
+    @Nullable
+    DeclaredChanges changes;
+
+    /** Updates are applied in round 0. */
+    private int lastRoundWritten;
 
     DeclaredTable(Definition job, String name) {
         super(job, "table", name);
@@ -16,5 +24,19 @@ final class DeclaredTable extends DeclaredSchema implements Table {
         Definition.require(lifetime.toMillis() > 0, this + " needs a lifetime of a millisecond or more");
         expiryMillis = lifetime.toMillis();
         return this;
+    }
+
+    @Override
+    public Changes changes() {
+        if (changes == null) changes = job.mustLeadOn(new DeclaredChanges(this, lastRoundWritten));
+        return changes;
+    }
+
+    void noteWriter(String stage, int round) {
+        Definition.require(
+                changes == null,
+                "stage '" + stage + "' folds into " + this + " after changes() was called for it: declare the stage"
+                        + " first. A table's changes cannot lead back into it.");
+        lastRoundWritten = Math.max(lastRoundWritten, round);
     }
 }

@@ -2,11 +2,13 @@ package io.tidetable.engine.job;
 
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
+import io.tidetable.api.Output;
 import io.tidetable.api.Schema;
 import io.tidetable.api.Source;
 import io.tidetable.api.Table;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ public final class Definition implements JobBuilder {
     private final Map<String, String> parameters = new TreeMap<>();
     private final Set<String> askedFor = new TreeSet<>();
     private final List<DeclaredFlow> deadEnds = new ArrayList<>();
+    private boolean defined;
 
     private Definition() {}
 
@@ -46,6 +49,7 @@ public final class Definition implements JobBuilder {
             throw new IllegalArgumentException(
                     "the job cannot be loaded: " + e + (e.getCause() == null ? "" : ", caused by " + e.getCause()), e);
         }
+        definition.defined = true;
         definition.check();
         return definition;
     }
@@ -92,6 +96,11 @@ public final class Definition implements JobBuilder {
     }
 
     @Override
+    public Output output(String name, Duration keepFor) {
+        return add(new DeclaredOutput(this, name, keepFor));
+    }
+
+    @Override
     public Schema schema(String name) {
         return add(new DeclaredSchema(this, "schema", name));
     }
@@ -105,7 +114,17 @@ public final class Definition implements JobBuilder {
         return kind.cast(schema);
     }
 
-    DeclaredFlow mustLeadOn(DeclaredFlow flow) {
+    /** One that the engine makes for its own use, under a name that no job can give. */
+    <T extends DeclaredSchema> T addBuiltIn(T schema) {
+        schemas.add(schema);
+        return schema;
+    }
+
+    boolean isDefined() {
+        return defined;
+    }
+
+    <T extends DeclaredFlow> T mustLeadOn(T flow) {
         deadEnds.add(flow);
         return flow;
     }

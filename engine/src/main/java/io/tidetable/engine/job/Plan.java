@@ -11,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param stages by id: dead letters, each table's import, then the job's own. Ids are stored in lineage.
  * @param inlets by source number
  */
-public record Plan(int version, int rounds, List<Target> tables, List<Stage> stages, List<Inlet> inlets) {
+public record Plan(
+        int version, int rounds, List<Target> tables, List<Stage> stages, List<Inlet> inlets, List<Watch> watches) {
     public static final int DEAD_LETTER_STAGE = 0;
+
+    public boolean isWatched(int table) {
+        for (Watch watch : watches) if (watch.table() == table) return true;
+        return false;
+    }
 
     public record Target(Shape shape, long expiryMillis) {}
 

@@ -33,6 +33,9 @@ public final class Planner {
                 catalog.tables().get(catalog.tableIndex(table.name)).fields();
             case DeclaredSource source ->
                 catalog.sources().get(catalog.sourceIndex(source.name)).fields();
+            case DeclaredOutput output ->
+                catalog.sources().get(catalog.sourceIndex(output.catalogName())).fields();
+            case DeclaredChanges.Fields change -> change.placed(catalog);
             default -> schema.fields;
         };
     }
@@ -75,8 +78,11 @@ public final class Planner {
         for (DeclaredSource source : job.all(DeclaredSource.class))
             inlets.set(
                     catalog.sourceIndex(source.name), new Plan.Inlet(source.name, shape(source), steps(source.flow)));
+        List<Watch> watches = new ArrayList<>();
+        for (DeclaredTable table : job.all(DeclaredTable.class))
+            if (table.changes != null) watches.add(table.changes.resolve(this, catalog));
         int rounds = 1 + stages.stream().mapToInt(Plan.Stage::round).max().orElse(0);
-        return new Plan(catalog.version(), rounds, tables, stages, inlets);
+        return new Plan(catalog.version(), rounds, tables, stages, inlets, watches);
     }
 
     private static Plan.Stage builtIn(int id, int table, Shape input, int key) {

@@ -14,5 +14,8 @@ public sealed interface Step {
 
     record FlatMapping(Flow.FlatMapper mapper, Shape to, List<Step> then) implements Step {}
 
+    /** Wraps an output's record as {@link OutputLog} says. */
+    record Wrapping(Shape to, List<Step> then) implements Step {}
+
     record Send(int stage) implements Step {}
 }

@@ -1,5 +1,7 @@
 package io.tidetable.engine.run;
 
+import io.tidetable.api.Changes;
+import io.tidetable.engine.job.OutputLog;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Warmer;
@@ -26,6 +28,8 @@ final class Folder {
     private final Sums sums = new Sums();
     private final Editors editors;
     private final FailedUpdates failedUpdates;
+    private final Appender appender;
+    private final ChangeFeeds changes;
     private final RecordBatch batch;
     private final ProbeBatch probes;
     private final StageContext[] contexts;
@@ -45,6 +49,8 @@ final class Folder {
         version = plan.version();
         editors = new Editors(plan, program.store, sums);
         failedUpdates = new FailedUpdates(plan, letters);
+        appender = new Appender(plan, editors);
+        changes = new ChangeFeeds(plan, watch -> new ChangeFeed(watch, plan, shuffle, letters, activity));
         deadLetterStage = plan.stages().get(Plan.DEAD_LETTER_STAGE);
         batch = new RecordBatch(plan, hotKeys);
         probes = batch.probes;
@@ -74,8 +80,11 @@ final class Folder {
             for (int from = 0; from < task.updates.size(); from += ProbeBatch.SIZE) update(task, from, saturating);
             if (failedUpdates.letters.size() > 0) foldRecords(task, round, failedUpdates.letters);
             failedUpdates.letters.truncate(0);
+            for (ChangeFeed feed : changes.all(task)) foldRecords(task, round, feed.expiries(task));
         }
         foldRecords(task, round, input);
+        appender.flush(task);
+        for (ChangeFeed feed : changes.all(task)) feed.endRound(task, round);
         editors.release(task);
     }
 
@@ -101,8 +110,11 @@ final class Folder {
         editors.prefetch(task, probes, updates.length, true);
         for (int i = 0; i < updates.length; i++) {
             RowEditor row = open(task, probes.probe(i), updates[i].key());
+            ChangeFeed feed = changes.of(task, updates[i].table());
+            if (feed != null) feed.opening(row, probes.probe(i), key.start(), key.size());
             try {
                 if (!row.apply(updates[i], saturating)) task.unapplied.add(from + i);
+                if (feed != null) feed.written(row, Changes.Cause.UPDATE);
                 row.commit();
             } catch (ArithmeticException overflow) {
                 row.rollBack();
@@ -118,12 +130,12 @@ final class Folder {
         for (int from = 0; from < batch.size; from = batch.runEnd(from)) {
             Plan.Stage stage = batch.stage(from);
             int end = batch.runEnd(from);
-            if (stage.fold() != null && stage.round() == round) {
+            if (stage.round() == round && stage.fold() != null && !(stage.fold() instanceof OutputLog)) {
                 fold(task, stage, from, end);
             } else {
                 // First, since keeping a dead letter changes it.
                 record(task, stage, from, end);
-                for (int i = from; i < end; i++) applyBuiltIn(task, stage, i);
+                for (int i = from; i < end; i++) applyBuiltIn(task, stage, round, i);
             }
         }
         if (task.replaying) return;
@@ -135,14 +147,17 @@ final class Folder {
         RowEditor row = editors.of(task, stage.table());
         Slots record = batch.view(stage);
         StageContext context = contexts[stage.id()].in(task);
+        ChangeFeed feed = changes.of(task, stage.table());
         int unrecorded = from;
         for (int i = from; i < end; i++) {
             long probe = probes.probe(i);
             activity.at(stage.id(), record.point(batch.slots(i)), stage.key());
             long seed = ProbeBatch.hash(probe) + ++task.records * 0xd1342543de82ef95L;
             if (!task.replaying && untilCheck-- == 0) check(stage, record, row, context, probe, seed);
+            if (feed != null) feed.opening(row, probe, record.address(stage.key()), record.length(stage.key()));
             Throwable failure = context.attempt(record, row, probe, seed);
             if (failure == null) {
+                if (feed != null) feed.written(row, Changes.Cause.FOLD);
                 row.commit();
             } else {
                 record(task, stage, unrecorded, i);
@@ -183,7 +198,7 @@ final class Folder {
         shuffle.rollBack();
     }
 
-    private void applyBuiltIn(TaskState task, Plan.Stage stage, int index) {
+    private void applyBuiltIn(TaskState task, Plan.Stage stage, int round, int index) {
         Slots record = batch.view(stage).point(batch.slots(index));
         task.records++;
         if (stage.id() == Plan.DEAD_LETTER_STAGE) {
@@ -193,6 +208,8 @@ final class Folder {
             row.open(probes.probe(index), record.address(stage.key()), record.length(stage.key()));
             row.replace(record, 1);
             row.commit();
+        } else if (stage.round() == round) {
+            appender.append(task, stage.table(), record);
         } else if (!task.replaying) {
             shuffle.send(stage, record); // A retried dead letter of a later round.
         }

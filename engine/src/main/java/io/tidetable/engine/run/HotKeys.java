@@ -2,6 +2,7 @@ package io.tidetable.engine.run;
 
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Status;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ final class HotKeys {
                         entry.key,
                         entry.records,
                         entry.records / (totals[entry.table] + others[entry.table] * (1 / owned - 1))))
-                .filter(key -> key.share() >= LEAST_SHARE)
+                .filter(key -> key.share() >= LEAST_SHARE && !Outputs.isLog(key.table()))
                 .toList();
     }
 

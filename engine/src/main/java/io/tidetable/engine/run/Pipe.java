@@ -72,6 +72,7 @@ class Pipe implements Emitter {
                     next.accept(mapped);
                 };
             }
+            case Step.Wrapping(Shape to, List<Step> then) -> new Wrapper(to, junction(then, plan, shuffle));
             case Step.FlatMapping(Flow.FlatMapper mapper, Shape to, List<Step> then) -> {
                 Pipe out = new Pipe(to, then, plan, shuffle);
                 yield record -> mapper.map(record, out);

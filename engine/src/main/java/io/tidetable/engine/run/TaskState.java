@@ -4,7 +4,9 @@ import io.tidetable.core.port.Program;
 import io.tidetable.engine.table.Partition;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** One partition's progress through one epoch, live or replayed. */
 final class TaskState {
@@ -29,6 +31,9 @@ final class TaskState {
     final List<byte[]> inputs = new ArrayList<>();
     /** The places among the updates of those that changed nothing. */
     final List<Integer> unapplied = new ArrayList<>(0);
+
+    /** By table, the changes that wait for the last round which writes it. */
+    final Map<Integer, List<byte[]>> heldChanges = new HashMap<>();
 
     long records;
     long deadLetters;

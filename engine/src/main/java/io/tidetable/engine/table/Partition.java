@@ -7,6 +7,8 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Partitioning;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -148,17 +150,25 @@ public final class Partition implements Rows {
         overwrite(epoch, work);
     }
 
-    /** The writer's first step in an epoch: frees what is no longer retained, and sweeps a little. */
-    public void prepareFor(long epoch, long timeMillis) {
+    /** The writer's first step in an epoch: frees what is no longer retained, and sweeps a little. Expired rows of watched tables stay. */
+    public void prepareFor(long epoch, long timeMillis, IntPredicate watched) {
         store.pool.setRecovering(false);
         Wish wanted = wish;
         for (VersionedTable table : tables) if (table != null) table.log.shrink();
         reclaim(wanted.retention);
-        for (VersionedTable table : tables) {
+        long floor = Math.min(retention.floor(), epoch - 1);
+        for (int number = 0; number < tables.length; number++) {
+            VersionedTable table = tables[number];
             if (table == null) continue;
             table.heap.shrink();
-            table.sweeper.step(epoch, timeMillis, Math.min(retention.floor(), epoch - 1), wanted.checkpointed);
+            table.sweeper.step(epoch, timeMillis, floor, wanted.checkpointed, watched.test(number));
         }
+    }
+
+    /** The keys of a watched table's expired rows that the last {@link #prepareFor} came across. For the writer. */
+    public List<byte[]> expired(int table) {
+        VersionedTable rows = existing(table);
+        return rows == null ? List.of() : rows.sweeper.expired;
     }
 
     @Override

@@ -81,7 +81,7 @@ public class RowDraft {
     }
 
     /** The deadline of the rows written from now on; {@link Long#MAX_VALUE} for none. Call it after {@link #bind}. */
-    void expireAt(long deadline) {
+    public final void expireAt(long deadline) {
         this.deadline = deadline;
         newForm = layout.form(deadline);
     }
@@ -107,6 +107,19 @@ public class RowDraft {
             exists = false;
             fixedBytes = 0;
         }
+    }
+
+    /** Shows the row although it has expired, if it has not been swept away. The draft must then be opened again. */
+    public final boolean showExpired() {
+        if (exists || head == 0) return false;
+        long newest = heap.address(head);
+        if (!Version.isTombstone(Version.form(newest))) show(newest, heap.capacity(head), Version.form(newest));
+        return exists;
+    }
+
+    /** Whether the row has been written or deleted since it was opened. */
+    public final boolean isWritten() {
+        return mode != READING || deleted;
     }
 
     /** Returns the address of bytes at that offset from the fields, ready to be overwritten. */

@@ -2,6 +2,8 @@ package io.tidetable.engine.table;
 
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Walks a table a little each epoch, while there is a reason to: it turns expired rows into tombstones, removes
@@ -12,7 +14,11 @@ final class Sweeper {
     private static final int EPOCHS_PER_DRAINING_PASS = 16;
     private static final int LEAST_ROWS_PER_EPOCH = 32;
 
+    /** The keys of the expired rows that the last step found and left. */
+    final List<byte[]> expired = new ArrayList<>(0);
+
     private final VersionedTable table;
+    private boolean leavesExpired;
     private long position;
     private boolean inspecting;
 
@@ -44,7 +50,10 @@ final class Sweeper {
         if (inspecting) noteDeadline(Long.MIN_VALUE);
     }
 
-    void step(long epoch, long timeMillis, long floor, long checkpointed) {
+    /** @param leavesExpired whether the job takes the table's changes, and so must remove each expired row itself */
+    void step(long epoch, long timeMillis, long floor, long checkpointed, boolean leavesExpired) {
+        this.leavesExpired = leavesExpired;
+        expired.clear();
         boolean draining = table.heap.isDraining();
         if (position == 0) {
             inspecting = earliestDeadline <= timeMillis || earliestTombstone <= Math.min(floor, checkpointed);
@@ -75,9 +84,12 @@ final class Sweeper {
         int form = Version.form(row);
         long mark = Version.mark(row, form);
         if (!Version.isTombstone(form)) {
-            if (mark > timeMillis) noteDeadline(mark);
+            boolean stays = mark > timeMillis || leavesExpired;
+            if (stays) noteDeadline(mark);
             else table.publishTombstone(hash, head, epoch, Version.epoch(row), false);
-            return mark > timeMillis;
+            if (stays && mark <= timeMillis)
+                expired.add(Memory.read(row + Version.HEADER_BYTES, Version.keyLength(form)));
+            return stays;
         }
         if (Version.epoch(row) > floor || mark > checkpointed) {
             noteTombstone(mark);

@@ -26,6 +26,7 @@ public enum Right {
                     Request.Pin _,
                     Request.Scan _,
                     Request.ScanFrom _,
+                    Request.ReadOutput _,
                     Request.ScanStreams _,
                     Request.ScanChecksums _,
                     Request.ListStreams _,

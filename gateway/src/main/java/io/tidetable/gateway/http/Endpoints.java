@@ -13,6 +13,8 @@ record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
             case Route.GetRow get -> Stages.then(client(request), client -> data.get(client, request, get.row()));
             case Route.ReadRows _ -> client(request).thenCompose(client -> data.read(client, request));
             case Route.ListRows list -> client(request).thenCompose(client -> data.list(client, request, list));
+            case Route.ReadOutput read ->
+                client(request).thenCompose(client -> OutputEndpoint.read(client, request, read, data.work()));
             case Route.UpdateRow update ->
                 client(request).thenCompose(client -> data.update(client, request, update.row()));
             case Route.SendEvents events -> client(request).thenCompose(client -> data.send(client, request, events));

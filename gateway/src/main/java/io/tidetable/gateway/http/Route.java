@@ -1,9 +1,12 @@
 package io.tidetable.gateway.http;
 
+import io.tidetable.client.OutputCursor;
 import io.tidetable.client.RowKey;
 import io.tidetable.gateway.access.Right;
 import io.tidetable.gateway.serve.GatewayLimits;
 import io.tidetable.gateway.serve.Operation;
+import java.time.Duration;
+import java.util.Optional;
 
 /** What a request asks for. */
 sealed interface Route {
@@ -15,6 +18,10 @@ sealed interface Route {
 
     /** @param where a field, a colon and a value; or empty */
     record ListRows(String table, String where, long limit, long cursor) implements Route {}
+
+    /** @param from where to start, if there is no cursor */
+    record ReadOutput(String output, String from, Optional<OutputCursor> cursor, int limit, Duration longestWait)
+            implements Route {}
 
     record SendEvents(String source, String stream, long offset) implements Route {}
 
@@ -38,7 +45,7 @@ sealed interface Route {
             case GetRow _, ReadRows _ -> Operation.READ;
             case UpdateRow _ -> Operation.UPDATE;
             case SendEvents _ -> Operation.INGEST;
-            case Erase _, GetErasure _, ListRows _, Fixed _, Page _ -> Operation.OTHER;
+            case Erase _, GetErasure _, ListRows _, ReadOutput _, Fixed _, Page _ -> Operation.OTHER;
         };
     }
 

@@ -56,6 +56,9 @@ final class Router {
         Matcher erasure = ERASURE.matcher(path);
         if (erasure.matches())
             return only(isGet(method), target, new Route.GetErasure(Long.parseLong(erasure.group(1))));
+        Matcher output = OutputEndpoint.PATH.matcher(path);
+        if (output.matches())
+            return only(isGet(method), target, OutputEndpoint.route(text(output.group(1)), query(target)));
         Matcher events = EVENTS.matcher(path);
         if (events.matches()) {
             if (!method.equals(HttpMethod.POST)) throw wrongMethod(target);
@@ -70,7 +73,9 @@ final class Router {
     /** The value of the Allow header, for a target that exists. */
     static String allowed(String target) {
         String path = pathOf(target);
-        if (isListing(path) || ERASURE.matcher(path).matches()) return "GET, HEAD";
+        if (isListing(path)
+                || ERASURE.matcher(path).matches()
+                || OutputEndpoint.PATH.matcher(path).matches()) return "GET, HEAD";
         if (path.startsWith(TABLES)) return "GET, HEAD, POST";
         return READ_ONLY.containsKey(path) ? "GET, HEAD" : "POST";
     }

@@ -1,0 +1,80 @@
+package io.tidetable.core.serve;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.Rows;
+import io.tidetable.core.port.Workers;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+
+/** Answers the readers of outputs from the newest committed epoch. It keeps nothing for them, so none can hold anything up. */
+final class OutputReads {
+    /** A reader holds a slice of each shard at once. */
+    private static final int SLICES_PER_CHUNK = 4;
+
+    private final Context context;
+    private final Reads reads;
+
+    OutputReads(Context context, Reads reads) {
+        this.context = context;
+        this.reads = reads;
+    }
+
+    /** @throws MalformedException if it names no shard of an output */
+    static void check(Request.ReadOutput request, Catalog catalog) {
+        if (request.table() < 0
+                || request.table() >= catalog.tables().size()
+                || !Outputs.isLog(catalog.tables().get(request.table()).name()))
+            throw new MalformedException("unknown output");
+        if (request.shard() < 0 || request.shard() >= Outputs.SHARDS) throw new MalformedException("unknown shard");
+        if (request.fromEpoch() < 0 || request.offset() < Request.ReadOutput.OLDEST || request.records() < 0)
+            throw new MalformedException("an epoch, an offset or a count is negative");
+    }
+
+    void read(Request.ReadOutput request, Caller caller) {
+        View view = reads.view();
+        int partition = Outputs.partitionOf(request.shard(), view.served().length);
+        View.Served served = view.served()[partition];
+        if (served == null) {
+            caller.reply(view.unserved(request.id(), partition));
+            return;
+        }
+        long needed = Math.max(request.epoch(), served.from());
+        if (needed > view.newest().epoch()) {
+            reads.whenAt(needed, request.waitMillis(), request, caller, () -> read(request, caller));
+            return;
+        }
+        var shard = new OutputShard(served.rows(), request.table(), request.shard(), view.newest());
+        boolean stale = reads.stale(view, view.newest());
+        int bytes = Math.ceilDiv(context.tuning().chunkBytes(), SLICES_PER_CHUNK);
+        // Ahead of checkpoints, which could keep a sink waiting for as long as they last.
+        context.workers()
+                .run(
+                        Workers.Urgency.STANDBY,
+                        () -> answer(request, shard, bytes, stale, view.catalog()),
+                        caller::reply);
+    }
+
+    private static Reply answer(
+            Request.ReadOutput request, OutputShard shard, int bytes, boolean stale, Catalog catalog) {
+        try {
+            OutputShard.Slice slice = shard.read(request.fromEpoch(), request.offset(), request.records(), bytes);
+            return new Reply.OutputSlice(
+                    request.id(),
+                    shard.at().epoch(),
+                    stale,
+                    catalog.version(),
+                    slice.complete(),
+                    slice.first(),
+                    slice.end(),
+                    slice.lostThrough(),
+                    slice.batches());
+        } catch (Rows.GoneException overtaken) {
+            return new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "the partition has moved on");
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package io.tidetable.engine.job;
+
+import io.tidetable.engine.tuple.Shape;
+import java.util.List;
+
+/**
+ * A table whose changes the job takes.
+ *
+ * @param lastRound the last round that writes the table. Its changes are sent on at the end of that one.
+ * @param expiryStage the stage that removes an expired row, given its key
+ * @param change the row's key, the cause, whether the row existed, whether it exists, and then the copies
+ */
+public record Watch(int table, int lastRound, int expiryStage, Shape change, List<Copy> copies, List<Step> then) {
+    static final int OWN_FIELDS = 4;
+
+    /** @param position of a field of the table */
+    public record Copy(int position, boolean after) {}
+}

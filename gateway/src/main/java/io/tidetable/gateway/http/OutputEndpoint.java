@@ -1,0 +1,65 @@
+package io.tidetable.gateway.http;
+
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.Row;
+import io.tidetable.client.Session;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.json.OutputJson;
+import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.HeavyWork;
+import io.tidetable.gateway.serve.Listings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** {@code GET /v1/outputs/NAME}: a page of an output's records. */
+final class OutputEndpoint {
+    static final Pattern PATH = Pattern.compile("/v1/outputs/([^/]+)");
+
+    private static final int DEFAULT_RECORDS = 1000;
+    private static final int MOST_RECORDS = 10_000;
+    private static final int LONGEST_WAIT_SECONDS = 30;
+
+    private OutputEndpoint() {}
+
+    /** A parameter that is not understood could be a misspelt cursor, without which records would be read twice. */
+    static Route route(String output, Map<String, String> query) {
+        if (!Set.of("from", "cursor", "limit", "wait").containsAll(query.keySet())
+                || (query.containsKey("from") && query.containsKey("cursor")))
+            throw Failure.Kind.INVALID.because(
+                    "an output takes ?from=oldest|now|EPOCH or ?cursor=C, and &limit=N&wait=SECONDS, each optional");
+        long limit = Listings.number(query.getOrDefault("limit", "" + DEFAULT_RECORDS), "limit");
+        long wait = Listings.number(query.getOrDefault("wait", "0"), "wait");
+        if (limit < 1 || limit > MOST_RECORDS) throw Failure.Kind.INVALID.because("limit is 1 to " + MOST_RECORDS);
+        if (wait > LONGEST_WAIT_SECONDS)
+            throw Failure.Kind.INVALID.because("wait is at most " + LONGEST_WAIT_SECONDS + " seconds");
+        return new Route.ReadOutput(
+                output,
+                query.getOrDefault("from", "oldest"),
+                Optional.ofNullable(query.get("cursor")).map(OutputCursor::parse),
+                (int) limit,
+                Duration.ofSeconds(wait));
+    }
+
+    /** The session moves on to the last record's epoch, so that a row which is read next shows what the record told of. */
+    static CompletableFuture<Response> read(Tidetable client, Exchange request, Route.ReadOutput read, HeavyWork work) {
+        Session session = request.openSession(client);
+        return read.cursor()
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> OutputCursor.from(read.from(), session))
+                .thenCompose(cursor -> client.readOutputAsync(read.output(), cursor, read.limit(), read.longestWait()))
+                .thenCompose(page -> {
+                    if (!page.records().isEmpty())
+                        session.advanceTo(page.records().getLast().epoch());
+                    List<@Nullable Row> rows = new ArrayList<>();
+                    page.records().forEach(record -> rows.add(record.fields()));
+                    return work.format(rows, () -> Response.json(200, out -> OutputJson.page(out, page)));
+                });
+    }
+}

@@ -1,0 +1,82 @@
+package io.tidetable.wire;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * How an output is stored. The catalog has a source of its prefixed name, which takes no events and only holds the records'
+ * fields, and a table of that name, its log. Records are spread by key over shards, and numbered from 0 in each.
+ * All rows of a shard lie in the partition of its name:
+ *
+ * <pre>
+ * key "3"      the head of shard 3, which never expires
+ * key "3/17"   its chunk 17: some records of one epoch, as a {@link Packed} batch. Chunks expire in order.
+ * </pre>
+ */
+public final class Outputs {
+    public static final String PREFIX = "output:";
+
+    /** Part of the stored format, and of cursors. */
+    public static final int SHARDS = 16;
+
+    public static final int RECORD_BYTES = 900_000;
+
+    /**
+     * A row of a log. A head is the empty chunk after the last, and its epoch is 0.
+     *
+     * @param first the number of its first record
+     * @param previousEpoch the epoch of the chunk before it, or 0
+     */
+    public record Chunk(long number, long epoch, long timeMillis, long first, long previousEpoch, byte[] records) {
+        public static final Chunk EMPTY_HEAD = new Chunk(0, 0, 0, 0, 0, new byte[0]);
+
+        /** From a packed row, which has these fields in this order, and then the deadline of the shard's last chunk. */
+        public static Chunk of(byte[] row) {
+            PackedReader in = new PackedReader(row, 0, row.length);
+            return new Chunk(integer(in), integer(in), integer(in), integer(in), integer(in), bytes(in, row));
+        }
+
+        private static long integer(PackedReader in) {
+            return in.hasMore() ? Packed.unzigzag(in.varint()) : 0;
+        }
+
+        private static byte[] bytes(PackedReader in, byte[] row) {
+            int from = in.skip(in.hasMore() ? in.length() : 0);
+            return Arrays.copyOfRange(row, from, in.position());
+        }
+    }
+
+    private Outputs() {}
+
+    /** Whether a table or a source of that name belongs to an output. */
+    public static boolean isLog(String name) {
+        return name.startsWith(PREFIX);
+    }
+
+    public static List<String> names(Catalog catalog) {
+        return catalog.tables().stream()
+                .map(Catalog.Table::name)
+                .filter(Outputs::isLog)
+                .map(name -> name.substring(PREFIX.length()))
+                .toList();
+    }
+
+    /** @param keyHash the {@link Partitioning#hash} of a record's key */
+    public static int shardOf(long keyHash) {
+        return Partitioning.ofHash(keyHash, SHARDS);
+    }
+
+    public static byte[] headKey(int shard) {
+        return Integer.toString(shard).getBytes(StandardCharsets.US_ASCII);
+    }
+
+    public static byte[] chunkKey(int shard, long number) {
+        return (shard + "/" + number).getBytes(StandardCharsets.US_ASCII);
+    }
+
+    public static int partitionOf(int shard, int partitions) {
+        byte[] key = headKey(shard);
+        return Partitioning.ofHash(Partitioning.hash(key, 0, key.length), partitions);
+    }
+}
