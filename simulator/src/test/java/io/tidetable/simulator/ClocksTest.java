@@ -1,5 +1,7 @@
 package io.tidetable.simulator;
 
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import io.tidetable.simulator.world.Server;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,6 +71,17 @@ class ClocksTest extends Script {
         stepClocks(AHEAD_MILLIS);
         world.timeline.runFor(2 * SECOND);
         assertThat(status().healthy()).isFalse();
+    }
+
+    @Test
+    void anOutageThatSomeMemberHasRunThroughLeavesNoLag() {
+        long lagMillis = world.now() / MILLI - batchTimeMillis();
+        Server survivor = follower();
+        world.servers.stream().filter(server -> !server.equals(survivor)).forEach(Server::kill);
+        world.timeline.runFor(90 * SECOND);
+        serve();
+        world.timeline.runFor(2 * SECOND);
+        assertThat(world.now() / MILLI - batchTimeMillis()).isLessThan(lagMillis + 1000);
     }
 
     private void stepClocks(long millis) {

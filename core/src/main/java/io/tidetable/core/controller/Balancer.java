@@ -56,8 +56,12 @@ final class Balancer {
         roomNanos = lookedNanos;
     }
 
-    /** Call only between epochs. What it returns must be proposed at once. */
-    List<Decision> moves() {
+    /**
+     * Call only between epochs. What it returns must be proposed at once.
+     *
+     * @param full the nodes at their memory limit
+     */
+    List<Decision> moves(List<String> full) {
         long now = context.now();
         // The epoch that a recovery has held up goes first.
         if (!state.layout().settled()) lookedNanos = now;
@@ -79,7 +83,7 @@ final class Balancer {
                     && state.sidelined().stream().noneMatch(state::passedOver);
             if (room || state.members().stream().map(Member::name).anyMatch(state::stopping))
                 moveHeirs(fit, forLoad, moves);
-            nameSuccessors(fit, room && forLoad, moves);
+            nameSuccessors(fit, context.tuning().balance() ? Set.copyOf(full) : Set.of(), room && forLoad, moves);
         }
         moves.values().forEach(this::note);
         return List.copyOf(moves.values());
@@ -114,10 +118,10 @@ final class Balancer {
         level = still && moves.isEmpty() ? places : null;
     }
 
-    private void nameSuccessors(List<Member> fit, boolean forLoad, Map<Integer, Decision> moves) {
+    private void nameSuccessors(List<Member> fit, Set<String> full, boolean forLoad, Map<Integer, Decision> moves) {
         List<Decision.Groom> successors = new OwnerMoves(
-                        state, fit, costs.costs(), context.tuning().standbys())
-                .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? 1.05 : TOLERANCE);
+                        state, fit, full, costs.costs(), context.tuning().standbys())
+                .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? OwnerMoves.LEVEL : TOLERANCE);
         // Each round of moves holds up updates, however few it has, so the last thousandth is not worth chasing.
         int few = state.partitions() / 1024;
         if (forLoad) levelling = successors.size() > few || (levelling && namedNanos.size() > few);

@@ -187,6 +187,11 @@ final class Barrier {
                 .mapToLong(ToController.Report::wallMillis)
                 .sorted()
                 .toArray();
+        long sinceCommitNanos = reports.values().stream()
+                .mapToLong(ToController.Report::sinceCommitNanos)
+                .max()
+                .orElseThrow();
+        clock.measured(committedMillis() + TimeUnit.NANOSECONDS.toMillis(sinceCommitNanos));
         clock.follow(clocks[(clocks.length - 1) / 2], tickNanos, state.job().catalog());
     }
 
@@ -292,6 +297,11 @@ final class Barrier {
     boolean commitsWithout(Peer member) {
         ToController.Report report = reports.get(member);
         return phase == Phase.OPEN && (report == null || report.ranges().isEmpty()) && !state.placed(member.name());
+    }
+
+    /** The members that were at their memory limit at the last tick. */
+    List<String> full() {
+        return full;
     }
 
     boolean betweenEpochs() {

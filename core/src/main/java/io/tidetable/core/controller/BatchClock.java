@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * any row's life. In the second case clocks that were seen to be stepped must first have stayed there for a while.
  */
 final class BatchClock {
-    /** It gains at most this share of the time that passes, which makes up for drift and for a failover. */
+    /** It gains at most this share of the time that passes, which makes up for drift and for a short stop of all. */
     private static final int GAIN_DIVISOR = 20;
 
     /** A jump is harmless up to this share of the shortest lifetime of a row. */
@@ -28,10 +28,11 @@ final class BatchClock {
     private long behindMillis;
     private long inStepNanos;
 
-    /** No monotonic clock spans the time since the last controller's last epoch, so a first lead is no sign of a step. */
+    /** No monotonic clock may span the time since the last controller's last epoch, so a first lead is no sign of a step. */
     private boolean first = true;
 
     private boolean accepted;
+    private long measuredMillis;
 
     /** @param committedMillis 0 in a new cluster, which takes whatever time the clocks give */
     BatchClock(long committedMillis, long nowNanos) {
@@ -41,12 +42,21 @@ final class BatchClock {
         inStepNanos = nowNanos;
     }
 
+    /**
+     * Some member's monotonic clock shows that batch time would have got this far, had the last controller stayed. Only a
+     * stop of all members leaves time that nobody has measured.
+     */
+    void measured(long batchMillis) {
+        measuredMillis = batchMillis;
+    }
+
     /** Call at each tick that a majority answered, with the median of their clocks. */
     void follow(long wallMillis, long nowNanos, Catalog catalog) {
         long passed = TimeUnit.NANOSECONDS.toMillis(nowNanos - readNanos);
         readNanos += TimeUnit.MILLISECONDS.toNanos(passed);
         // While the clocks are behind it goes at half speed, so that rows still expire.
         millis = Math.clamp(wallMillis, millis + passed / 2, millis + passed + Math.ceilDiv(passed, GAIN_DIVISOR));
+        if (first) millis = Math.max(millis, Math.min(wallMillis, measuredMillis));
         boolean believed = first || nowNanos - inStepNanos >= PROBATION.toNanos();
         if (accepted || (believed && wallMillis - millis <= harmlessMillis(catalog)))
             millis = Math.max(millis, wallMillis);
@@ -73,7 +83,7 @@ final class BatchClock {
         accepted = true;
     }
 
-    /** A few outages leave a lag of minutes, which it makes up by itself. The cluster must not need an operator to be healthy after them. */
+    /** It makes up a stop of minutes by itself, so the cluster must not need an operator to be healthy after one. */
     Optional<String> problem() {
         if (behindMillis < WORTH_TELLING.toMillis()) return Optional.empty();
         String weight = behindMillis < PROBATION.toMillis() ? Status.NOTE : "";

@@ -13,15 +13,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Chooses successors: a few at a time, to drain a node or to level the rest. */
+/** Chooses successors: a few at a time, to drain a node, to relieve one whose memory is full, or to level the rest. */
 final class OwnerMoves {
+    /** Loads that are no further apart than this are level. */
+    static final double LEVEL = 1.05;
+
     private final ClusterState state;
+    private final Set<String> full;
     private final double[] costs;
     private final boolean standbys;
     private final Map<String, Double> weights = new HashMap<>();
     private final Map<String, Double> loads = new HashMap<>();
 
-    OwnerMoves(ClusterState state, List<Member> fit, double[] costs, boolean standbys) {
+    /** @param full the nodes at their memory limit. All input waits for them, so they are levelled whatever the tolerance. */
+    OwnerMoves(ClusterState state, List<Member> fit, Set<String> full, double[] costs, boolean standbys) {
+        this.full = full;
         this.standbys = standbys;
         this.state = state;
         this.costs = costs;
@@ -42,13 +48,13 @@ final class OwnerMoves {
         List<Decision.Groom> successors = new ArrayList<>();
         var spread =
                 weights.keySet().stream().mapToDouble(node -> load(node, 0)).summaryStatistics();
-        if (weights.keySet().containsAll(loads.keySet()) && spread.getMax() <= tolerance * spread.getMin())
+        if (full.isEmpty() && weights.keySet().containsAll(loads.keySet()) && spread.getMax() <= tolerance * spread.getMin())
             return successors;
         int underWay = (int) IntStream.range(0, costs.length)
                 .filter(p -> state.placement(p).hasSuccessor() && !busy.contains(p))
                 .count();
         int budget = Math.max(2, costs.length / 64) - underWay;
-        // A node that is being stopped does not wait long.
+        // A node that is being stopped does not wait long, and nor should the input for one that is full.
         int drainBudget = Math.max(16, costs.length / 32) - underWay;
         for (int partition = 0; partition < costs.length; partition++) {
             Placement placement = state.placement(partition);
@@ -59,11 +65,14 @@ final class OwnerMoves {
             boolean hurried = standbys && !weights.containsKey(owner);
             Optional<String> heir = placement.whole().stream()
                     .filter(node -> !node.equals(owner) && weights.containsKey(node))
+                    .filter(node -> !full.contains(node) || !weights.containsKey(owner))
                     .min(Comparator.comparing((String node) ->
                                     hurried && !node.equals(placement.standby().name()))
                             .thenComparingDouble(node -> load(node, cost)));
             if (heir.isEmpty()) continue;
-            if (weights.containsKey(owner)) {
+            if (weights.containsKey(owner) && full.contains(owner)) {
+                if (load(owner, 0) <= LEVEL * load(heir.get(), cost) || drainBudget-- <= 0) continue;
+            } else if (weights.containsKey(owner)) {
                 if (budget <= 0 || load(owner, 0) <= tolerance * load(heir.get(), cost)) continue;
                 budget--;
             } else if (drainBudget-- <= 0) continue;

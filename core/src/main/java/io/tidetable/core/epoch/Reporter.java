@@ -41,6 +41,9 @@ final class Reporter {
     private long tickNanos;
 
     private long startedByTick;
+    private long committed;
+    /** When this node learnt of that commit. */
+    private long committedNanos;
 
     Reporter(
             Context context, Programs programs, Collection<Backlog> streams, InputLag lag, BooleanSupplier hasUpdates) {
@@ -51,6 +54,7 @@ final class Reporter {
         state = context.state();
         tasks = new ReadTasks(context, programs, this::reportIfRouted);
         shares = Shares.first(context.tuning().rangeBytes());
+        committedNanos = context.now();
     }
 
     Shares shares() {
@@ -65,6 +69,8 @@ final class Reporter {
     }
 
     void reconcile() {
+        if (committed != state.committed()) committedNanos = context.now();
+        committed = state.committed();
         tasks.reconcile();
         streams.forEach(this::route);
     }
@@ -138,7 +144,8 @@ final class Reporter {
                 OutsideLag.of(context),
                 hasUpdates.getAsBoolean(),
                 context.memoryFull(),
-                context.host().wallMillis()));
+                context.host().wallMillis(),
+ tickNanos - committedNanos));
         for (Backlog stream : streams) {
             stream.takeAll();
             route(stream);

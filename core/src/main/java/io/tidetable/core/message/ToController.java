@@ -77,6 +77,7 @@ public sealed interface ToController extends Message {
      * @param hasUpdates whether logged updates wait for an epoch
      * @param full whether its memory is at the limit
      * @param wallMillis its calendar clock
+     * @param sinceCommitNanos for how long before the tick it had known of the last commit
      */
     record Report(
             long tick,
@@ -87,7 +88,8 @@ public sealed interface ToController extends Message {
             Outside outside,
             boolean hasUpdates,
             boolean full,
-            long wallMillis)
+            long wallMillis,
+            long sinceCommitNanos)
             implements ToController {}
 
     /**
