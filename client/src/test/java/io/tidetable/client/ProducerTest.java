@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -226,6 +228,68 @@ class ProducerTest {
         assertThat(marks.get(0)).isLessThanOrEqualTo(between);
         assertThat(marks.get(1)).isLessThanOrEqualTo(after);
         assertThat(marks.get(2)).isGreaterThan(marks.get(1)).isLessThan(System.nanoTime());
+    }
+
+    @Test
+    void aWatermarkThatIsRefusedAsBusyIsSentAgain() throws Exception {
+        var unused = cluster.connect().producer(options);
+        var refused = cluster.nextWatermark();
+        refused.refuse(Refusal.BUSY);
+
+        var again = cluster.nextWatermark();
+        assertThat(again.node()).isEqualTo(refused.node());
+        assertThat(((Request.Watermark) again.request()).producer())
+                .isEqualTo(((Request.Watermark) refused.request()).producer());
+    }
+
+    @Test
+    void aSendThatWaitsForRoomCountsFromAnIntervalAfterItsCall() throws Exception {
+        cluster.intervalMillis = 20;
+        Producer producer = cluster.connect().producer(options.withPendingBytes(1024));
+        var question = cluster.nextWatermark();
+        var unused = send(producer);
+        Thread blocked = new Thread(new FutureTask<>(() -> send(producer)));
+        blocked.start();
+        while (blocked.getState() != Thread.State.WAITING) Thread.sleep(1);
+        long lateNanos = System.nanoTime() + Duration.ofMillis(20).toNanos();
+        Thread.sleep(200);
+
+        question.reply(id -> new Reply.WantWatermark(id, System.nanoTime(), 2, Long.MAX_VALUE));
+        question = cluster.nextWatermark();
+        assertThat(((Request.Watermark) question.request()).nanos()).isLessThanOrEqualTo(lateNanos);
+
+        commit(cluster.next(), new Reply.Mark(11, 0, 2));
+        blocked.join();
+        question.reply(id -> new Reply.WantWatermark(id, System.nanoTime(), 2, Long.MAX_VALUE));
+        assertThat(((Request.Watermark) cluster.nextWatermark().request()).nanos())
+                .as("once it has room")
+                .isLessThanOrEqualTo(lateNanos);
+        producer.abort();
+    }
+
+    /** A batch says how long it has waited when it is encoded. */
+    @Test
+    void batchesAreEncodedOnlyWhenTheSocketHasRoom() throws Exception {
+        var reading = new CompletableFuture<Void>();
+        var waited = new LinkedBlockingQueue<Integer>();
+        cluster.script = got -> {
+            waited.add(got.produce().queuedMillis());
+            reading.join();
+        };
+        Producer producer = cluster.connect().producer(options.withPendingBytes(128 << 20));
+        EventBatch batch = producer.newBatch();
+        while (batch.sizeBytes() < 1 << 20) batch.setString(0, "x".repeat(16)).endEvent();
+        int batches = 64;
+        for (int i = 0; i < batches; i++) {
+            var unused = producer.send(batch);
+        }
+        waited.take();
+        Thread.sleep(300);
+        reading.complete(null);
+
+        for (int i = 2; i < batches; i++) waited.take();
+        assertThat(waited.take()).isGreaterThanOrEqualTo(300);
+        producer.abort();
     }
 
     @Test

@@ -1,12 +1,12 @@
 package io.tidetable.simulator;
 
 import static io.tidetable.simulator.time.Timeline.MILLI;
-import io.tidetable.simulator.world.Server;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.time.Duration;

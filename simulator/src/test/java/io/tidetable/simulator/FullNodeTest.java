@@ -25,8 +25,9 @@ class FullNodeTest extends Script {
     @Test
     void itHandsOnWhatItHasInheritedAlthoughAnotherNodeIsPassedOver() {
         serve();
-        List<Server> followers =
-                world.servers.stream().filter(server -> !server.equals(leader())).toList();
+        List<Server> followers = world.servers.stream()
+                .filter(server -> !server.equals(leader()))
+                .toList();
         Server absent = followers.getFirst();
         absent.setPaused(true);
         within(5, () -> owned(absent) == 0 && state.layout().settled());
@@ -34,7 +35,9 @@ class FullNodeTest extends Script {
         restarted.kill();
         within(5, () -> owned(restarted) == 0 && state.layout().settled());
         restarted.start();
-        Server heir = world.servers.stream().max(Comparator.comparingLong(this::owned)).orElseThrow();
+        Server heir = world.servers.stream()
+                .max(Comparator.comparingLong(this::owned))
+                .orElseThrow();
         long inherited = owned(heir);
         world.timeline.every(10 * MILLI, () -> heir.handicaps.memoryPressure = (double) owned(heir) / inherited);
         world.timeline.runFor(SECOND);

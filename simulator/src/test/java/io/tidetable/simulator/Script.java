@@ -34,6 +34,8 @@ abstract class Script {
     final Trial trial;
     final World world;
     final ClusterState state;
+    /** Whether the machines of those who ask still acknowledge what they are sent. */
+    boolean callersReachable = true;
 
     Script() {
         this(Mode.FAULTS, setup(5, 5, 2, false));
@@ -73,6 +75,11 @@ abstract class Script {
             @Override
             public boolean gone() {
                 return hangsUp;
+            }
+
+            @Override
+            public boolean reachable() {
+                return !hangsUp && callersReachable;
             }
 
             @Override

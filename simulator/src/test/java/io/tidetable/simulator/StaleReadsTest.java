@@ -133,6 +133,38 @@ class StaleReadsTest extends Script {
     }
 
     @Test
+    void oneThatFallsSilentWhileItIsBehindCountsUntilItWouldFailItsEvents() {
+        var producer = new MarkingProducer();
+        producer.give();
+        assertThat(staleShare(producer::answer)).isOne();
+        world.timeline.runFor(115 * SECOND);
+        assertThat(staleShare()).isOne();
+        world.timeline.runFor(3 * SECOND);
+        assertThat(staleShare()).isZero();
+    }
+
+    @Test
+    void oneWhoseMachineHasVanishedIsGivenUpSoonAlthoughItWasBehind() {
+        var producer = new MarkingProducer();
+        producer.give();
+        assertThat(staleShare(producer::answer)).isOne();
+        callersReachable = false;
+        world.timeline.runFor(5 * SECOND);
+        assertThat(staleShare()).isZero();
+    }
+
+    @Test
+    void aPauseOfTheNodesIsNotAProducersSilence() {
+        var producer = new MarkingProducer();
+        assertThat(staleShare(producer::answer)).isZero();
+        world.timeline.runFor(SECOND / 2);
+        world.servers.forEach(server -> server.setPaused(true));
+        world.timeline.runFor(10 * SECOND);
+        world.servers.forEach(server -> server.setPaused(false));
+        assertThat(staleShare()).isOne();
+    }
+
+    @Test
     void aProducerThatHasHungUpDoesNotCount() {
         ask(taker, new Request.Watermark(0, 0, 1, move(0).source(), "s", false, 0), true);
         assertThat(staleShare()).isZero();

@@ -24,4 +24,9 @@ interface Exchange {
 
     /** Asked now and then. If so, the link withdraws the request and reports it lost. */
     boolean abandons(long now, boolean late);
+
+    /** Whether a request that has not been written yet need not be. */
+    default boolean superseded() {
+        return false;
+    }
 }

@@ -19,8 +19,10 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to one node, used once. Requests wait until the hello is answered, so one that is lost before then
- * is known not to have arrived. {@link Packets} says when they leave.
+ * is known not to have arrived. They also wait while the socket is full: encoding a producer's whole window at once
+ * would hold up the loop for seconds, and its watermarks with it. {@link Packets} says when they leave.
  */
 final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -46,7 +49,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     /** Not an open-addressed map, in which consecutive ids form one run that each removal walks. */
     private final Map<Long, Pending> pending = new HashMap<>();
 
-    private final List<Pending> unwritten = new ArrayList<>();
+    private final Deque<Pending> unwritten = new ArrayDeque<>();
     private @Nullable Channel channel;
     private @Nullable ByteBuf out;
     private @Nullable String failure;
@@ -122,8 +125,31 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         pending.put(entry.id, entry);
         if (answered) unansweredSince = now;
         answered = false;
-        if (ready) write(exchange.request(entry.id));
+        if (unwritten.isEmpty() && writable()) write(exchange.request(entry.id));
         else unwritten.add(entry);
+    }
+
+    private boolean writable() {
+        return ready && channel != null && channel.isWritable();
+    }
+
+    private void writeWaiting() {
+        while (!unwritten.isEmpty() && writable()) {
+            Pending entry = unwritten.removeFirst();
+            if (!pending.containsKey(entry.id)) continue;
+            if (entry.exchange.superseded()) {
+                pending.remove(entry.id);
+                entry.exchange.onLost(false, "it was sent another way");
+            } else write(entry.exchange.request(entry.id));
+        }
+    }
+
+    /** Netty says so in the middle of a flush, where writing more would nest and keep the loop from its other work. */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (writable() && !unwritten.isEmpty()) {
+            var unused = loop.schedule(this::writeWaiting, 0, TimeUnit.NANOSECONDS);
+        }
     }
 
     /** Withdraws what has been given up, and ends a connection that has long been silent. Says whether anything is late. */
@@ -217,8 +243,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
             return;
         }
         ready = true;
-        for (Pending entry : unwritten) if (pending.containsKey(entry.id)) write(entry.exchange.request(entry.id));
-        unwritten.clear();
+        writeWaiting();
     }
 
     private List<Pending> end(String why) {

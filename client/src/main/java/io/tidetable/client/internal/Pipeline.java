@@ -13,6 +13,7 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +47,9 @@ final class Pipeline implements WatermarkSender.Stream {
     private long sentTo;
     private long end;
     private long progressNanos;
+    /** From when the next batch counts as lag, while its caller waits for room. */
+    private OptionalLong expectedNanos = OptionalLong.empty();
+
     private boolean paused;
 
     /** Whether anything has committed since it last changed nodes. If not, the next node gets one batch until it asks for more. */
@@ -74,8 +78,14 @@ final class Pipeline implements WatermarkSender.Stream {
         committedOffset = options.firstOffset();
     }
 
+    /** @param givenNanos when the next batch counts as handed over, though it is not here; empty if it will not come */
+    void expect(OptionalLong givenNanos) {
+        expectedNanos = givenNanos;
+    }
+
     /** @param givenNanos when the caller handed it over */
     void add(StreamBatch batch, CompletableFuture<Long> committed, long givenNanos) {
+        expectedNanos = OptionalLong.empty();
         if (failure != null) {
             committed.completeExceptionally(failure);
             return;
@@ -114,7 +124,7 @@ final class Pipeline implements WatermarkSender.Stream {
         if (offset < options.firstOffset() && committedOffset == options.firstOffset()) return now;
         for (ArrayDeque<Slot> queue : List.of(sent, unsent))
             for (Slot slot : queue) if (slot.batch.to() > offset) return Math.min(slot.givenNanos, now);
-        return now;
+        return Math.min(expectedNanos.orElse(now), now);
     }
 
     @Override
@@ -334,6 +344,11 @@ final class Pipeline implements WatermarkSender.Stream {
         @Override
         public boolean late(long waitedNanos) {
             return slot.current == this && waitedNanos > hedge.patienceNanos();
+        }
+
+        @Override
+        public boolean superseded() {
+            return slot.current != this;
         }
 
         @Override

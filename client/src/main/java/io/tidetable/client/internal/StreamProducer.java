@@ -9,6 +9,7 @@ import io.tidetable.client.Schema;
 import io.tidetable.client.TidetableException;
 import io.tidetable.wire.Refusal;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -65,20 +66,30 @@ final class StreamProducer implements Producer {
         int charge = charge(batch);
         if (dispatcher.loop().inEventLoop() && !hasRoomFor(batch))
             throw new IllegalStateException("a send on the client's network thread cannot wait for room");
-        try {
-            room.acquire(charge);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new RefusedException(Refusal.BUSY, "interrupted while waiting for earlier events to commit");
-        }
-        // A wait for room is no lag, or a small window would make a healthy cluster stale.
-        long givenNanos = System.nanoTime();
+        long givenNanos = room.tryAcquire(charge) ? System.nanoTime() : awaitRoom(charge);
         CompletableFuture<Long> committed = new CompletableFuture<>();
         last = committed.whenComplete((epoch, failure) -> room.release(charge));
         nextOffset = to;
         if (closed) committed.completeExceptionally(Dispatcher.closedRefusal());
         else dispatcher.loop().execute(() -> pipeline.add(packed, committed, givenNanos));
         return last.copy();
+    }
+
+    /**
+     * P6: returns from when the batch counts as lag. A wait for the next commit does not count, or a small window would
+     * make a healthy cluster stale. What follows does, or reads would turn fresh after an outage without this batch.
+     */
+    private long awaitRoom(int charge) {
+        long lateNanos = System.nanoTime() + dispatcher.view().topology().intervalNanos();
+        dispatcher.loop().execute(() -> pipeline.expect(OptionalLong.of(lateNanos)));
+        try {
+            room.acquire(charge);
+        } catch (InterruptedException e) {
+            dispatcher.loop().execute(() -> pipeline.expect(OptionalLong.empty()));
+            Thread.currentThread().interrupt();
+            throw new RefusedException(Refusal.BUSY, "interrupted while waiting for earlier events to commit");
+        }
+        return Math.min(System.nanoTime(), lateNanos);
     }
 
     @Override

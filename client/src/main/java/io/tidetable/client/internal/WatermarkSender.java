@@ -34,6 +34,8 @@ final class WatermarkSender {
 
     private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.WATERMARK_HOLD_MILLIS * 3 / 2);
 
+    private static final long BUSY_RETRY_MILLIS = 50;
+
     private final Dispatcher dispatcher;
     private final int source;
     private final ProducerOptions options;
@@ -135,6 +137,10 @@ final class WatermarkSender {
                 contact.answer(question);
                 return;
             }
+            if (reply instanceof Reply.Refused refused && refused.reason() == Refusal.BUSY) {
+                var unused = dispatcher.loop().schedule(this::resend, BUSY_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+                return;
+            }
             contact.mayBeKnown = contact.clock.known();
             // Any other refusal is left to the batches: an older node refuses watermarks, and takes events all the
             // same.
@@ -144,6 +150,11 @@ final class WatermarkSender {
                 leaveFormer(stream.end());
                 stream.limit(Long.MAX_VALUE);
             }
+        }
+
+        /** A node that gets no answer gives the producer up, and would then call reads fresh that lack its events. */
+        private void resend() {
+            if (matters() && !dispatcher.closed()) contact.send(request, true);
         }
 
         @Override

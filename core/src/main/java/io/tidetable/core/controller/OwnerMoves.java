@@ -48,8 +48,9 @@ final class OwnerMoves {
         List<Decision.Groom> successors = new ArrayList<>();
         var spread =
                 weights.keySet().stream().mapToDouble(node -> load(node, 0)).summaryStatistics();
-        if (full.isEmpty() && weights.keySet().containsAll(loads.keySet()) && spread.getMax() <= tolerance * spread.getMin())
-            return successors;
+        if (full.isEmpty()
+                && weights.keySet().containsAll(loads.keySet())
+                && spread.getMax() <= tolerance * spread.getMin()) return successors;
         int underWay = (int) IntStream.range(0, costs.length)
                 .filter(p -> state.placement(p).hasSuccessor() && !busy.contains(p))
                 .count();

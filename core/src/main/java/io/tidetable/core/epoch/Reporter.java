@@ -145,7 +145,7 @@ final class Reporter {
                 hasUpdates.getAsBoolean(),
                 context.memoryFull(),
                 context.host().wallMillis(),
- tickNanos - committedNanos));
+                tickNanos - committedNanos));
         for (Backlog stream : streams) {
             stream.takeAll();
             route(stream);

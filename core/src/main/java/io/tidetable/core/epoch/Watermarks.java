@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class Watermarks {
     private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.WATERMARK_HOLD_MILLIS);
     private static final long DEAD_AFTER_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** A producer that has had no commit for this long fails its events, unless it was given another timeout. */
+    private static final long GIVES_UP_NANOS = TimeUnit.SECONDS.toNanos(120);
+
     private static final int MOST_PRODUCERS = 100_000;
 
     /** A producer may have one share in the open epoch, one ready for the next, and one on its way. */
@@ -39,6 +43,8 @@ final class Watermarks {
 
         long askedNanos;
         long askedRound;
+        /** This node's pauses up to the question. An answer lies unread during a later one, which is not the producer's silence. */
+        long pausedNanos;
 
         /** Whether its last answer told of old events. If it hangs up then, it may be on its way to another node with them. */
         boolean behind;
@@ -137,10 +143,20 @@ final class Watermarks {
     }
 
     private boolean departed(Producer producer) {
-        if (producer.held == null && context.now() - producer.askedNanos > DEAD_AFTER_NANOS) return true;
+        if (producer.held == null && givenUp(producer)) return true;
         return producer.leftAt.isPresent()
                 ? producer.leftAt.getAsLong() <= covered.applyAsLong(producer.stream)
                 : producer.caller.gone() && !producer.behind;
+    }
+
+    /**
+     * One that was behind is known to hold old events, and is likely to be swamped by them. One that was on time holds next
+     * to none, and must not keep all reads stale while it sits in a debugger.
+     */
+    private boolean givenUp(Producer producer) {
+        long silentNanos = context.now() - producer.askedNanos - (context.host().pausedNanos() - producer.pausedNanos);
+        if (silentNanos <= DEAD_AFTER_NANOS) return false;
+        return silentNanos > GIVES_UP_NANOS || !producer.behind || !producer.caller.reachable();
     }
 
     private void ask(Producer producer) {
@@ -158,6 +174,7 @@ final class Watermarks {
     private void reply(Producer producer, Reply reply) {
         producer.held = null;
         producer.askedNanos = context.now();
+        producer.pausedNanos = context.host().pausedNanos();
         producer.caller.reply(reply);
     }
 }

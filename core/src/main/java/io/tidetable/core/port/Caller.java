@@ -34,4 +34,9 @@ public interface Caller {
     default boolean gone() {
         return false;
     }
+
+    /** Whether its machine is known to acknowledge what is sent to it, as that of a stopped or swamped process does. */
+    default boolean reachable() {
+        return false;
+    }
 }

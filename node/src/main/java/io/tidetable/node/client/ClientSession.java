@@ -103,6 +103,11 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     @Override
+    public boolean reachable() {
+        return Transport.seesNoLoss(channel);
+    }
+
+    @Override
     public boolean isKnown() {
         return account != null;
     }
