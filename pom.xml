@@ -22,6 +22,7 @@
     <module>testkit</module>
     <module>examples/tidewater</module>
     <module>examples/trending</module>
+    <module>examples/sessions</module>
     <module>bench</module>
     <module>cli</module>
   </modules>

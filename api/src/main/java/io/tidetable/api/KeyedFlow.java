@@ -28,6 +28,13 @@ public interface KeyedFlow {
      */
     KeyedFlow combine(Merge merge);
 
+    /**
+     * Makes the stage run in event time: a record waits until the clock has reached its time, and each key's records and
+     * {@linkplain Table#eventTimer timers} then run in the order of their times. A record that the clock has already
+     * passed becomes a dead letter.
+     */
+    KeyedFlow inEventTime(EventTime clock, IntegerField time);
+
     /** Folds each record into its key's row. */
     Flow fold(String stage, Table table, Fold fold);
 

@@ -4,4 +4,10 @@ package io.tidetable.api;
 public interface Row extends RowView, MutableTuple {
     /** Removes the row. A later write starts a fresh one. */
     void delete();
+
+    /** Sets the timer, or moves it, to a time above 0 in milliseconds since 1970. One that has passed is due at once. */
+    void setTimer(Timer timer, long timeMillis);
+
+    /** Does nothing if it is not set. Deleting the row cancels its timers too. */
+    void cancelTimer(Timer timer);
 }

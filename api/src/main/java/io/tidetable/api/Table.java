@@ -9,4 +9,10 @@ public interface Table extends Schema {
 
     /** The flow of this table's changes. Call it after declaring every stage that folds into the table. */
     Changes changes();
+
+    /** Gives each row a timer that runs on batch time, as a field of that name. */
+    Timer timer(String name);
+
+    /** The same, on the clock of the table's one stage {@linkplain KeyedFlow#inEventTime in event time}. */
+    Timer eventTimer(String name);
 }

@@ -68,7 +68,11 @@ final class Rig implements AutoCloseable {
     }
 
     Rig sendBatch(String source, byte[] batch) {
-        routed.add(program.route(new Program.Input(catalog.sourceIndex(source), "stream", 0, List.of(batch)), routing));
+        return sendBatch(source, "stream", batch);
+    }
+
+    Rig sendBatch(String source, String stream, byte[] batch) {
+        routed.add(program.route(new Program.Input(catalog.sourceIndex(source), stream, 0, List.of(batch)), routing));
         return this;
     }
 

@@ -89,6 +89,17 @@ public final class JobTester implements AutoCloseable {
         return this;
     }
 
+    /** Runs an epoch for every 500 ms of that time, as a cluster does while timers or event time wait for it to pass. */
+    public JobTester runFor(Duration duration) {
+        for (Instant end = time.plus(duration); time.isBefore(end); ) runEpoch();
+        return this;
+    }
+
+    /** The batch time, in milliseconds since 1970. It starts at 2026-01-01T00:00:00Z. */
+    public long timeMillis() {
+        return time.toEpochMilli();
+    }
+
     /** @throws NoSuchElementException if the last epoch has no such row */
     public Row row(String table, String key) {
         Row row = rows(table).get(key);

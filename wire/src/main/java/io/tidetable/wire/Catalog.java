@@ -16,6 +16,9 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     /** A stage that no source of the job feeds alone has a source of this prefix, which takes its dead letters again. */
     public static final String RETRY_PREFIX = "retry:";
 
+    /** A timer's stage has a source of this prefix and its name for that. */
+    public static final String TIMER_PREFIX = RETRY_PREFIX + "timer:";
+
     /** The position of a stream with this prefix says where the nodes go on reading a Kafka partition. */
     public static final String KAFKA_STREAM_PREFIX = "kafka:";
 
@@ -41,6 +44,12 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     /** Whether a table or source is there only to keep its number from being used again. */
     public static boolean isReplaced(String name) {
         return name.startsWith(REPLACED_PREFIX) || name.startsWith(IMPORT_PREFIX + REPLACED_PREFIX);
+    }
+
+    /** Whether the current job has timers, which event time needs too. */
+    public boolean hasTimers() {
+        return sources.stream()
+                .anyMatch(source -> source.live() && source.name().startsWith(TIMER_PREFIX));
     }
 
     /** The table's number, or -1. */

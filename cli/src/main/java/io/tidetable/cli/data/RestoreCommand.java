@@ -42,8 +42,9 @@ public final class RestoreCommand extends DataCommand {
         Catalog catalog = BackupCatalog.read(folder, manifest);
         var checksums = BackupStreams.readChecksums(folder);
         boolean begun = client.withSnapshot(snapshot -> requireEmpty(snapshot, manifest));
-        // Kafka must not be read before the rows and offsets are back.
-        if (!begun) replaceJob(client, withoutKafka(job), catalog, manifest);
+        // Kafka must not be read before the rows and offsets are back. Nor may a timer write a row that is yet to be
+        // loaded.
+        if (!begun) replaceJob(client, atRest(job, catalog), catalog, manifest);
         var sources = new RestoredSources(catalog.sources(), client.map().catalog());
         List<Spool> spools = new ArrayList<>();
         try {
@@ -88,12 +89,12 @@ public final class RestoreCommand extends DataCommand {
         return false;
     }
 
-    private static JobSpec withoutKafka(JobSpec job) {
-        return new JobSpec(
-                job.jar(),
-                job.parameters().stream()
-                        .filter(parameter -> !parameter.name().startsWith(KAFKA_PARAMETERS))
-                        .toList());
+    private static JobSpec atRest(JobSpec job, Catalog catalog) {
+        List<JobSpec.Parameter> parameters = new ArrayList<>(job.parameters());
+        parameters.removeIf(parameter -> parameter.name().startsWith(KAFKA_PARAMETERS)
+                || parameter.name().equals(JobSpec.TIMERS_PAUSED));
+        if (catalog.hasTimers()) parameters.add(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true"));
+        return new JobSpec(job.jar(), parameters);
     }
 
     private static void deploy(Tidetable client, JobSpec job) {

@@ -151,12 +151,13 @@ final class Barrier {
                 .map(entry -> entry.getKey().name())
                 .toList();
         manifest = Manifest.of(reports, state, full.isEmpty());
-        // A late member may hold updates. Expiry needs batch time to pass, and accepted state a new epoch.
+        // A late member may hold updates. Expiry and timers need batch time to pass, and accepted state a new epoch.
         // Only an epoch frees the memory of rows that were deleted.
         boolean onlyInput = full.isEmpty()
                 && reports.size() == state.participants().size()
                 && !hasUpdates()
                 && state.acceptedEpoch() <= state.committed()
+                && !state.job().catalog().hasTimers()
                 && state.job().catalog().tables().stream().allMatch(table -> table.expiryMillis() == 0);
         quiet = onlyInput && manifest.attempts().isEmpty();
         if (quiet) {

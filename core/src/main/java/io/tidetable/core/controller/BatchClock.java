@@ -67,11 +67,13 @@ final class BatchClock {
     }
 
     private static long harmlessMillis(Catalog catalog) {
-        return catalog.tables().stream()
+        long forRows = catalog.tables().stream()
                 .filter(table -> table.expiryMillis() > 0)
                 .mapToLong(table -> table.expiryMillis() / HARMLESS_DIVISOR)
                 .min()
                 .orElse(Long.MAX_VALUE);
+        // Timers fire for good too. They skip only a lag that is too short for status to ask for an operator.
+        return catalog.hasTimers() ? Math.min(forRows, PROBATION.toMillis()) : forRows;
     }
 
     long millis() {

@@ -22,7 +22,12 @@ public interface EpochRun {
             long busyNanos) {}
 
     /** @param outcomes for each partition that had an update or a record; the others did not change */
-    record Result(List<Outcome> outcomes, long deadLetters, List<Status.HotKey> hotKeys) {}
+    record Result(List<Outcome> outcomes, long deadLetters, Timers timers, List<Status.HotKey> hotKeys) {}
+
+    /** @param overdueMillis for how long the oldest work that is left to the next epoch has been due, on its own clock */
+    record Timers(long fired, long overdueMillis) {
+        public static final Timers NONE = new Timers(0, 0);
+    }
 
     interface InputListener {
         /** On a worker, before the round's own callback: the first of the partition's {@link Outcome#inputs}. */

@@ -10,6 +10,7 @@ import io.tidetable.wire.Outputs;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,13 +71,20 @@ public final class Catalogs {
                     Stream.concat(Stream.of(KEY), table.fields().stream()).toList());
         int version = previous == null ? 1 : previous.version() + 1;
         Catalog declared = new Catalog(version, List.copyOf(tables.values()), List.copyOf(sources.values()));
-        for (DeclaredStage stage : job.stages)
-            addLive(sources, retrySource(stage, declared), Planner.placed(stage.input(), declared));
+        for (DeclaredStage stage : job.stages) {
+            String name = retrySource(stage, declared);
+            addLive(
+                    sources,
+                    name,
+                    DeclaredTiming.remembered(sources.get(name), Planner.placed(stage.input(), declared)));
+        }
         return new Catalog(version, declared.tables(), List.copyOf(sources.values()));
     }
 
     /** The source that takes a stage's dead letters again. A stage whose input has changed gets a new one. */
     static String retrySource(DeclaredStage stage, Catalog catalog) {
+        Optional<String> timed = stage.input().job.timing.retrySource(stage, catalog);
+        if (timed.isPresent()) return timed.get();
         if (stage.input() instanceof DeclaredSource source
                 && source.flow.steps.size() == 1
                 && stage.from().equals(source.flow)) return source.name;

@@ -1,7 +1,9 @@
 package io.tidetable.engine.job;
 
 import io.tidetable.api.BinaryField;
+import io.tidetable.api.EventTime;
 import io.tidetable.api.Flow;
+import io.tidetable.api.IntegerField;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.api.Output;
 import io.tidetable.api.Schema;
@@ -64,12 +66,12 @@ class DeclaredFlow implements Flow {
         Definition.require(
                 schema.declares(key),
                 "keyBy '" + key.name() + "' after " + origin + ": that field was not declared by " + schema);
-        return new Keyed(key, null);
+        return new Keyed(key, null, null);
     }
 
     /** Its name has a colon, and so is none of the job's. */
     void addBuiltInStage(String name, BinaryField key, DeclaredTable table, KeyedFlow.Fold fold) {
-        new Keyed(key, null).addStage(name, table, schema, fold);
+        new Keyed(key, null, null).addStage(name, table, schema, fold);
     }
 
     DeclaredFlow next(Schema to, String operation) {
@@ -81,8 +83,13 @@ class DeclaredFlow implements Flow {
     private final class Keyed implements KeyedFlow {
         private final BinaryField key;
         private final @Nullable Merge merge;
+        private final DeclaredSequence.@Nullable Order order;
 
-        Keyed(BinaryField key, @Nullable Merge merge) {
+        Keyed(BinaryField key, @Nullable Merge merge, DeclaredSequence.@Nullable Order order) {
+            Definition.require(
+                    merge == null || order == null,
+                    "keyBy '" + key.name() + "' after " + origin + " cannot both combine and run in event time");
+            this.order = order;
             this.key = key;
             this.merge = merge;
         }
@@ -90,7 +97,12 @@ class DeclaredFlow implements Flow {
         @Override
         public KeyedFlow combine(Merge merge) {
             Definition.require(this.merge == null, "keyBy '" + key.name() + "' after " + origin + " is combined twice");
-            return new Keyed(key, merge);
+            return new Keyed(key, merge, order);
+        }
+
+        @Override
+        public KeyedFlow inEventTime(EventTime clock, IntegerField time) {
+            return new Keyed(key, merge, new DeclaredSequence.Order(clock, time));
         }
 
         @Override
@@ -100,6 +112,8 @@ class DeclaredFlow implements Flow {
 
         @Override
         public Flow fold(String name, Table table, Schema emits, Fold fold) {
+            if (order != null)
+                return new DeclaredSequence(DeclaredFlow.this, round, key, order, name, table, emits, fold).output;
             schema.job.own(table, DeclaredTable.class).noteWriter(name, round);
             return addStage(checked(name), table, emits, fold);
         }

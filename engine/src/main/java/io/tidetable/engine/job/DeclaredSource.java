@@ -1,6 +1,7 @@
 package io.tidetable.engine.job;
 
 import io.tidetable.api.BinaryField;
+import io.tidetable.api.EventTime;
 import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.KeyedFlow;
@@ -11,6 +12,7 @@ import io.tidetable.api.StringField;
 import io.tidetable.api.Tuple;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -58,5 +60,10 @@ final class DeclaredSource extends DeclaredSchema implements Source {
     @Override
     public KeyedFlow keyBy(BinaryField key) {
         return flow.keyBy(key);
+    }
+
+    @Override
+    public EventTime eventTime(IntegerField time, Duration lateness) {
+        return job.timing.addClock(this, time, lateness);
     }
 }

@@ -2,6 +2,7 @@ package io.tidetable.engine.job;
 
 import io.tidetable.api.Changes;
 import io.tidetable.api.Table;
+import io.tidetable.api.Timer;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -38,5 +39,15 @@ final class DeclaredTable extends DeclaredSchema implements Table {
                 "stage '" + stage + "' folds into " + this + " after changes() was called for it: declare the stage"
                         + " first. A table's changes cannot lead back into it.");
         lastRoundWritten = Math.max(lastRoundWritten, round);
+    }
+
+    @Override
+    public Timer timer(String name) {
+        return new DeclaredTimer(this, name, false, false);
+    }
+
+    @Override
+    public Timer eventTimer(String name) {
+        return new DeclaredTimer(this, name, true, false);
     }
 }

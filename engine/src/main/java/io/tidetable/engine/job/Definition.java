@@ -26,6 +26,7 @@ public final class Definition implements JobBuilder {
 
     final List<DeclaredSchema> schemas = new ArrayList<>();
     final List<DeclaredStage> stages = new ArrayList<>();
+    final DeclaredTiming timing = new DeclaredTiming();
     int fieldCount;
 
     private final Map<String, String> parameters = new TreeMap<>();
@@ -139,6 +140,7 @@ public final class Definition implements JobBuilder {
     }
 
     private void check() {
+        timing.check(this);
         for (String name : parameters.keySet())
             require(
                     askedFor.contains(name) || name.startsWith(PLATFORM_PARAMETERS),

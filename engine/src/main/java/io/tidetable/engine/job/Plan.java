@@ -12,7 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param inlets by source number
  */
 public record Plan(
-        int version, int rounds, List<Target> tables, List<Stage> stages, List<Inlet> inlets, List<Watch> watches) {
+        int version,
+        int rounds,
+        List<Target> tables,
+        List<Stage> stages,
+        List<Inlet> inlets,
+        List<Watch> watches,
+        Timing timing) {
     public static final int DEAD_LETTER_STAGE = 0;
 
     public boolean isWatched(int table) {

@@ -82,7 +82,7 @@ public final class Planner {
         for (DeclaredTable table : job.all(DeclaredTable.class))
             if (table.changes != null) watches.add(table.changes.resolve(this, catalog));
         int rounds = 1 + stages.stream().mapToInt(Plan.Stage::round).max().orElse(0);
-        return new Plan(catalog.version(), rounds, tables, stages, inlets, watches);
+        return new Plan(catalog.version(), rounds, tables, stages, inlets, watches, job.timing.plan(this, catalog));
     }
 
     private static Plan.Stage builtIn(int id, int table, Shape input, int key) {

@@ -1,6 +1,7 @@
 package io.tidetable.engine.job;
 
 import io.tidetable.api.Flow;
+import io.tidetable.api.IntegerField;
 import io.tidetable.api.Tuple;
 import io.tidetable.engine.tuple.Shape;
 import java.util.List;
@@ -16,6 +17,9 @@ public sealed interface Step {
 
     /** Wraps an output's record as {@link OutputLog} says. */
     record Wrapping(Shape to, List<Step> then) implements Step {}
+
+    /** Notes an event's time for its source's clock. */
+    record Progress(int clock, IntegerField time) implements Step {}
 
     record Send(int stage) implements Step {}
 }

@@ -71,6 +71,7 @@ public final class CompiledProgram implements Program {
                 task, epoch, timeMillis, TaskState.Mode.FOLLOW, plan.tables().size());
         return inLane(lane -> {
             boolean open = state.partition.write(() -> {
+                state.partition.dropTimers();
                 state.partition.prepareFor(epoch, timeMillis, plan::isWatched);
                 foldAgain(lane, state, inputs);
             });

@@ -38,6 +38,7 @@ final class Folder {
     private final Buffer again = new Buffer();
     private final Buffer key = new Buffer();
     private final Warmer warmer = new Warmer(0);
+    private final Timekeeper timekeeper;
     private int untilCheck;
 
     Folder(CompiledProgram program, Shuffle shuffle, DeadLetters letters, HotKeys hotKeys, Activity activity) {
@@ -48,6 +49,7 @@ final class Folder {
         watchdog = program.watchdog;
         version = plan.version();
         editors = new Editors(plan, program.store, sums);
+        timekeeper = new Timekeeper(program, editors, letters, this::foldRecords);
         failedUpdates = new FailedUpdates(plan, letters);
         appender = new Appender(plan, editors);
         changes = new ChangeFeeds(plan, watch -> new ChangeFeed(watch, plan, shuffle, letters, activity));
@@ -83,6 +85,7 @@ final class Folder {
             for (ChangeFeed feed : changes.all(task)) foldRecords(task, round, feed.expiries(task));
         }
         foldRecords(task, round, input);
+        if (task.timers != null) timekeeper.run(task, task.timers, round);
         appender.flush(task);
         for (ChangeFeed feed : changes.all(task)) feed.endRound(task, round);
         editors.release(task);
@@ -190,6 +193,7 @@ final class Folder {
         undo(editors.of(task, stage.table()));
         Slots letter = letters.of(stage, record, failure);
         if (!task.replaying) recorded.add(deadLetterStage, letter);
+        if (!task.replaying) timekeeper.made.failed(stage, record);
         keep(task, letter);
     }
 

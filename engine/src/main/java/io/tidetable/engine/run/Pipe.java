@@ -2,6 +2,7 @@ package io.tidetable.engine.run;
 
 import io.tidetable.api.Emitter;
 import io.tidetable.api.Flow;
+import io.tidetable.api.IntegerField;
 import io.tidetable.api.MutableTuple;
 import io.tidetable.api.Tuple;
 import io.tidetable.engine.job.Plan;
@@ -58,6 +59,7 @@ class Pipe implements Emitter {
                 Plan.Stage stage = plan.stages().get(id);
                 yield record -> shuffle.send(stage, record);
             }
+            case Step.Progress(int clock, IntegerField time) -> record -> shuffle.progress.saw(clock, record.get(time));
             case Step.Filter(Predicate<Tuple> keep, List<Step> then) -> {
                 Branch next = junction(then, plan, shuffle);
                 yield record -> {

@@ -46,6 +46,7 @@ final class ReadTask {
             PackedReader in = new PackedReader(batch, 0, batch.length);
             while (in.hasMore()) offset = routeSome(input, offset, batch, in);
         }
+        shuffle.progress.report(input.stream(), shuffle);
         return shuffle.seal(routing);
     }
 

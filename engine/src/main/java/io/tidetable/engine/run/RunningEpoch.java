@@ -28,6 +28,7 @@ final class RunningEpoch implements EpochRun {
     private final Routing routing;
     private final Workers workers;
     private final HotKeys hotKeys;
+    private final EpochTimers timers;
     private final List<Runnable> waitingForAbort = new ArrayList<>();
     private InputListener listener = (_, _) -> {};
     private int rounds;
@@ -40,6 +41,7 @@ final class RunningEpoch implements EpochRun {
         this.tasks = tasks;
         this.routing = routing;
         this.workers = workers;
+        timers = new EpochTimers(program.plan, tasks.size(), workers.count());
         slices = Slices.of(tasks, workers.count());
         hotKeys = new HotKeys(program.plan.tables().size());
     }
@@ -55,6 +57,7 @@ final class RunningEpoch implements EpochRun {
         if (running > 0 || rounds == program.rounds()) throw new IllegalStateException("no round is due");
         int round = rounds++;
         Inbox inbox = new Inbox(blocks, program.plan.version());
+        timers.eventTimes.hear(inbox);
         Queue<Slices.Slice> waiting = new ConcurrentLinkedQueue<>(slices);
         int count = Math.min(workers.count(), slices.size());
         List<Share> shares = new ArrayList<>();
@@ -63,7 +66,7 @@ final class RunningEpoch implements EpochRun {
             shares.add(share);
             if (--running > 0) return;
             if (aborted) dropVersions();
-            else then.accept(join(shares));
+            else then.accept(timers.eventTimes.addTo(join(shares)));
         };
         if (count > 1 && Slices.firstDominates(slices)) {
             Queue<Slices.Slice> longest = new ArrayDeque<>(List.of(waiting.remove()));
@@ -94,7 +97,10 @@ final class RunningEpoch implements EpochRun {
                         task.busyNanos));
         }
         return new Result(
-                outcomes, deadLetters, hotKeys.report(program.plan, (double) tasks.size() / program.partitions));
+                outcomes,
+                deadLetters,
+                timers.report(),
+                hotKeys.report(program.plan, (double) tasks.size() / program.partitions));
     }
 
     @Override
@@ -126,6 +132,7 @@ final class RunningEpoch implements EpochRun {
         long start = System.nanoTime();
         task.partition.write(() -> {
             if (round == 0) task.partition.prepareFor(epoch, task.timeMillis, program.plan::isWatched);
+            if (round == 0) timers.prepare(task);
             task.inputs.add(lane.folder.run(task, round, input));
         });
         task.busyNanos += System.nanoTime() - start;

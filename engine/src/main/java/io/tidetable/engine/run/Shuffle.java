@@ -14,6 +14,7 @@ final class Shuffle {
     /** Past this a combiner would spill out of the caches, and its partial results are sent. */
     private static final long MOST_COMBINED_BYTES = 12 << 20;
 
+    final StreamProgress progress;
     final Outbox outbox;
 
     private final Plan plan;
@@ -36,6 +37,7 @@ final class Shuffle {
         combiner = new Combiner(plan, activity, this::reject);
         staged = combiner.staged;
         this.activity = activity;
+        progress = new StreamProgress(plan);
     }
 
     /** @param sender a partition, or {@link Outbox#READ_TASK} */

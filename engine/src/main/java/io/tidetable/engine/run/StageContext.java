@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidetable.api.Context;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.api.Tuple;
+import io.tidetable.engine.job.HeldRecords;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.table.RowEditor;
 import io.tidetable.engine.tuple.Slots;
@@ -13,7 +14,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a stage's fold on one thread, and is what the fold sees of its epoch. */
-final class StageContext extends Pipe implements Context {
+final class StageContext extends Pipe implements Context, HeldRecords.Lateness {
     private final KeyedFlow.@Nullable Fold fold;
     private final int key;
     private final Shuffle shuffle;
@@ -22,6 +23,7 @@ final class StageContext extends Pipe implements Context {
     private long epoch;
     private long timeMillis;
     private boolean replaying;
+    private @Nullable TaskTimers timers;
     private long seed;
     private @Nullable Throwable failure;
 
@@ -37,6 +39,7 @@ final class StageContext extends Pipe implements Context {
         epoch = task.epoch;
         timeMillis = task.timeMillis;
         replaying = task.replaying;
+        timers = task.timers;
         return this;
     }
 
@@ -66,6 +69,11 @@ final class StageContext extends Pipe implements Context {
     @Override
     public long timeMillis() {
         return timeMillis;
+    }
+
+    @Override
+    public long lateBefore(int clock) {
+        return timers == null ? Long.MIN_VALUE : timers.epoch.eventTimes.before[clock];
     }
 
     @Override

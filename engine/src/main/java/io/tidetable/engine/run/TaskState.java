@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One partition's progress through one epoch, live or replayed. */
 final class TaskState {
@@ -34,6 +35,10 @@ final class TaskState {
 
     /** By table, the changes that wait for the last round which writes it. */
     final Map<Integer, List<byte[]>> heldChanges = new HashMap<>();
+
+    /** Only in a live epoch of a job that has timers. */
+    @Nullable
+    TaskTimers timers;
 
     long records;
     long deadLetters;

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class Partition implements Rows {
     private static final VersionedTable[] NO_TABLES = {};
 
+    private static final int NO_TIMERS = -1;
+
     private record Wish(Retention retention, long checkpointed) {}
 
     final Store store;
@@ -35,6 +37,9 @@ public final class Partition implements Rows {
 
     private volatile long rowCount;
     private volatile long recentRecords;
+
+    /** The job version whose timers the tables have queues for. */
+    private int timersVersion = NO_TIMERS;
 
     Partition(int number, Store store) {
         this.number = number;
@@ -138,6 +143,7 @@ public final class Partition implements Rows {
     public void overwrite(long epoch, Runnable work) {
         store.pool.setRecovering(true);
         boolean open = write(() -> {
+            dropTimers();
             narrow(new Retention(epoch, Retention.NO_PINS));
             reclaim(retention);
             work.run();
@@ -148,6 +154,25 @@ public final class Partition implements Rows {
     /** The same, for one of several threads that restore a checkpoint. */
     synchronized void overwriteInTurn(long epoch, Runnable work) {
         overwrite(epoch, work);
+    }
+
+    /** For the writer. Another job's queues may lack timers that were set as plain integers. */
+    public void keepTimersOf(int version) {
+        if (version == timersVersion) return;
+        timersVersion = version;
+        for (VersionedTable table : tables) if (table != null) table.timers.close();
+    }
+
+    /** For a writer that follows lineage. It takes nothing from the queues, which would only grow. */
+    public void dropTimers() {
+        keepTimersOf(NO_TIMERS);
+    }
+
+    /** For the writer of a live epoch, before it has written a row. */
+    public TimerQueue timerQueue(int number, int field) {
+        VersionedTable table = table(number);
+        return table.timers.startEpoch(
+                table, store.pool, field, store.layout(number).offset(field));
     }
 
     /** The writer's first step in an epoch: frees what is no longer retained, and sweeps a little. Expired rows of watched tables stay. */

@@ -160,6 +160,15 @@ public class RowDraft {
         return at;
     }
 
+    /** Lengthens the last tail field, and returns the address of the added bytes. Unlike {@link #resize}, it saves only those. */
+    final long lengthen(int offset, int added) {
+        int had = Memory.getInt(writable(offset, Integer.BYTES));
+        int all = layout.tailBytesBefore(fields, fixedBytes);
+        if (fields + fixedBytes + all + added > limit) startCopy(all + added + all / 2);
+        Memory.putInt(fields + offset, had + added);
+        return writable(fixedBytes + all, added);
+    }
+
     /** Gives the row a record's fields, and defaults for the rest. */
     final void fill(Slots record, RowFilling filling) {
         drop();

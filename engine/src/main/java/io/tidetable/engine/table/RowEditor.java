@@ -9,6 +9,7 @@ import io.tidetable.api.Field;
 import io.tidetable.api.FloatsField;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Row;
+import io.tidetable.api.Timer;
 import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Varints;
@@ -84,6 +85,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
             filled = record.shape();
         }
         fill(record, filling);
+        table().timers.replaced((int) keyHash, fields);
         note(DELETION, 0);
         for (int i = first; i < record.shape().width(); i++) {
             int slot = record.shape().slot(i);
@@ -114,6 +116,40 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     public void delete() {
         drop();
         note(DELETION, 0);
+    }
+
+    @Override
+    public long timer(Timer timer) {
+        return get(((TimerField) timer).field());
+    }
+
+    @Override
+    public void setTimer(Timer timer, long timeMillis) {
+        if (timeMillis <= 0) throw new IllegalArgumentException(timer + " needs a time above 0, not " + timeMillis);
+        IntegerField field = ((TimerField) timer).field();
+        putTimer(offset(field.id(), field), timeMillis);
+    }
+
+    @Override
+    public void cancelTimer(Timer timer) {
+        if (timer(timer) != 0) set(((TimerField) timer).field(), 0);
+    }
+
+    /** The integer at that position among the table's fields. */
+    public long integerAt(int position) {
+        return longAt(layout.offset(position));
+    }
+
+    /** Adds bytes to the end of a field, at a cost that does not grow with it if it is the table's last string or bytes field. */
+    public void append(BytesField field, byte[] bytes) {
+        int offset = offset(field.id(), field);
+        int had = intAt(offset);
+        Shape.checkFits(field, sizeOfId[field.id()], (long) had + bytes.length);
+        long to = offset == layout.lastTailField
+                ? lengthen(offset, bytes.length)
+                : resize(offset, had + bytes.length) + had;
+        Memory.write(bytes, 0, to, bytes.length);
+        note(offset, KeyHash.of(to, bytes.length));
     }
 
     @Override
@@ -261,7 +297,7 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
                                     .name(),
                             had,
                             given);
-                putLong(offset, Sums.saturated(had, given));
+                putTimer(offset, Sums.saturated(had, given));
             }
             case DOUBLE -> {
                 double given = Double.longBitsToDouble(Memory.getLong(value));
@@ -291,6 +327,12 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     private void putLong(int offset, long value) {
         Memory.putLong(writable(offset, Long.BYTES), value);
         note(offset, value);
+    }
+
+    /** Writes an integer that is or may be a timer. */
+    private void putTimer(int offset, long value) {
+        table().timers.changed(offset, (int) keyHash, longAt(offset), value);
+        putLong(offset, value);
     }
 
     private void putInt(int offset, int value) {

@@ -37,6 +37,7 @@ final class VersionedTable {
     final RowHeap heap;
     final KeyIndex index;
     final Sweeper sweeper = new Sweeper(this);
+    final TableTimers timers = new TableTimers();
     final Limbo limbo = new Limbo();
     final VersionLog log;
 
@@ -113,6 +114,7 @@ final class VersionedTable {
 
     /** Drops the versions of an epoch, if it was the last to write. */
     void abort(long epoch) {
+        timers.abort();
         if (current.epoch != epoch) return;
         putBack(current.inSlots, epoch);
         putBack(takeSaved(current), epoch);
@@ -140,6 +142,7 @@ final class VersionedTable {
     void close() {
         limbo.seal();
         limbo.freeSealed(this);
+        timers.close();
         index.close();
         heap.close();
     }

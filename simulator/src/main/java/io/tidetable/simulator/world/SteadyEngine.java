@@ -120,7 +120,10 @@ final class SteadyEngine implements Engine {
         public Result result() {
             Result result = real.result();
             return new Result(
-                    result.outcomes().stream().map(SteadyRun::steady).toList(), result.deadLetters(), result.hotKeys());
+                    result.outcomes().stream().map(SteadyRun::steady).toList(),
+                    result.deadLetters(),
+                    result.timers(),
+                    result.hotKeys());
         }
 
         @Override

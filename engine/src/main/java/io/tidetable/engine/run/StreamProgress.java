@@ -1,0 +1,49 @@
+package io.tidetable.engine.run;
+
+import io.tidetable.engine.job.EventClock;
+import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.job.Timing;
+import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.Partitioning;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** Finds the newest event time in one thread's read task, and reports it to the source's {@link EventClock}. */
+final class StreamProgress {
+    static final byte[] CLOCK_KEY = EventClock.KEY.getBytes(StandardCharsets.UTF_8);
+
+    private static final int NO_CLOCK = -1;
+
+    private final List<Plan.Stage> stages;
+    private final List<Slots> reports;
+
+    /** A read task has one source, and so one clock at most. */
+    private int clock = NO_CLOCK;
+
+    private long newest;
+
+    StreamProgress(Plan plan) {
+        stages = plan.timing().clocks().stream()
+                .map(each -> plan.stages().get(each.stage()))
+                .toList();
+        reports = stages.stream().map(stage -> new Slots(stage.input())).toList();
+    }
+
+    void saw(int clock, long time) {
+        this.clock = clock;
+        newest = Math.max(newest, time);
+    }
+
+    /** At the end of a read task. */
+    void report(String stream, Shuffle shuffle) {
+        if (clock == NO_CLOCK) return;
+        byte[] name = stream.getBytes(StandardCharsets.UTF_8);
+        Slots report = reports.get(clock).clear();
+        report.setRun(report.shape().slot(Timing.KEY), CLOCK_KEY, 0, CLOCK_KEY.length);
+        report.setNumber(report.shape().slot(Timing.TIME), newest);
+        report.setNumber(report.shape().slot(Timing.STREAM), Partitioning.hash(name, 0, name.length));
+        shuffle.send(stages.get(clock), report);
+        clock = NO_CLOCK;
+        newest = 0;
+    }
+}

@@ -1,0 +1,63 @@
+package io.tidetable.engine.run;
+
+import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.job.Timing;
+import io.tidetable.wire.Partitioning;
+import java.util.List;
+
+/** Runs what has fallen due in a partition, on one thread, after each round's input. Only a live epoch comes here. */
+final class Timekeeper {
+    final MadeRecords made;
+
+    private final Plan plan;
+    private final Timing timing;
+    private final int partitions;
+    private final List<Sequencer> sequencers;
+
+    Timekeeper(CompiledProgram program, Editors editors, DeadLetters letters, MadeRecords.Folding folding) {
+        plan = program.plan;
+        timing = plan.timing();
+        partitions = program.partitions;
+        made = new MadeRecords(plan, editors, folding);
+        sequencers = timing.sequences().stream()
+                .map(sequence -> new Sequencer(plan, sequence, made, letters))
+                .toList();
+    }
+
+    void run(TaskState task, TaskTimers timers, int round) {
+        long records = task.records + task.updates.size();
+        made.fold(task, round); // A dead letter of a timer may have been sent again, and have failed again.
+        if (round == 0) {
+            long[] before = eventTimes(task);
+            if (!timing.paused()) fireOnBatchTime(task, timers, records);
+            long[] now = eventTimes(task);
+            for (int clock = 0; clock < now.length; clock++)
+                timers.epoch.eventTimes.announce(clock, before[clock], now[clock]);
+        }
+        if (timing.paused()) return;
+        for (Sequencer sequencer : sequencers) if (sequencer.round() == round) sequencer.run(task, timers, records);
+        timers.epoch.fired.add(made.takeFired());
+    }
+
+    /** All that are due are found before any is folded, so a timer that is set again for now waits for the next epoch. */
+    private void fireOnBatchTime(TaskState task, TaskTimers timers, long records) {
+        for (Timing.Timer timer : timing.timers()) {
+            if (timer.inEventTime() || !timers.queue(timer).hasDue(task.timeMillis)) continue;
+            timers.renew(records);
+            timers.takeDue(timer, task.timeMillis, (key, length, time) -> made.addFiring(timer, key, length, time));
+            made.fold(task, 0);
+        }
+    }
+
+    /** By clock, if the task's partition holds the clocks' rows, which all have one key. Otherwise none. */
+    private long[] eventTimes(TaskState task) {
+        byte[] key = StreamProgress.CLOCK_KEY;
+        if (timing.clocks().isEmpty()
+                || Partitioning.ofHash(Partitioning.hash(key, 0, key.length), partitions) != task.partition.partition())
+            return new long[0];
+        return timing.clocks().stream()
+                .mapToLong(clock -> clock.row()
+                        .timeIn(made.row(task, plan.stages().get(clock.stage()).table(), key)))
+                .toArray();
+    }
+}

@@ -1,0 +1,176 @@
+package io.tidetable.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.api.Flow;
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.Job;
+import io.tidetable.api.JobBuilder;
+import io.tidetable.api.Source;
+import io.tidetable.api.StringField;
+import io.tidetable.api.Table;
+import io.tidetable.api.Timer;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.RowUpdate;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Timers on batch time. */
+class TimersTest {
+    private static final long CANCEL = 0, DELETE = -1;
+    private static final int DUE = 0;
+
+    /** An event sets its key's timer. Each firing is counted under that key in another table, a round later. */
+    private static void alarms(JobBuilder job) {
+        Source settings = job.source("settings");
+        StringField key = settings.key("key");
+        IntegerField at = settings.integer("at");
+        Table alarms = job.table("alarms");
+        Timer due = alarms.timer("due");
+        settings.keyBy(key).fold("set", alarms, (setting, row, _) -> {
+            if (setting.get(at) == CANCEL) row.cancelTimer(due);
+            else if (setting.get(at) == DELETE) row.delete();
+            else row.setTimer(due, setting.get(at));
+        });
+        Flow rung = due.onFire("ring", (timer, _, context) -> {
+            context.emit(timer);
+            if (timer.get(due.key()).equals("broken")) throw new IllegalStateException("no bell");
+        });
+        Table rings = job.table("rings");
+        IntegerField times = rings.integer("times");
+        IntegerField sum = rings.integer("sum");
+        rung.keyBy(due.key()).fold("count", rings, (timer, row, _) -> {
+            row.add(times, 1);
+            row.add(sum, timer.get(due.time()));
+        });
+    }
+
+    @Test
+    void eachTimerFiresOnceThroughAbortsRecoveriesUpdatesAndImports() {
+        Random random = new Random(1);
+        Map<String, Long> timers = new HashMap<>();
+        Map<String, List<Object>> rings = new HashMap<>();
+        try (Rig rig = new Rig(TimersTest::alarms, 3, 2)) {
+            for (int turn = 0; turn < 400; turn++) {
+                long now = Rig.time(rig.opened + 1);
+                Map<String, Long> next = new HashMap<>(timers);
+                for (int key = 0; key < 150; key++)
+                    if (random.nextInt(4) == 0) change(rig, "k" + key, now, random, next);
+                if (random.nextInt(5) == 0) {
+                    rig.abortAfter(random.nextInt(3));
+                    continue;
+                }
+                rig.commit();
+                next.forEach((key, at) -> {
+                    if (at > 0 && at <= now)
+                        rings.merge(key, List.of(1L, at), (a, _) -> List.of((long) a.get(0) + 1, (long) a.get(1) + at));
+                });
+                next.values().removeIf(at -> at <= now);
+                timers = next;
+                assertThat(rig.scan("rings", rig.committed)).isEqualTo(rings);
+                if (turn % 97 == 0) rig.recoverAll();
+            }
+            assertThat(rings).hasSize(150);
+        }
+    }
+
+    private static void change(Rig rig, String key, long now, Random random, Map<String, Long> timers) {
+        long soon = Math.max(1, now + random.nextInt(-2000, 9000));
+        long at = List.of(CANCEL, soon, soon, soon, now + 1_000_000).get(random.nextInt(5));
+        switch (random.nextInt(8)) {
+            case 0 -> rig.update("alarms", key, new RowUpdate.Edit(DUE, false, Packing.pack(at)));
+            case 1 -> rig.send(Catalog.IMPORT_PREFIX + "alarms", Packing.pack(key, at));
+            case 2 -> {
+                at = DELETE;
+                rig.send("settings", Packing.pack(key, at));
+            }
+            default -> rig.send("settings", Packing.pack(key, at));
+        }
+        timers.put(key, at);
+    }
+
+    @Test
+    void aTimerWhoseFoldThrowsIsOneDeadLetter() {
+        try (Rig rig = new Rig(TimersTest::alarms, 2, 1)) {
+            rig.send("settings", Packing.pack("broken", 1500L));
+            for (int epoch = 0; epoch < 4; epoch++) rig.commit();
+            rig.recoverAll();
+            rig.commit();
+
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed).values())
+                    .singleElement()
+                    .satisfies(letter -> assertThat(letter).contains("ring", "retry:timer:ring"));
+            assertThat(rig.read("alarms", "broken")).containsExactly(0L);
+            assertThat(rig.scan("rings", rig.committed)).isEmpty();
+        }
+    }
+
+    @Test
+    void aBurstIsSpreadOverEpochs() {
+        int count = 250_000;
+        try (Rig rig = new Rig(TimersTest::alarms, 8, 1)) {
+            rig.send(
+                    "settings",
+                    IntStream.range(0, count)
+                            .mapToObj(i -> Packing.pack("k" + i, 2000L))
+                            .toArray(byte[][]::new));
+            rig.commit();
+            long fired = 0;
+            for (int epoch = 0; epoch < 3; epoch++) {
+                rig.commit();
+                assertThat(rig.results.getFirst().timers().fired()).isBetween(1L, 100_000L);
+                assertThat(rig.results.getFirst().timers().overdueMillis()).isEqualTo(epoch == 1 ? 1000 : 0);
+                fired += rig.results.getFirst().timers().fired();
+            }
+            assertThat(fired).isEqualTo(count);
+            assertThat(rig.rowCount()).isEqualTo(2L * count);
+        }
+    }
+
+    @Test
+    void settingAndCancellingTakesNoMoreMemoryAsItGoesOn() {
+        byte[][] flips = IntStream.range(0, 2000)
+                .mapToObj(i -> Packing.pack("k", i % 2 == 0 ? Long.MAX_VALUE - i : CANCEL))
+                .toArray(byte[][]::new);
+        try (Rig rig = new Rig(TimersTest::alarms, 1, 1)) {
+            long early = 0;
+            for (int epoch = 0; epoch < 50; epoch++) {
+                rig.retain(rig.send("settings", flips).commit(), rig.committed);
+                if (epoch == 10) early = rig.engine.memoryBytes();
+            }
+            assertThat(rig.engine.memoryBytes()).isLessThanOrEqualTo(early);
+        }
+    }
+
+    @Test
+    void timersWaitWhileTheyArePausedOrTheJobLacksThem() {
+        Job without = job -> job.table("alarms").integer("due");
+        try (Rig rig = new Rig(TimersTest::alarms, 1, 1)) {
+            rig.send("settings", Packing.pack("before", 1500L)).commit();
+            rig.deploy(without);
+            rig.update("alarms", "meanwhile", new RowUpdate.Edit(DUE, false, Packing.pack(1L)))
+                    .commit();
+            assertThat(rig.catalog.hasTimers()).isFalse();
+
+            rig.deploy(TimersTest::alarms);
+            var paused = new JobSpec(new byte[0], List.of(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true")));
+            rig.program = rig.engine.load(paused, rig.catalog, 1);
+            assertThat(rig.scan("rings", rig.commit())).isEmpty();
+
+            rig.deploy(TimersTest::alarms);
+            assertThat(rig.scan("rings", rig.commit())).containsOnlyKeys("before", "meanwhile");
+        }
+    }
+
+    @Test
+    void aTimerNeedsAStage() {
+        assertThatThrownBy(() -> new Rig(job -> job.table("alarms").timer("due"), 1, 1))
+                .hasMessage("timer 'alarms.due' has no stage: call onFire");
+    }
+}
