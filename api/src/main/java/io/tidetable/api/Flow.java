@@ -30,6 +30,12 @@ public interface Flow {
         map(output, mapper).sendTo(output);
     }
 
+    /**
+     * The records of this flow and of the others, which must have the same schema. An ordered stage gets them in the order
+     * of the events that they came from, however many stages each has passed.
+     */
+    Flow union(Flow... others);
+
     /** Sends each record to the row that this field names. A key takes 1 to 1,024 bytes. */
     KeyedFlow keyBy(BinaryField key);
 }

@@ -1,6 +1,5 @@
 package io.tidetable.engine;
 
-import io.tidetable.wire.Partitioning;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,14 +42,13 @@ final class NaiveTwin {
         written.put(key, timeMillis);
     }
 
-    void run(List<Event> events, int partitions) {
+    void run(List<Event> events) {
         List<Event> emitted = new ArrayList<>();
         for (Event event : events) {
             if (event.fails) deadLetters++;
             else act(event);
             if (!event.fails && items.containsKey(event.key)) emitted.add(event);
         }
-        emitted.sort(Comparator.comparingInt(event -> Partitioning.of(1, Packing.utf8(event.key), partitions)));
         for (Event event : emitted)
             ordered.put(
                     event.next,

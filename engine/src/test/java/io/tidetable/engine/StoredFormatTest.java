@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Rows;
 import io.tidetable.engine.run.ReleasedLineage;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -14,6 +17,10 @@ import org.junit.jupiter.api.Test;
 
 /** The checksums are those that the first release gave, but for that of lineage in columns. Data that it stored depends on every one. */
 class StoredFormatTest {
+    /** The first release gave a later stage its records by sending partition. For events in this order, that is their own. */
+    private static final Comparator<byte[]> BY_PARTITION = Comparator.comparingInt(
+            event -> Partitioning.of(1, Packing.sized(event, new PackedReader(event, 0, event.length)), 2));
+
     private final Random random = new Random(1);
 
     @Test
@@ -26,7 +33,12 @@ class StoredFormatTest {
                 rig.update("items", key(), new RowUpdate.Edit(3, false, Packing.pack(List.of(1f, 2f, 3f))));
                 rig.update("items", key());
                 rig.send("import:items", Packing.pack(key(), text(), random.nextLong(), text()));
-                rig.send("events", Stream.generate(this::event).limit(300).toArray(byte[][]::new));
+                rig.send(
+                        "events",
+                        Stream.generate(this::event)
+                                .limit(300)
+                                .sorted(BY_PARTITION)
+                                .toArray(byte[][]::new));
                 rig.commit();
             }
             Stream<byte[]> inputs = rig.lineage.stream().flatMap(entry -> released(entry).stream());

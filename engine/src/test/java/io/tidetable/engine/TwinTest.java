@@ -98,7 +98,7 @@ class TwinTest {
                             .toArray(byte[][]::new));
             events.addAll(batch);
         }
-        twin.run(events, rig.rows.length);
+        twin.run(events);
     }
 
     private void checkpoint() {

@@ -5,15 +5,13 @@ import io.tidetable.core.message.Parcel;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Lane;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * Brings together one round's input on one owner. The round's tasks are known in advance: the manifest's attempts, or
@@ -39,7 +37,7 @@ final class RoundInput {
     /** By the owner's place. */
     private final Map<Integer, Parcel> toPassOn = new HashMap<>();
     /** By the task's index, which is the order of R4. */
-    private final SortedMap<Integer, byte[]> blocks = new TreeMap<>();
+    private final byte[][] blocks;
 
     private boolean passedOn;
     private long passedOnNanos;
@@ -65,6 +63,8 @@ final class RoundInput {
         this.epoch = epoch;
         this.round = round;
         this.tasks = tasks;
+        blocks = new byte[tasks.size()][];
+        Arrays.fill(blocks, new byte[0]);
         self = grid.placeOf(context.self().incarnation());
         for (int task = 0; task < tasks.size(); task++) {
             int relay = grid.relay(grid.placeOf(tasks.get(task).node), grid.columnOf(self));
@@ -73,10 +73,10 @@ final class RoundInput {
         }
     }
 
-    /** Takes what has arrived. Gives the blocks that are not empty, once none is still to come. */
+    /** Takes what has arrived. Gives a block for each task, once none is still to come. */
     Optional<List<byte[]>> take(Staging staging) {
         return relay(staging) && hearRelays(staging) && takeLarge(staging)
-                ? Optional.of(new ArrayList<>(blocks.values()))
+                ? Optional.of(Arrays.asList(blocks))
                 : Optional.empty();
     }
 
@@ -123,13 +123,13 @@ final class RoundInput {
             int task = awaitedLarge.element();
             byte[] records = staging.takeDirect(tasks.get(task).key);
             if (records == null) return false;
-            blocks.put(task, records);
+            blocks[task] = records;
         }
         return true;
     }
 
     private void unpack(int relay, Parcel parcel) {
-        for (Parcel.Block block : parcel.blocks()) blocks.put(block.index(), block.records());
+        for (Parcel.Block block : parcel.blocks()) blocks[block.index()] = block.records();
         awaitedLarge.addAll(parcel.direct());
         awaitedRelays.clear(relay);
     }

@@ -39,7 +39,8 @@ public interface EpochRun {
 
     /**
      * Runs the next round. The first round's blocks come from {@link Program#route}, in the order that their records must
-     * be folded. Later rounds get the nodes' blocks in routing order. Empty blocks may be left out.
+     * be folded. Empty ones must be there too, since a block's place ranks its records on every node (R4). Later rounds get
+     * the nodes' blocks in any order.
      *
      * @param then gets a block for each node for the next round; none after the last
      */

@@ -62,6 +62,23 @@ class DeclaredFlow implements Flow {
     }
 
     @Override
+    public Flow union(Flow... others) {
+        List<DeclaredFlow> parts = new ArrayList<>(List.of(this));
+        for (Flow other : others) {
+            DeclaredFlow part = other instanceof DeclaredSource source ? source.flow : (DeclaredFlow) other;
+            Definition.require(
+                    part.schema.equals(schema),
+                    "a union needs flows of one schema, but " + origin + " has " + schema + " and " + part.origin
+                            + " has " + part.schema + ": map them to the same one first");
+            parts.add(part);
+        }
+        int latest = parts.stream().mapToInt(part -> part.round).max().orElseThrow();
+        DeclaredFlow next = schema.job.mustLeadOn(new DeclaredFlow(schema, "a union after " + origin, latest));
+        for (DeclaredFlow part : parts) part.steps.add(planner -> new Step.Filter(_ -> true, planner.steps(next)));
+        return next;
+    }
+
+    @Override
     public KeyedFlow keyBy(BinaryField key) {
         Definition.require(
                 schema.declares(key),

@@ -58,6 +58,11 @@ final class DeclaredSource extends DeclaredSchema implements Source {
     }
 
     @Override
+    public Flow union(Flow... others) {
+        return flow.union(others);
+    }
+
+    @Override
     public KeyedFlow keyBy(BinaryField key) {
         return flow.keyBy(key);
     }

@@ -83,6 +83,7 @@ final class Folder {
             if (failedUpdates.letters.size() > 0) foldRecords(task, round, failedUpdates.letters);
             failedUpdates.letters.truncate(0);
             for (ChangeFeed feed : changes.all(task)) foldRecords(task, round, feed.expiries(task));
+            shuffle.order.startFolding(task.partition.partition()); // None of those records is in the gathered input.
         }
         foldRecords(task, round, input);
         if (task.timers != null) timekeeper.run(task, task.timers, round);
@@ -154,6 +155,7 @@ final class Folder {
         int unrecorded = from;
         for (int i = from; i < end; i++) {
             long probe = probes.probe(i);
+            shuffle.order.nextRecord();
             activity.at(stage.id(), record.point(batch.slots(i)), stage.key());
             long seed = ProbeBatch.hash(probe) + ++task.records * 0xd1342543de82ef95L;
             if (!task.replaying && untilCheck-- == 0) check(stage, record, row, context, probe, seed);
@@ -205,6 +207,7 @@ final class Folder {
     private void applyBuiltIn(TaskState task, Plan.Stage stage, int round, int index) {
         Slots record = batch.view(stage).point(batch.slots(index));
         task.records++;
+        shuffle.order.nextRecord();
         if (stage.id() == Plan.DEAD_LETTER_STAGE) {
             keep(task, record);
         } else if (stage.fold() == null) {
@@ -215,7 +218,7 @@ final class Folder {
         } else if (stage.round() == round) {
             appender.append(task, stage.table(), record);
         } else if (!task.replaying) {
-            shuffle.send(stage, record); // A retried dead letter of a later round.
+            shuffle.send(stage, record); // For a later round: a retried dead letter, or part of a union.
         }
     }
 

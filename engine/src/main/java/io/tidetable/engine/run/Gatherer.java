@@ -2,7 +2,6 @@ package io.tidetable.engine.run;
 
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.memory.Buffer;
-import io.tidetable.engine.memory.Bytes;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Varints;
 import io.tidetable.engine.table.ProbeBatch;
@@ -24,9 +23,10 @@ final class Gatherer {
     private final Buffer received = new Buffer();
     private final Buffer input = new Buffer();
     private final Longs order = new Longs();
-    private final Longs places = new Longs();
+    private final StreamOrder streamOrder;
 
-    Gatherer(Plan plan, DeadLetters letters, HotKeys hotKeys, Activity activity) {
+    Gatherer(Plan plan, StreamOrder streamOrder, DeadLetters letters, HotKeys hotKeys, Activity activity) {
+        this.streamOrder = streamOrder;
         this.letters = letters;
         this.hotKeys = hotKeys;
         combiner = new Combiner(plan, activity, this::reject);
@@ -39,8 +39,8 @@ final class Gatherer {
     /** The result is valid until the next call. */
     Buffer gather(Inbox inbox, int round, Inbox.Runs ordered, Inbox.Runs partial) {
         input.truncate(0);
-        if (round == 0) concatenate(inbox, ordered, input);
-        else sortBySender(inbox, ordered);
+        if (streamOrder.needed) streamOrder.gather(inbox, round, ordered, input);
+        else concatenate(inbox, ordered, input);
         if (partial.count() > 0) merge(inbox, partial);
         return input;
     }
@@ -49,26 +49,6 @@ final class Gatherer {
         out.reserve(runs.bytes());
         for (int run = 0; run < runs.count(); run++)
             out.add(inbox.block(runs.block(run)), runs.from(run), runs.end(run) - runs.from(run));
-    }
-
-    private void sortBySender(Inbox inbox, Inbox.Runs runs) {
-        order.truncate(0);
-        places.truncate(0);
-        for (int run = 0; run < runs.count(); run++) {
-            byte[] block = inbox.block(runs.block(run));
-            for (int at = runs.from(run);
-                    at < runs.end(run);
-                    at += Outbox.SENDER_BYTES + Bytes.getInt(block, at + Integer.BYTES)) {
-                order.add((long) Bytes.getInt(block, at) << 32 | places.size());
-                places.add((long) runs.block(run) << 32 | at);
-            }
-        }
-        order.sort();
-        for (int i = 0; i < order.size(); i++) {
-            long place = places.get((int) order.get(i));
-            byte[] block = inbox.block((int) (place >>> 32));
-            input.add(block, (int) place + Outbox.SENDER_BYTES, Bytes.getInt(block, (int) place + Integer.BYTES));
-        }
     }
 
     private void merge(Inbox inbox, Inbox.Runs runs) {

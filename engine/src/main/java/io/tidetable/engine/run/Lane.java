@@ -24,7 +24,7 @@ final class Lane {
         hotKeys = new HotKeys(plan.tables().size());
         shuffle = new Shuffle(plan, program.partitions, letters, activity);
         reader = new ReadTask(plan, program.partitions, shuffle, letters, activity);
-        gatherer = new Gatherer(plan, letters, hotKeys, activity);
+        gatherer = new Gatherer(plan, shuffle.order, letters, hotKeys, activity);
         folder = new Folder(program, shuffle, letters, hotKeys, activity);
         Arrays.setAll(runs, _ -> new Inbox.Runs());
     }

@@ -14,16 +14,13 @@ import java.util.stream.IntStream;
  *
  * <pre>
  * segment:  job version: int | runs: int | for each run, bucket: int and end: int | the runs' records
- * ordered, from a read task:  stage: varint | packed fields
- * ordered, from a partition:  sending partition: int | length: int | stage: varint | packed fields
- * partial:                    weight: varint | stage: varint | packed fields
+ * ordered:  a {@link StreamOrder} header, if the job needs one | stage: varint | packed fields
+ * partial:  weight: varint | stage: varint | packed fields
  * </pre>
  */
 final class Outbox {
     static final int HEADER_BYTES = 8;
     static final int RUN_BYTES = 8;
-    static final int SENDER_BYTES = 8;
-    static final int READ_TASK = -1;
 
     private final Buffer data = new Buffer();
 
@@ -33,9 +30,10 @@ final class Outbox {
     private final Buffer sorted = new Buffer();
 
     private final int[] places;
-    private int sender = READ_TASK;
+    private final StreamOrder order;
 
-    Outbox(int partitions) {
+    Outbox(int partitions, StreamOrder order) {
+        this.order = order;
         places = new int[2 * partitions];
     }
 
@@ -47,22 +45,16 @@ final class Outbox {
         return 2 * partition + 1;
     }
 
-    void sendFrom(int partition) {
-        sender = partition;
-    }
-
     void dropLast(int count) {
         records.truncate(records.size() - count * Long.BYTES);
         data.truncate(records.size() == 0 ? 0 : Memory.getInt(records.end() - Long.BYTES));
     }
 
     void addOrdered(int partition, int stage, Slots record) {
-        int header = data.size();
-        if (sender != READ_TASK) data.addLong(sender);
+        int start = order.needed ? order.open(data, records.size() / Long.BYTES) : 0;
         data.addSmall(stage);
         record.encode(data);
-        if (sender != READ_TASK)
-            Memory.putInt(data.start() + header + Integer.BYTES, data.size() - header - SENDER_BYTES);
+        if (order.needed) order.close(data, start);
         end(orderedBucket(partition));
     }
 

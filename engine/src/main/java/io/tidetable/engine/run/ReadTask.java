@@ -38,7 +38,7 @@ final class ReadTask {
     }
 
     List<byte[]> route(Program.Input input, Routing routing) {
-        shuffle.sendFrom(Outbox.READ_TASK, 0);
+        shuffle.sendFromReadTask();
         activity.reading(input.stream());
         long offset = input.offset();
         for (byte[] batch : input.batches()) {

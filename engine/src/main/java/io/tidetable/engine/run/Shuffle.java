@@ -16,6 +16,7 @@ final class Shuffle {
 
     final StreamProgress progress;
     final Outbox outbox;
+    final StreamOrder order;
 
     private final Plan plan;
     private final int partitions;
@@ -33,16 +34,21 @@ final class Shuffle {
         this.plan = plan;
         this.partitions = partitions;
         this.letters = letters;
-        outbox = new Outbox(partitions);
+        order = new StreamOrder(plan);
+        outbox = new Outbox(partitions, order);
         combiner = new Combiner(plan, activity, this::reject);
         staged = combiner.staged;
         this.activity = activity;
         progress = new StreamProgress(plan);
     }
 
-    /** @param sender a partition, or {@link Outbox#READ_TASK} */
-    void sendFrom(int sender, int nextRound) {
-        outbox.sendFrom(sender);
+    void sendFromReadTask() {
+        order.startReading();
+        nextRound = 0;
+    }
+
+    void sendFrom(int partition, int nextRound) {
+        order.startFolding(partition);
         this.nextRound = nextRound;
     }
 
@@ -53,7 +59,7 @@ final class Shuffle {
             throw new IllegalArgumentException(
                     "stage '" + stage.name() + "' needs a key of 1 to " + Limits.KEY_BYTES + " bytes, not " + length);
         long hash = record.hash(key);
-        // A retried record for a later round is passed along unmerged until then.
+        // A record for a later round, from a retry or a union, is passed along unmerged until then.
         if (stage.merge() != null && stage.round() == nextRound) {
             staged.add(stage.id(), record, hash, 1);
             sent++;

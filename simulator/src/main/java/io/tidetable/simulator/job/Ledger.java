@@ -21,6 +21,9 @@ public final class Ledger {
     public static final int SALT = 2;
     public static final int EXTRA = 3;
 
+    /** Of targets: a chain of the transfers in the order of their events, which a shuffle must keep. */
+    public static final int TRAIL = 2;
+
     /** Fields of receipts. */
     public static final int EPOCH = 1;
 

@@ -62,6 +62,13 @@ public final class LedgerJob implements Job {
             row.add(count, transfer.get(transfers.count));
         });
 
+        IntegerField trail = targets.integer("trail");
+        // Scripted scenarios send all their events to one target, which an ordered stage would turn into a hot key.
+        Flow modelled = sent.filter(transfer -> Tokens.isText(transfer.get(transfers.id)));
+        modelled.keyBy(transfers.target).fold("in_order", targets, (transfer, row, _) -> {
+            row.set(trail, (row.get(trail) * 31 + transfer.get(transfers.value)) & CHAIN_MASK);
+        });
+
         Table receipts = job.table("receipts");
         IntegerField times = receipts.integer("times");
         IntegerField epoch = receipts.integer("epoch");

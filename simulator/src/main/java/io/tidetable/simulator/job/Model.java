@@ -107,6 +107,7 @@ public final class Model {
             long sum = values.stream().mapToLong(Long::longValue).sum();
             row[Ledger.CHAIN] = (row[Ledger.CHAIN] * 31 + sum) & LedgerJob.CHAIN_MASK;
             row[Ledger.COUNT] += values.size();
+            for (long value : values) row[Ledger.TRAIL] = (row[Ledger.TRAIL] * 31 + value) & LedgerJob.CHAIN_MASK;
         });
     }
 

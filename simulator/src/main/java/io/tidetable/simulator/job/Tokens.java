@@ -18,6 +18,10 @@ public final class Tokens {
         return digits(token) + "@@" + digits(token);
     }
 
+    static boolean isText(String text) {
+        return text.contains("@@");
+    }
+
     private static String digits(int token) {
         return Integer.toString(1_000_000 + token).substring(1);
     }
