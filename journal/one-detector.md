@@ -30,6 +30,7 @@ What we got wrong, in the order found:
 | With every other node sidelined, a dead one was the only measure of silence, and was never expelled. Each controller took the blame for its link to it. Two seeds in 4,500 found this. | Only spared nodes are left out of the measure, a silent end takes a link's blame, and every limit has a ceiling. |
 | With fewer partitions than nodes, those that owned nothing made every owner look late. | They count as the median owner. |
 | Among disks that were all slow, a margin of 12 blamed one for a single long sync. | It is 16, under that ceiling. |
+| With all disks 1,500 times slower for five minutes, 11 of 80 runs still sidelined one for its trial syncs. A sync outlasted a round, so the same three samples made four late rounds. | The margin for syncs is 8, not 3: none of 60 runs. Beside disks that sync within 12 ms, the limit is still 100 ms. |
 
 ## Passing over
 

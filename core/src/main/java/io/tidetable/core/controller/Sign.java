@@ -36,6 +36,9 @@ enum Sign {
     /** Among disks that are all slow, a single sync can take over ten times as long as most. */
     private static final int DISK_MARGIN = 16;
 
+    /** Syncs that outlast a round are judged several times each, so three unlucky ones would make a node late for good. */
+    private static final int SYNCS_MARGIN = 8;
+
     final String reason;
 
     /** Whether the others wait for as long as it lasts. The other signs only make them slower. */
@@ -60,6 +63,10 @@ enum Sign {
 
     /** How many times worse than the others a node must be. */
     int margin() {
-        return this == DISK ? DISK_MARGIN : MARGIN;
+        return switch (this) {
+            case DISK -> DISK_MARGIN;
+            case SYNCS -> SYNCS_MARGIN;
+            default -> MARGIN;
+        };
     }
 }
