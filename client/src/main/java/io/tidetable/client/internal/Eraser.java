@@ -2,6 +2,7 @@ package io.tidetable.client.internal;
 
 import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
+import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Session;
@@ -9,6 +10,7 @@ import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /** Deletes rows and the dead letters that name their keys, and then has the cluster purge its history. Each step may be repeated. */
 final class Eraser {
@@ -47,10 +50,9 @@ final class Eraser {
         List<RowKey> found = existing(session, inEveryTable(rows));
         var mentions = new KeyMentions(rows.stream().map(RowKey::key).toList());
         List<RowKey> letters = client.withSnapshot(snapshot -> deadLetters(snapshot, mentions));
-        delete(session, letters);
-        delete(session, List.copyOf(rows));
-        long epoch = session.sync();
-        ask(Reply.Done.class, id -> new Request.Purge(id, epoch));
+        long epoch = deleteAndPurge(
+                session,
+                Stream.concat(letters.stream(), rows.stream()).distinct().toList());
 
         List<RowKey> kept = found.stream().filter(row -> !rows.contains(row)).toList();
         return new Erasure(
@@ -91,8 +93,17 @@ final class Eraser {
         return List.copyOf(found);
     }
 
-    private static void delete(Session session, List<RowKey> rows) {
-        forEach(rows, row -> session.updateAsync(Update.of(row).delete()));
+    /** A refusal would say that nothing has changed. That is sure only if the account may not update at all. */
+    private long deleteAndPurge(Session session, List<RowKey> rows) {
+        try {
+            forEach(rows, row -> session.updateAsync(Update.of(row).delete()));
+            long epoch = session.sync();
+            ask(Reply.Done.class, id -> new Request.Purge(id, epoch));
+            return epoch;
+        } catch (RefusedException | OutcomeUnknownException e) {
+            if (e instanceof RefusedException refused && refused.reason() == Refusal.FORBIDDEN) throw e;
+            throw new OutcomeUnknownException("the erasure was cut short, so run it again: " + e.getMessage(), null);
+        }
     }
 
     private static <T> List<T> forEach(List<RowKey> rows, Function<RowKey, CompletableFuture<T>> call) {

@@ -101,6 +101,13 @@ public final class Eraser {
         });
     }
 
+    /** The machines whose disks have the key. */
+    public List<Server> holders() {
+        return clients.world.servers.stream()
+                .filter(server -> !server.drive().filesWith(TRACE).isEmpty())
+                .toList();
+    }
+
     /** Call at the end of a run too, since a late message must not bring the key back. */
     public void searchAgain() {
         if (purging && awaited.isEmpty()) search(List.of());
@@ -108,12 +115,12 @@ public final class Eraser {
 
     /** A retired machine is out of reach, and so is a backup of a disk. */
     private void search(List<String> unfinished) {
-        for (Server server : clients.world.servers) {
+        for (Server server : holders()) {
             if (unfinished.contains(server.name)
                     || state.retired().contains(server.name)
                     || server.drive().isCopy()) continue;
-            List<String> files = server.drive().filesWith(TRACE);
-            if (!files.isEmpty()) throw new Violation("Erased", server + " still has the key in " + files);
+            throw new Violation(
+                    "Erased", server + " still has the key in " + server.drive().filesWith(TRACE));
         }
     }
 }

@@ -1,0 +1,197 @@
+package io.tidetable.cli.data;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.cli.cluster.ClusterFolder;
+import io.tidetable.cli.cluster.LocalCluster;
+import io.tidetable.cli.cluster.LocalNode;
+import io.tidetable.client.Credentials;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Producer;
+import io.tidetable.client.Tidetable;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Erasures on five node processes, judged by searching every file. Lineage leaves out the start that neighbouring strings
+ * share, so each key starts with a character that no other has, and the rest of it is sought.
+ */
+@Timeout(180)
+class EraseCommandTest {
+    @TempDir
+    static Path folder;
+
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void start() throws IOException {
+        Path jar = LedgerJob.writeJar(folder.resolve("ledger.jar"));
+        cluster = LocalCluster.start(
+                folder.resolve("cluster"),
+                LocalCluster.Options.DEFAULTS
+                        .with("partitions", 16)
+                        .with("job", jar)
+                        .with("param", "extended=1"));
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void noFileHoldsTheKeyOnceItIsSaidToBeGoneThoughANodeWasKilledMeanwhile() throws Exception {
+        String key = "~forget-me";
+        // The refunds fail, and become dead letters. Of the last two, only the first names the key.
+        String payments =
+                "user,amount_cents,note\n%s,5,\n%s,-1,\nbob,-2,for %s\nbob,-3,for ann\n".formatted(key, key, key);
+        Run.on(cluster, "ingest", Files.writeString(folder.resolve("payments.csv"), payments))
+                .json();
+        Run.on(cluster, "update", "viewers", key, "--set", "banned=spam").json();
+        // Another erasure puts the rows into checkpoints, and the update that follows puts the key into a journal.
+        Run.on(cluster, "erase", "totals", "nobody").json();
+        Run.on(cluster, "ingest", Files.writeString(folder.resolve("more.csv"), "user\n" + key + "\n"))
+                .json();
+        Run.on(cluster, "update", "totals", key, "--add", "sum=1").json();
+        List<Path> before = filesWith("forget-me");
+        for (String kind : List.of("journal-", "lineage-", "checkpoint-"))
+            assertThat(before).anyMatch(file -> file.getFileName().toString().startsWith(kind));
+        LocalNode victim = cluster.nodes().stream()
+                .filter(node -> before.stream().anyMatch(file -> file.startsWith(node.dir())))
+                .findFirst()
+                .orElseThrow();
+
+        long sent = underLoad(() -> {
+            JsonNode begun =
+                    Run.on(cluster, "erase", "totals,viewers", key, "--no-wait").json();
+            victim.kill();
+            cluster.launch(victim.id());
+            assertThat(begun.get("rows").asInt()).isEqualTo(2);
+            assertThat(begun.get("dead_letters").asInt()).isEqualTo(2);
+            JsonNode ended =
+                    Run.on(cluster, "erase", "--resume", begun.get("erasure")).json();
+            assertThat(ended.get("gone").asBoolean()).isTrue();
+            assertThat(filesWith("forget-me")).isEmpty();
+            return null;
+        });
+
+        cluster.revive();
+        assertThat(Run.on(cluster, "dead-letters", "list").json().findValuesAsString("note"))
+                .containsExactly("for ann");
+        JsonNode rows =
+                Run.on(cluster, "get", "totals", key, "steady", "--sync").json();
+        assertThat(rows.at("/rows/0").isNull()).isTrue();
+        assertThat(rows.at("/rows/1/sum").asLong()).isEqualTo(sent);
+    }
+
+    @Test
+    void overHttpItNeedsAnAdminAndNamesTheTablesThatKeepTheKey() throws Exception {
+        for (String table : List.of("totals", "viewers"))
+            Run.on(
+                            cluster,
+                            "import",
+                            table,
+                            Files.writeString(folder.resolve(table), "{\"key\": \"=twice\", \"row\": {}}\n"))
+                    .json();
+        String body = "{\"keys\": [{\"table\": \"totals\", \"key\": \"=twice\"}]}";
+        assertThat(http("/v1/erasures", body, false).statusCode()).isIn(401, 403);
+        assertThat(http("/v1/erasures", body.replace("totals", "total"), true).statusCode())
+                .isEqualTo(400);
+        assertThat(http("/v1/erasures/999999999", "", true).statusCode()).isEqualTo(400);
+
+        HttpResponse<String> begun = http("/v1/erasures", body, true);
+
+        assertThat(begun.statusCode()).isEqualTo(202);
+        assertThat(begun.body()).contains("\"rows\":1,\"dead_letters\":0,\"kept_in\":[\"viewers\"]");
+        JsonNode number = JsonMapper.shared().readTree(begun.body()).get("erasure");
+        Run.on(cluster, "erase", "--resume", number).json();
+        assertThat(http("/v1/erasures/" + number, "", true).body())
+                .contains("\"gone\":true,\"partitions_left\":0,\"nodes_left\":[]");
+        assertThat(Run.on(cluster, "get", "viewers", "=twice")
+                        .json()
+                        .at("/rows/0")
+                        .isNull())
+                .isFalse();
+    }
+
+    /** Returns how many payments of one cent the user "steady" made meanwhile. */
+    private static long underLoad(Callable<?> work) throws Exception {
+        var ended = new AtomicBoolean();
+        var load = new FutureTask<>(() -> {
+            long sent = 0;
+            try (Tidetable client = cluster.connect();
+                    Producer producer = client.producer("payments")) {
+                for (; !ended.get(); sent++) {
+                    EventBatch batch = producer.newBatch();
+                    batch.setString(0, "steady").setLong(1, 1).endEvent();
+                    batch.setString(0, "user-" + sent).setLong(1, 1).endEvent();
+                    var _ = producer.send(batch);
+                    Thread.sleep(10);
+                }
+            }
+            return sent;
+        });
+        Thread.startVirtualThread(load);
+        try {
+            work.call();
+        } finally {
+            ended.set(true);
+        }
+        return load.get();
+    }
+
+    /** The control log and the nodes' own logs are searched too. */
+    private static List<Path> filesWith(String text) throws IOException {
+        List<Path> found = new ArrayList<>();
+        search(cluster.dir(), text, found);
+        return found;
+    }
+
+    private static void search(Path path, String text, List<Path> found) throws IOException {
+        try {
+            if (Files.isDirectory(path)) {
+                try (Stream<Path> entries = Files.list(path)) {
+                    for (Path entry : entries.toList()) search(entry, text, found);
+                }
+            } else if (Files.readString(path, ISO_8859_1).contains(text)) found.add(path);
+        } catch (NoSuchFileException _) {
+            // A running node has deleted it.
+        }
+    }
+
+    private static HttpResponse<String> http(String path, String body, boolean asAdmin) throws Exception {
+        var request = HttpRequest.newBuilder(
+                URI.create("http://" + cluster.nodes().getLast().address().http() + path));
+        if (!body.isEmpty()) request.POST(HttpRequest.BodyPublishers.ofString(body));
+        if (asAdmin) {
+            Credentials admin =
+                    Credentials.read(new ClusterFolder(cluster.dir()).secrets().adminCredentials());
+            byte[] login = (admin.account() + ":" + admin.secret()).getBytes(ISO_8859_1);
+            request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(login));
+        }
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        }
+    }
+}

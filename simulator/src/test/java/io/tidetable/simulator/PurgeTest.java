@@ -1,0 +1,124 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.message.Envelope;
+import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToKeeper;
+import io.tidetable.core.message.ToLog;
+import io.tidetable.core.port.Peer;
+import io.tidetable.simulator.client.Eraser;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Erasures under load. The {@link Eraser} searches each disk that is said to be done. */
+class PurgeTest extends Script {
+    private final Eraser eraser = new Eraser(trial.clients, state);
+
+    @BeforeEach
+    void begin() {
+        work();
+        world.timeline.runFor(5 * SECOND);
+        assertThat(eraser.holders()).isNotEmpty();
+    }
+
+    @AfterEach
+    void end() {
+        try (trial) {
+            trial.settle(Set.of());
+            trial.judge();
+        }
+    }
+
+    @Test
+    void aNodeThatIsDownIsNamedUntilItHasReturnedAndClearedItsDisk() {
+        Server down = eraser.holders().getFirst();
+        down.cutPower();
+        eraser.start();
+        world.timeline.runFor(20 * SECOND);
+        assertThat(progress(state.purges().wanted()).nodes()).containsExactly(down.name);
+        assertThat(eraser.holders()).containsExactly(down);
+
+        down.start();
+
+        within(20, () -> eraser.awaited().isEmpty());
+        assertThat(eraser.holders()).isEmpty();
+    }
+
+    @Test
+    void itGoesOnByItselfAfterAPowerCutOfAll() {
+        eraser.start();
+        untilSent(ToController.Purged.class, () -> {});
+        restartAll();
+
+        within(20, () -> eraser.awaited().isEmpty());
+        assertThat(eraser.holders()).isEmpty();
+    }
+
+    @Test
+    void aSteadyStreamOfPurgesDoesNotKeepTheFirstFromEnding() {
+        world.timeline.every(100 * MILLI, () -> ask(leader(), new Request.Purge(0, state.committed())));
+        eraser.start();
+
+        within(20, () -> eraser.awaited().isEmpty());
+        assertThat(eraser.holders()).isEmpty();
+    }
+
+    @Test
+    void piecesAndUpdatesThatArriveAfterwardsAreNotWritten() {
+        // Answers to a former incarnation go nowhere, so the repeats confuse no owner.
+        Server restarted = follower();
+        Peer former = Objects.requireNonNull(state.member(restarted.name)).peer();
+        restarted.kill();
+        restarted.start();
+        within(10, () -> state.wasExpelled(former));
+        trial.awaitWhole();
+        world.timeline.runFor(5 * SECOND);
+        List<Runnable> repeats = new ArrayList<>();
+        world.watch(new Watcher() {
+            @Override
+            public void sent(Server from, Server to, Message message) {
+                if (!(message instanceof ToKeeper.Store || message instanceof ToLog.Append)
+                        || state.purges().wanted() > 0) return;
+                var envelope = new Envelope(state.generation(), message);
+                repeats.add(
+                        () -> Objects.requireNonNull(to.incarnation()).node().receive(former, envelope));
+            }
+        });
+        world.timeline.runFor(5 * SECOND);
+        eraser.start();
+        within(20, () -> eraser.awaited().isEmpty());
+        quieten();
+
+        repeats.forEach(Runnable::run);
+
+        assertThat(world.timeline.runUntil(() -> !eraser.holders().isEmpty(), 100 * MILLI))
+                .isFalse();
+    }
+
+    @Test
+    void anEpochThatWasNeverPurgedIsNotCalledGone() {
+        for (Request request : new Request[] {new Request.GetPurge(0, 1), new Request.Purge(0, Long.MAX_VALUE)})
+            assertThat(answer(follower(), request))
+                    .isInstanceOfSatisfying(
+                            Reply.Refused.class,
+                            refused -> assertThat(refused.reason()).isEqualTo(Refusal.INVALID));
+    }
+
+    private Reply.PurgeProgress progress(long epoch) {
+        return (Reply.PurgeProgress) answer(leader(), new Request.GetPurge(0, epoch));
+    }
+}
