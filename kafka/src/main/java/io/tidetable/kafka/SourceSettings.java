@@ -7,15 +7,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.config.ConfigDef;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +31,7 @@ record SourceSettings(
         Map<String, String> passedOn) {
     private static final String PREFIX = "kafka.";
     private static final List<String> OWN = List.of("topic", "start", "expired", "readers");
-    private static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
-    private static final Pattern WORD = Pattern.compile("[^\\s\"'=;]{3,}");
-    private static final Set<String> LOGIN_KEYWORDS = Set.of("username", "password", "required");
+    static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
 
     /** Offsets are the epoch's business, and records reach the job as bytes. */
     private static final Map<String, String> FIXED = Map.of(
@@ -63,7 +56,7 @@ record SourceSettings(
     static List<SourceSettings> parseAll(List<JobSpec.Parameter> parameters, Catalog catalog) {
         Map<String, Map<String, String>> bySource = new TreeMap<>();
         for (JobSpec.Parameter parameter : parameters) {
-            if (!parameter.name().startsWith(PREFIX)) continue;
+            if (!parameter.name().startsWith(PREFIX) || parameter.name().startsWith(SinkSettings.PREFIX)) continue;
             String[] parts = parameter.name().substring(PREFIX.length()).split("\\.", 2);
             bySource.computeIfAbsent(parts[0], source -> new TreeMap<>())
                     .put(parts.length > 1 ? parts[1] : "", parameter.value());
@@ -139,23 +132,8 @@ record SourceSettings(
         return uncommitted ? IsolationLevel.READ_UNCOMMITTED : IsolationLevel.READ_COMMITTED;
     }
 
-    /** The root cause in words. Kafka quotes parts of a credential that it cannot parse, so those are taken out. */
     String explain(Throwable failure) {
-        Throwable root = failure;
-        while (root.getCause() != null) root = root.getCause();
-        if (root instanceof TimeoutException)
-            return "no broker answers at " + passedOn.get(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)
-                    + ", or a partition has no leader";
-        String text = Objects.requireNonNullElse(root.getMessage(), root.toString());
-        Map<String, ConfigDef.ConfigKey> known = ConsumerConfig.configDef().configKeys();
-        for (var setting : passedOn.entrySet()) {
-            ConfigDef.ConfigKey key = known.get(setting.getKey());
-            if (key != null && key.type != ConfigDef.Type.PASSWORD) continue;
-            for (Matcher word = WORD.matcher(setting.getValue()); word.find(); ) {
-                if (!LOGIN_KEYWORDS.contains(word.group())) text = text.replace(word.group(), "***");
-            }
-        }
-        return text;
+        return Causes.explain(failure, passedOn);
     }
 
     @Override

@@ -2,15 +2,21 @@ package io.tidetable.node;
 
 import io.tidetable.core.port.Sources;
 import io.tidetable.gateway.http.PostedBatches;
+import io.tidetable.kafka.KafkaSinks;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** All input that this process sends in as a producer: what it fetches, and what is posted to its HTTP port. */
-record NodeSources(Sources fetched, PostedBatches port) implements Sources {
+/**
+ * All input that this process sends in as a producer: what it fetches, and what is posted to its HTTP port.
+ * Its sinks are shared out by the same plan.
+ */
+record NodeSources(Sources fetched, PostedBatches port, KafkaSinks sinks) implements Sources {
     @Override
     public void check(List<JobSpec.Parameter> parameters, Catalog catalog) {
         fetched.check(parameters, catalog);
+        KafkaSinks.checkParameters(parameters, catalog);
     }
 
     @Override
@@ -21,6 +27,7 @@ record NodeSources(Sources fetched, PostedBatches port) implements Sources {
     @Override
     public void follow(Plan plan, Positions positions) {
         fetched.follow(plan, positions);
+        sinks.follow(plan);
     }
 
     @Override
@@ -40,6 +47,7 @@ record NodeSources(Sources fetched, PostedBatches port) implements Sources {
 
     @Override
     public List<String> problems() {
-        return fetched.problems();
+        return Stream.concat(fetched.problems().stream(), sinks.problems().stream())
+                .toList();
     }
 }

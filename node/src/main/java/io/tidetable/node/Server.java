@@ -11,6 +11,7 @@ import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.gateway.Gateway;
 import io.tidetable.gateway.GatewayConfig;
 import io.tidetable.gateway.access.Accounts;
+import io.tidetable.kafka.KafkaSinks;
 import io.tidetable.kafka.KafkaSources;
 import io.tidetable.node.client.ClientPolicy;
 import io.tidetable.node.client.RequestMeters;
@@ -22,6 +23,7 @@ import io.tidetable.node.security.AccountsWatcher;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.SourcesAccount;
 import io.tidetable.node.security.Tls;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -48,7 +50,9 @@ public final class Server {
     /** @throws IllegalArgumentException with the cause, if no cluster could run the job */
     public static void check(JobSpec job) {
         try (OffHeapEngine engine = new OffHeapEngine()) {
-            KafkaSources.checkParameters(job.parameters(), engine.describe(job, null));
+            Catalog catalog = engine.describe(job, null);
+            KafkaSources.checkParameters(job.parameters(), catalog);
+            KafkaSinks.checkParameters(job.parameters(), catalog);
         }
     }
 
@@ -72,9 +76,10 @@ public final class Server {
                 RatisControlLog controlLog = RatisControlLog.start(controlConfig(), Node::newMachine);
                 Gateway gateway = Gateway.start(gatewayConfig(policy));
                 KafkaSources kafka = new KafkaSources(
-                        config.id(), own.clientOptions(config.advertised(), tls).withHome(home()), registry)) {
+                        config.id(), own.clientOptions(config.advertised(), tls).withHome(home()), registry);
+                KafkaSinks sinks = new KafkaSinks(config.id(), own.clientOptions(config.advertised(), tls), registry)) {
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
-            var sources = new NodeSources(kafka, gateway.posted());
+            var sources = new NodeSources(kafka, gateway.posted(), sinks);
             var around = new Incarnation.Surroundings(config, trust, policy, controlLog, sources, damage, memory);
             supervisor = Optional.of(new Supervisor(around, doorway, stopped, registry));
             supervisor.get().run();

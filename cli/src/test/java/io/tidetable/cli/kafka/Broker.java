@@ -53,6 +53,7 @@ final class Broker implements AutoCloseable {
                 log.dirs=%s
                 metric.reporters=
                 offsets.topic.replication.factor=1
+                offsets.topic.num.partitions=1
                 transaction.state.log.replication.factor=1
                 transaction.state.log.min.isr=1
                 transaction.state.log.num.partitions=1

@@ -30,9 +30,14 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
 class KafkaSourceTest extends KafkaFixture {
+    /** Here, so as to share the broker and the cluster. */
+    @Nested
+    class Outputs extends OutputChecks {}
+
     @Test
     void startsOnceAtTheLatestAndReadsLaterPartitionsWhole() throws Exception {
         broker.createTopic(topic, 2);

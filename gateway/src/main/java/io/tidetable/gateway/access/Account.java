@@ -9,8 +9,8 @@ public record Account(String name, Set<Right> rights) {
     /** A caller without credentials, on a cluster that is open on loopback. Deploying runs code, so it is no admin. */
     public static final Account ANONYMOUS = new Account("anonymous", Set.of(Right.READ, Right.UPDATE, Right.INGEST));
 
-    /** The nodes themselves, which send in what they read from Kafka. No account in a file can have this name. */
-    public static final Account SOURCES = new Account("(sources)", Set.of(Right.INGEST));
+    /** The nodes themselves, which send in what they read from Kafka and read outputs for it. No account in a file can have this name. */
+    public static final Account SOURCES = new Account("(sources)", Set.of(Right.INGEST, Right.READ));
 
     public Account {
         // Each request asks it, and an enum set answers with one bit.

@@ -9,7 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 
-/** The account under which nodes send in what they read from Kafka. Each derives the same one from the cluster's secret. */
+/** The account under which nodes send in what they read from Kafka, and read outputs for it. Each derives the same one from the cluster's secret. */
 public final class SourcesAccount {
     private final String secret;
 

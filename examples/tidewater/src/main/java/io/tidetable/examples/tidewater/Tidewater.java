@@ -1,21 +1,28 @@
 package io.tidetable.examples.tidewater;
 
 import io.tidetable.api.BooleanField;
+import io.tidetable.api.Changes;
 import io.tidetable.api.ChoiceField;
 import io.tidetable.api.Context;
 import io.tidetable.api.FloatsField;
+import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.MutableTuple;
+import io.tidetable.api.Output;
 import io.tidetable.api.Row;
 import io.tidetable.api.Schema;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import io.tidetable.api.Tuple;
+import java.time.Duration;
 
-/** Keeps per-viewer and per-video state current from a stream of events. A banned viewer's events reach no video. */
+/**
+ * Keeps per-viewer and per-video state current from a stream of events. A banned viewer's events reach no video.
+ * With {@code output_seconds}, it has two outputs that are kept for so long: bans and activity.
+ */
 public final class Tidewater implements Job {
     enum Type {
         VIEW,
@@ -31,13 +38,43 @@ public final class Tidewater implements Job {
         Tallies tallies = new Tallies(job.schema("tallies"), events);
         Videos videos = new Videos(job.table("videos"), tallies.counters);
 
-        events.source
-                .keyBy(events.viewer)
-                .fold("by_viewer", viewers.table, viewers::fold)
-                .map(tallies.schema, tallies::ofEvent)
+        Flow counted = events.source.keyBy(events.viewer).fold("by_viewer", viewers.table, viewers::fold);
+        counted.map(tallies.schema, tallies::ofEvent)
                 .keyBy(tallies.video)
                 .combine(tallies::merge)
                 .fold("by_video", videos.table, videos::fold);
+
+        int keepSeconds = job.intParameter("output_seconds", 0);
+        int percent = job.intParameter("activity_percent", 100);
+        if (keepSeconds == 0) return;
+        announceBans(job.output("bans", Duration.ofSeconds(keepSeconds)), viewers);
+        announceActivity(job.output("activity", Duration.ofSeconds(keepSeconds)), counted, events, percent);
+    }
+
+    /** A record for each ban, and for each that is lifted. */
+    private static void announceBans(Output bans, Viewers viewers) {
+        BooleanField banned = bans.bool("banned");
+        Changes changes = viewers.table.changes();
+        BooleanField was = changes.before(viewers.banned);
+        BooleanField is = changes.after(viewers.banned);
+        changes.filter(change -> change.get(was) != change.get(is)).sendTo(bans, (change, ban) -> {
+            ban.set(bans.key(), change, changes.key());
+            ban.set(banned, change.get(is));
+        });
+    }
+
+    /** A sample of the events that counted, by viewer. */
+    private static void announceActivity(Output activity, Flow counted, Events events, int percent) {
+        StringField video = activity.string("video");
+        ChoiceField<Type> type = activity.choice("type", Type.class);
+        IntegerField ts = activity.integer("ts");
+        counted.filter(event -> Math.floorMod(event.hash(events.video) + event.get(events.ts), 100) < percent)
+                .sendTo(activity, (event, record) -> {
+                    record.set(activity.key(), event, events.viewer);
+                    record.set(video, event, events.video);
+                    record.set(type, event.get(events.type));
+                    record.set(ts, event.get(events.ts));
+                });
     }
 
     private static final class Events {

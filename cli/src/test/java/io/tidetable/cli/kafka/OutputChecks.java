@@ -1,0 +1,198 @@
+package io.tidetable.cli.kafka;
+
+import static io.tidetable.cli.kafka.KafkaFixture.broker;
+import static io.tidetable.cli.kafka.KafkaFixture.client;
+import static io.tidetable.cli.kafka.KafkaFixture.cluster;
+import static io.tidetable.cli.kafka.KafkaFixture.folder;
+import static io.tidetable.cli.kafka.KafkaFixture.jar;
+import static io.tidetable.cli.kafka.KafkaFixture.metrics;
+import static io.tidetable.cli.kafka.KafkaFixture.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.cli.Main;
+import io.tidetable.cli.cluster.LocalNode;
+import io.tidetable.client.ClusterFile;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
+import io.tidetable.client.OutputRecord;
+import io.tidetable.client.Update;
+import io.tidetable.wire.JobSpec;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Tidewater's outputs, as Kafka, the Java client, HTTP and the command get them, on the running {@link KafkaFixture}. */
+abstract class OutputChecks {
+    private static final String TOPIC = "activity";
+    private static final String BACKLOG = "tidetable_kafka_sink_backlog_records";
+
+    private static void deployOutputs(String... more) {
+        List<JobSpec.Parameter> parameters = new ArrayList<>(List.of(new JobSpec.Parameter("output_seconds", "600")));
+        for (int i = 0; i < more.length; i += 2) parameters.add(new JobSpec.Parameter(more[i], more[i + 1]));
+        client.admin().deploy(new JobSpec(jar, parameters), Set.of("*"));
+    }
+
+    @Test
+    void eachRecordReachesKafkaAndAFollowerOnceThoughNodesAndTheBrokerDie() throws Exception {
+        broker.createTopic(TOPIC, 3);
+        deployOutputs(
+                "kafka.output-activity.topic", TOPIC, "kafka.output-activity.bootstrap.servers", broker.address());
+        var activity = new Activity(client, "a");
+        try (activity) {
+            awaitWritten(activity);
+            LocalNode writer = cluster.node(sinkNode().orElseThrow());
+            LocalNode other = cluster.nodes().stream()
+                    .filter(node -> !node.equals(writer))
+                    .findFirst()
+                    .orElseThrow();
+            LocalNode.kill(List.of(writer, other));
+            cluster.revive();
+            awaitWritten(activity);
+
+            broker.kill();
+            activity.awaitMore();
+            activity.awaitMore();
+            soon().until(() -> metrics().stream().anyMatch(line -> line.matches(BACKLOG + ".* [1-9].*")));
+        } finally {
+            broker.start();
+        }
+        soon().until(() -> metrics().stream().anyMatch(line -> line.matches(BACKLOG + ".* 0.0")));
+
+        List<Activity.Seen> followed = follow(activity.committed());
+        assertThat(followed).extracting(Activity.Seen::epoch).isSorted();
+        activity.check(followed);
+        List<Activity.Seen> consumed = consume(activity.committed());
+        activity.check(consumed);
+        assertThat(new HashSet<>(consumed)).isEqualTo(new HashSet<>(followed));
+    }
+
+    @Test
+    void aBanIsHeardOfOverHttpAndByTheCommand() throws Exception {
+        deployOutputs();
+        JsonNode nothing = page("?from=now");
+        assertThat(nothing.get("records")).isEmpty();
+        client.session().update(Update.of("viewers", "mallory").set("banned", true));
+        client.session().update(Update.of("viewers", "mallory").add("strikes", 1));
+        client.session().update(Update.of("viewers", "mallory").delete());
+
+        JsonNode first = page("?wait=30&limit=1&cursor=" + nothing.get("cursor").asString());
+        JsonNode second = page("?wait=30&cursor=" + first.get("cursor").asString());
+        assertThat(first.at("/records/0/record")).hasToString("{\"key\":\"mallory\",\"banned\":true}");
+        assertThat(second.at("/records/0/record")).hasToString("{\"key\":\"mallory\",\"banned\":false}");
+        assertThat(command(
+                                "follow",
+                                "bans",
+                                "--until-now",
+                                "--dir",
+                                cluster.dir().toString())
+                        .lines())
+                .containsExactly(
+                        first.at("/records/0").toString(),
+                        second.at("/records/0").toString());
+
+        String cursor = second.get("cursor").asString();
+        assertThat(get("bans?cursor=" + cursor.substring(1)).statusCode()).isEqualTo(400);
+        assertThat(get("activity?cursor=" + cursor).body()).contains("this cursor is of another output");
+        assertThat(get("bams").body()).contains("bans");
+    }
+
+    private static HttpResponse<String> get(String target) throws Exception {
+        return Scrape.get(cluster, ClusterFile.read(cluster.dir()).nodes().getFirst(), "/v1/outputs/" + target);
+    }
+
+    private static JsonNode page(String query) throws Exception {
+        HttpResponse<String> response = get("bans" + query);
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        return JsonMapper.shared().readTree(response.body());
+    }
+
+    private static String command(String... arguments) throws Exception {
+        List<String> line = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), Main.class.getName()));
+        line.addAll(List.of(arguments));
+        var builder =
+                new ProcessBuilder(line).redirectError(folder.resolve("errors").toFile());
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        Process process = builder.start();
+        String out = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor())
+                .as(Files.readString(folder.resolve("errors")))
+                .isZero();
+        return out;
+    }
+
+    private static Optional<String> sinkNode() throws Exception {
+        for (ClusterFile.Member node : ClusterFile.read(cluster.dir()).nodes())
+            if (Scrape.kafkaSeries(cluster, node).stream().anyMatch(line -> line.startsWith(BACKLOG)))
+                return Optional.of(node.id());
+        return Optional.empty();
+    }
+
+    /** So that the next fault meets a sink which is at work. */
+    private static void awaitWritten(Activity activity) {
+        activity.awaitMore();
+        consume(activity.committed());
+    }
+
+    private static List<Activity.Seen> follow(long count) {
+        List<Activity.Seen> seen = new ArrayList<>();
+        for (OutputCursor cursor = OutputCursor.fromEpoch(1); seen.size() < count; ) {
+            OutputPage page = client.readOutput("activity", cursor, 777, Duration.ofSeconds(30));
+            assertThat(page.records()).isNotEmpty();
+            for (OutputRecord record : page.records())
+                seen.add(new Activity.Seen(
+                        record.epoch(), record.key(), record.fields().getLong("ts")));
+            cursor = OutputCursor.parse(page.next().toString());
+        }
+        return seen;
+    }
+
+    /** At least that many records, and all that the topic had committed by the time that it had so many. */
+    private static List<Activity.Seen> consume(long count) {
+        List<Activity.Seen> seen = new ArrayList<>();
+        Map<String, Object> config = Map.of(
+                "bootstrap.servers",
+                broker.address(),
+                "isolation.level",
+                "read_committed",
+                "enable.metrics.push",
+                false);
+        try (var consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+            var partitions = IntStream.range(0, 3)
+                    .mapToObj(i -> new TopicPartition(TOPIC, i))
+                    .toList();
+            consumer.assign(partitions);
+            consumer.seekToBeginning(partitions);
+            soon().pollInSameThread().pollInterval(Duration.ofMillis(1)).until(() -> {
+                for (var record : consumer.poll(Duration.ofMillis(100))) {
+                    String epoch = new String(
+                            record.headers().lastHeader("tidetable-epoch").value(), StandardCharsets.UTF_8);
+                    long number = JsonMapper.shared()
+                            .readTree(record.value())
+                            .get("ts")
+                            .asLong();
+                    seen.add(new Activity.Seen(Long.parseLong(epoch), record.key(), number));
+                }
+                return seen.size() >= count
+                        && partitions.stream()
+                                .allMatch(one -> consumer.currentLag(one).orElse(1) == 0);
+            });
+        }
+        return seen;
+    }
+}

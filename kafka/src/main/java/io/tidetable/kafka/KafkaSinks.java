@@ -1,0 +1,69 @@
+package io.tidetable.kafka;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tidetable.client.ClientOptions;
+import io.tidetable.core.port.Sources;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Partitioning;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Runs this node's share of the sinks that the job's parameters name. Each sink runs on one node. */
+public final class KafkaSinks implements AutoCloseable {
+    private final String self;
+    private final ClientOptions clientOptions;
+    private final MeterRegistry meters;
+    private final Map<SinkSettings, Sink> running = new ConcurrentHashMap<>();
+    private boolean closed;
+
+    /** Starts no thread and opens no connection until a plan gives it a sink. */
+    public KafkaSinks(String self, ClientOptions clientOptions, MeterRegistry meters) {
+        this.self = self;
+        this.clientOptions = clientOptions;
+        this.meters = meters;
+    }
+
+    /** @throws IllegalArgumentException with the cause, if the parameters name a sink wrongly */
+    public static void checkParameters(List<JobSpec.Parameter> parameters, Catalog catalog) {
+        SinkSettings.parseAll(parameters, catalog);
+    }
+
+    /** Call after each change of the job or the members. It does not block. */
+    public synchronized void follow(Sources.Plan plan) {
+        if (closed) return;
+        List<SinkSettings> own = SinkSettings.parseAll(plan.parameters(), plan.catalog()).stream()
+                .filter(settings -> writerOf(settings.output(), plan.nodes()).equals(Optional.of(self)))
+                .toList();
+        running.forEach((settings, sink) -> {
+            if (own.contains(settings)) return;
+            running.remove(settings);
+            sink.close();
+        });
+        for (SinkSettings settings : own)
+            running.computeIfAbsent(settings, _ -> new Sink(settings, clientOptions, meters));
+    }
+
+    /** By rendezvous hashing, so that a sink seldom moves when another node comes or goes. */
+    static Optional<String> writerOf(String output, List<String> nodes) {
+        return nodes.stream().max(Comparator.comparingLong(node -> {
+            byte[] pair = (output + " " + node).getBytes(StandardCharsets.UTF_8);
+            return Partitioning.hash(pair, 0, pair.length);
+        }));
+    }
+
+    public List<String> problems() {
+        return running.values().stream().flatMap(Sink::problems).toList();
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        running.values().forEach(Sink::close);
+        running.clear();
+    }
+}
