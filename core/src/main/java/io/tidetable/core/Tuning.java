@@ -9,6 +9,9 @@ import java.time.Duration;
  * @param stallAfter how long a link or disk may make no progress, before its node is passed over;
  *     repairs give way to a recovery for four times as long
  * @param updateLinger the time between two group commits of a busy stream of updates
+ * @param commitsPerInterval 1 or 2. With 2, epochs are half as long and reads turn stale no sooner, so a node may pause
+ *     for over an interval unnoticed. It is off because jobs are promised batches of one interval, and it costs a tenth more
+ *     disk. Turn it on where hiccups make reads stale. See journal/committing-twice.md.
  * @param rangeBytes input gathered for one read task
  * @param epochBytes input that one node offers to one epoch
  * @param backlogBytes uncommitted input that one node holds before it pushes back
@@ -28,6 +31,7 @@ public record Tuning(
         Duration suspectAfter,
         Duration stallAfter,
         Duration updateLinger,
+        int commitsPerInterval,
         int rangeBytes,
         long epochBytes,
         long backlogBytes,
@@ -46,6 +50,7 @@ public record Tuning(
             Duration.ofMillis(700),
             Duration.ofSeconds(3),
             Duration.ofMillis(6),
+            1,
             2 << 20,
             48L << 20,
             128L << 20,
@@ -60,6 +65,11 @@ public record Tuning(
             12,
             true,
             true);
+
+    /** The time between two ticks, while epochs are on time. */
+    public long beatNanos(long intervalNanos) {
+        return intervalNanos / commitsPerInterval;
+    }
 
     /** Nodes try their disks once in a round, and the controller judges once in a round who is late. */
     public long roundNanos() {

@@ -125,6 +125,10 @@ final class Rig implements AutoCloseable {
         updates.clear();
     }
 
+    void tidy() {
+        for (Rows partition : rows) partition.tidy(committed);
+    }
+
     void retain(long oldest, long checkpointed, long... pins) {
         for (Rows partition : rows) partition.retain(oldest, pins, checkpointed);
     }

@@ -63,6 +63,7 @@ class TwinTest {
         long oldest = Objects.requireNonNullElse(twins.lowerKey(rig.committed), rig.committed);
         twins.keySet().removeIf(epoch -> epoch < oldest && !pins.contains(epoch));
         rig.retain(oldest, checkpointed, pins.stream().mapToLong(pin -> pin).toArray());
+        if (rig.opened % 3 != 0) rig.tidy();
         twins.forEach(this::compare);
     }
 

@@ -46,6 +46,7 @@ class WideRowTest {
                         models.descendingKeySet().stream().limit(4).toList().getLast();
                 models.keySet().removeIf(epoch -> epoch < oldest && !pins.contains(epoch));
                 rig.retain(oldest, 0, pins.stream().mapToLong(pin -> pin).toArray());
+                if (rig.committed % 2 == 0) rig.tidy();
                 models.forEach(
                         (epoch, rows) -> assertThat(rig.scan("rows", epoch)).isEqualTo(rows));
             }

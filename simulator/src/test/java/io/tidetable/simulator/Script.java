@@ -180,15 +180,19 @@ abstract class Script {
     }
 
     static Setup setup(int nodes, int partitions, int readableEpochs, boolean balance, long bulkBytesPerSecond) {
-        return setup(nodes, partitions, readableEpochs, balance, bulkBytesPerSecond, true, 3);
+        return setup(nodes, partitions, readableEpochs, balance, bulkBytesPerSecond, true, 3, 1);
     }
 
     static Setup withoutStandbys(int nodes, int partitions, int readableEpochs) {
-        return setup(nodes, partitions, readableEpochs, false, 1 << 20, false, 3);
+        return setup(nodes, partitions, readableEpochs, false, 1 << 20, false, 3, 1);
     }
 
     static Setup withRareCheckpoints(int nodes, int partitions) {
-        return setup(nodes, partitions, 2, true, 1 << 20, true, 30);
+        return setup(nodes, partitions, 2, true, 1 << 20, true, 30, 1);
+    }
+
+    static Setup committing(int commitsPerInterval) {
+        return setup(5, 5, 2, false, 1 << 20, true, 3, commitsPerInterval);
     }
 
     private static Setup setup(
@@ -198,11 +202,13 @@ abstract class Script {
             boolean balance,
             long bulkBytesPerSecond,
             boolean standbys,
-            int checkpointSeconds) {
+            int checkpointSeconds,
+            int commitsPerInterval) {
         Tuning tuning = new Tuning(
                 Tuning.DEFAULTS.suspectAfter(),
                 Duration.ofSeconds(2),
                 Duration.ofMillis(2),
+                commitsPerInterval,
                 1 << 10,
                 1 << 20,
                 1 << 20,

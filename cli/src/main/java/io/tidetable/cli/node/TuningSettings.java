@@ -30,6 +30,12 @@ final class TuningSettings {
     Duration updateLinger = DEFAULTS.updateLinger();
 
     @Option(
+            names = "--commits-per-interval",
+            paramLabel = "1|2",
+            description = "With 2, epochs are half as long, and reads turn stale no sooner.")
+    int commitsPerInterval = DEFAULTS.commitsPerInterval();
+
+    @Option(
             names = "--range-size",
             paramLabel = "SIZE",
             converter = Units.BlockSize.class,
@@ -130,10 +136,13 @@ final class TuningSettings {
 
     Tuning tuning() {
         if (heirSpread < 2) throw new IllegalArgumentException("heir-spread must be at least 2");
+        if (commitsPerInterval != 1 && commitsPerInterval != 2)
+            throw new IllegalArgumentException("commits-per-interval must be 1 or 2");
         return new Tuning(
                 suspectAfter,
                 stallAfter,
                 updateLinger,
+                commitsPerInterval,
                 rangeBytes,
                 epochBytes,
                 backlogBytes,

@@ -78,7 +78,8 @@ final class Barrier {
         this.tasks = tasks;
         this.costs = costs;
         this.wake = wake;
-        sizer = new EpochSizer(context.tuning().rangeBytes(), state.committed() == 0);
+        sizer = new EpochSizer(
+                context.tuning().rangeBytes(), context.tuning().commitsPerInterval(), state.committed() == 0);
         clock = new BatchClock(committedMillis(), context.now());
         manifest = Manifest.of(Map.of(), state, false);
         tick = context.ports().host().randomLong();
@@ -101,7 +102,8 @@ final class Barrier {
      * it left behind for an epoch that has nothing else to do.
      */
     private boolean gathered(long now) {
-        if (reports.size() == state.participants().size() || now >= Math.max(closingNanos, dueNanos)) return true;
+        if (reports.size() == state.participants().size()
+                || now >= Math.max(closingNanos, tickNanos + state.intervalNanos())) return true;
         return now >= closingNanos
                 && state.layout().owners().stream().allMatch(reports::containsKey)
                 && leftOut.stream().allMatch(peer -> reports.containsKey(peer) || !state.isMember(peer))
@@ -114,9 +116,8 @@ final class Barrier {
         phase = Phase.GATHERING;
         tickNanos = now;
         // Keeps the beat, but does not make up for missed ticks.
-        dueNanos = now - dueNanos < state.intervalNanos() / GRACE_DIVISOR
-                ? dueNanos + state.intervalNanos()
-                : now + state.intervalNanos();
+        long beatNanos = context.tuning().beatNanos(state.intervalNanos());
+        dueNanos = (now - dueNanos < beatNanos / GRACE_DIVISOR ? dueNanos : now) + beatNanos;
         reports.clear();
         tasks.ticked();
         freshness.ticked(now);

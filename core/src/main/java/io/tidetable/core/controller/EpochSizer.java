@@ -19,6 +19,7 @@ final class EpochSizer {
     private static final int LONGEST_INTERVALS = 4;
 
     private final Shares first;
+    private final int commitsPerInterval;
     private final EpochBudget live = new EpochBudget();
     private BulkBudget bulk = new BulkBudget();
     private long liveShare;
@@ -32,7 +33,8 @@ final class EpochSizer {
     private long ticksWithoutBulk;
 
     /** @param fresh whether the cluster is new, so that no producer can have a backlog for it */
-    EpochSizer(int rangeBytes, boolean fresh) {
+    EpochSizer(int rangeBytes, int commitsPerInterval, boolean fresh) {
+        this.commitsPerInterval = commitsPerInterval;
         first = Shares.first(rangeBytes);
         ticksUntilIdle = fresh ? 0 : IDLE_TICKS;
         calmTicks = fresh ? Shares.MOST_CALM_TICKS : 0;
@@ -60,7 +62,7 @@ final class EpochSizer {
         calmTicks = limited || nanos > intervalNanos ? 0 : Math.min(calmTicks + 1, Shares.MOST_CALM_TICKS);
         ticksUntilIdle = updates || !liveStreams.isEmpty() ? IDLE_TICKS : Math.max(0, ticksUntilIdle - 1);
         long liveBytes = total(liveStreams);
-        if (calmTicks > 1) carriedBytes = liveBytes;
+        if (calmTicks > 1) carriedBytes = liveBytes * commitsPerInterval;
         if (liveBytes > 0) {
             live.committed(liveBytes, nanos, limited);
             long budget = Math.max(live.bytes(intervalNanos), keepingUpBytes(nanos, intervalNanos));

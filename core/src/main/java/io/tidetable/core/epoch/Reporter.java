@@ -22,7 +22,7 @@ final class Reporter {
     /** How long the answer to a tick waits for live read tasks. Later ones go into the next epoch. */
     private static final Duration ROUTING_GRACE = Duration.ofMillis(60);
 
-    /** The point of the interval at which busy streams are routed ahead of the tick. */
+    /** The point between two ticks at which busy streams are routed ahead of the tick. */
     private static final double ROUTING_AHEAD = 0.8;
 
     private static final long NOT_YET = -1;
@@ -87,7 +87,10 @@ final class Reporter {
         tickNanos = controllersClock.localAt(tick.sentNanos());
         startedByTick = NOT_YET;
         long intervalNanos = state.intervalNanos();
-        context.host().after(tickNanos - now + (long) (intervalNanos * ROUTING_AHEAD), this::routeAhead);
+        context.host()
+                .after(
+                        tickNanos - now + (long) (context.tuning().beatNanos(intervalNanos) * ROUTING_AHEAD),
+                        this::routeAhead);
         // Input that has lain unread since long before the tick would cost more freshness than waiting for it does.
         if (now - context.host().stalledNanos() < tickNanos - intervalNanos / 4)
             context.host().after(intervalNanos / InputLag.CATCH_UP_DIVISOR, () -> cut(tick));

@@ -5,6 +5,7 @@ import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.Rows;
+import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Placement;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ public final class Replicas {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+
+    /** Enough for each to be short, since an epoch cannot interrupt one. */
+    private static final int TIDYING_TASKS = 32;
 
     private final Context context;
     private final ClusterState state;
@@ -183,6 +187,23 @@ public final class Replicas {
             replica.ledger.expire(state.committed());
         }
         for (Replica replica : unserved) replica.rows.retain(oldest, scans, replica.head);
+        if (scans.length > 0) tidy();
+    }
+
+    /** Keeping the versions that a scan has pinned costs about as much as an epoch, so it is done before the next tick. */
+    private void tidy() {
+        long committed = state.committed();
+        List<Rows> rows = serving.stream().map(Replica::rows).toList();
+        for (List<Rows> batch : Batches.of(rows, _ -> 1, Math.ceilDiv(rows.size(), TIDYING_TASKS))) {
+            context.workers()
+                    .run(
+                            Workers.Urgency.STANDBY,
+                            () -> {
+                                batch.forEach(partition -> partition.tidy(committed));
+                                return batch;
+                            },
+                            _ -> {});
+        }
     }
 
     /** Frees the rows of partitions that have left, once no scan reads them. */

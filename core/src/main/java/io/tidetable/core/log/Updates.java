@@ -193,7 +193,8 @@ public final class Updates {
     private long lifetime(Request.Update request) {
         if (request.born() >= 0) return Limits.REQUEST_ID_EPOCHS;
         if (request.born() != Request.Update.CALLER_KEY) return Limits.DATED_KEY_EPOCHS;
-        return Math.ceilDiv(context.tuning().keyLifetime().toNanos(), state.intervalNanos());
+        return Math.ceilDiv(
+                context.tuning().keyLifetime().toNanos(), context.tuning().beatNanos(state.intervalNanos()));
     }
 
     private void followMemory() {

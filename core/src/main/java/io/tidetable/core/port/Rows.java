@@ -54,6 +54,12 @@ public interface Rows {
      */
     void retain(long oldest, long[] pinned, long checkpointed);
 
+    /**
+     * Does that freeing now, so that the next epoch need not. It does nothing once an epoch after the committed one has
+     * begun to write. Any worker, beside a writer too.
+     */
+    void tidy(long committed);
+
     /** Drops the versions that {@link Program#follow} wrote for that epoch, which must be the last one written. For the writer. */
     void abort(long epoch);
 

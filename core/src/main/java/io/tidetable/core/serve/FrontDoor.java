@@ -90,7 +90,10 @@ public final class FrontDoor {
                 if (own) ownReads.readAnyCopy(read, account, caller);
                 else reads.readAnyCopy(read, caller);
             } else if (request instanceof Request.Update update) {
-                submit(check(update, view, caller));
+                submit(check(
+                        update,
+                        view,
+                        LifetimeInIntervals.of(caller, context.tuning().commitsPerInterval())));
             } else if (request instanceof Request.Produce || request instanceof Request.Watermark) {
                 // Producers send hundreds of these a second, and each only waits for the next tick.
                 context.host().executeSoon(checked(request, view, caller));

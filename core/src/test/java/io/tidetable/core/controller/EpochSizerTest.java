@@ -18,7 +18,7 @@ class EpochSizerTest {
     private static final long MILLI = 1_000_000;
     private static final long ENDLESS = 48 * MB;
 
-    private final EpochSizer sizer = new EpochSizer(2 << 20, true);
+    private final EpochSizer sizer = new EpochSizer(2 << 20, 1, true);
     private final List<Long> epochMillis = new ArrayList<>();
     private Shares shares = Shares.first(2 << 20);
     private List<Demand> taken = List.of();

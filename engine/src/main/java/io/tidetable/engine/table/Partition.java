@@ -8,6 +8,7 @@ import io.tidetable.wire.Partitioning;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,11 @@ public final class Partition implements Rows {
 
     private volatile long rowCount;
     private volatile long recentRecords;
+    /** The one writer and {@link #tidy} take turns. */
+    private final ReentrantLock writing = new ReentrantLock();
+
+    private long preparedEpoch;
+    private boolean tidied;
 
     /** The job version whose timers the tables have queues for. */
     private int timersVersion = NO_TIMERS;
@@ -128,6 +134,7 @@ public final class Partition implements Rows {
     public boolean write(Runnable work) {
         long ticket = gate.enterToWrite();
         if (ticket == Gate.REFUSED) return false;
+        writing.lock();
         try {
             work.run();
             long rows = 0;
@@ -135,6 +142,7 @@ public final class Partition implements Rows {
             rowCount = rows;
             return true;
         } finally {
+            writing.unlock();
             gate.leave(ticket);
         }
     }
@@ -179,8 +187,9 @@ public final class Partition implements Rows {
     public void prepareFor(long epoch, long timeMillis, IntPredicate watched) {
         store.pool.setRecovering(false);
         Wish wanted = wish;
-        for (VersionedTable table : tables) if (table != null) table.log.shrink();
-        reclaim(wanted.retention);
+        freeUnretained();
+        tidied = false;
+        preparedEpoch = epoch;
         long floor = Math.min(retention.floor(), epoch - 1);
         for (int number = 0; number < tables.length; number++) {
             VersionedTable table = tables[number];
@@ -194,6 +203,24 @@ public final class Partition implements Rows {
     public List<byte[]> expired(int table) {
         VersionedTable rows = existing(table);
         return rows == null ? List.of() : rows.sweeper.expired;
+    }
+
+    @Override
+    public void tidy(long committed) {
+        // The writer may be in user code that hangs.
+        if (!writing.tryLock()) return;
+        try {
+            if (preparedEpoch <= committed) write(this::freeUnretained);
+        } finally {
+            writing.unlock();
+        }
+    }
+
+    private void freeUnretained() {
+        // A second shrinking between two epochs would take the log for idle, and give up all its spare pages.
+        if (!tidied) for (VersionedTable table : tables) if (table != null) table.log.shrink();
+        tidied = true;
+        reclaim(wish.retention);
     }
 
     @Override

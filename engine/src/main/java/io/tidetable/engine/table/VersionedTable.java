@@ -4,6 +4,7 @@ import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.memory.Warmer;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -204,13 +205,29 @@ final class VersionedTable {
     }
 
     private void moveOutPinned(Replaced replaced, Retention retention) {
-        for (Longs saved = takeSaved(replaced); !saved.isEmpty(); ) {
-            long entry = saved.removeLast();
+        Longs saved = takeSaved(replaced);
+        for (int i = 0; i < saved.size(); i++) {
+            if (i % ProbeBatch.SIZE == 0) warmChains(saved, i);
+            long entry = saved.get(i);
             if (!stays(entry, replaced.epoch, retention)) continue;
             int moved = intoSlot(headOf(entry), (int) entry);
             relink(entry, moved);
             replaced.inSlots.add(KeyIndex.entry(KeyIndex.hash(entry), moved));
         }
+    }
+
+    /** Brings the next batch's index slots and newest versions into the cache. One by one, they cost as much as a fold. */
+    private void warmChains(Longs entries, int from) {
+        Warmer warmer = Scratch.emptied().warmer;
+        int count = Math.min(ProbeBatch.SIZE, entries.size() - from);
+        for (int i = 0; i < count; i++) warmer.set(i, index.homeSlot(KeyIndex.hash(entries.get(from + i))));
+        warmer.load(count, 1);
+        int found = 0;
+        for (int i = 0; i < count; i++) {
+            int head = index.guess(KeyIndex.hash(entries.get(from + i)));
+            if (head != 0) warmer.set(found++, heap.address(head));
+        }
+        warmer.load(found, 1);
     }
 
     private Longs takeSaved(Replaced replaced) {
