@@ -102,7 +102,7 @@ class TidewaterTest {
             assertThatThrownBy(() -> engine.describe(new JobSpec(jar, List.of()), catalog))
                     .hasMessage("field 'model' of table 'viewers' cannot change from 7 to 32 floats");
             assertThatThrownBy(() -> engine.describe(new JobSpec(jar, List.of(new JobSpec.Parameter("n", "7"))), null))
-                    .hasMessage("the job has no parameter 'n'; it has [N]");
+                    .hasMessage("the job has no parameter 'n'; it has [N, activity_percent, output_seconds]");
             assertThatThrownBy(() -> engine.describe(new JobSpec(Packing.utf8("text"), List.of()), null))
                     .hasMessageContaining("not a jar");
             assertThatThrownBy(() -> engine.describe(new JobSpec(jar("no.Such"), List.of()), null))
