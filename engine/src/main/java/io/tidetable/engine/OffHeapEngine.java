@@ -1,5 +1,6 @@
 package io.tidetable.engine;
 
+import io.tidetable.engine.run.TimerCounts;
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.Lookups;
@@ -27,6 +28,7 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     private final Store store = new Store();
     private final Function<JobSpec, Job> jobs;
     private final Watchdog watchdog;
+    private final TimerCounts timers = new TimerCounts();
 
     public OffHeapEngine() {
         this(JarLoader::instantiate, CHECK_EVERY);
@@ -52,7 +54,7 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     public Program load(JobSpec job, Catalog catalog, int partitions) {
         Plan plan = Planner.plan(Definition.of(job, jobs), catalog);
         store.learn(catalog);
-        return new CompiledProgram(plan, partitions, store, watchdog);
+        return new CompiledProgram(plan, partitions, store, watchdog, timers);
     }
 
     @Override
@@ -68,6 +70,11 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     @Override
     public long memoryBytes() {
         return store.memoryBytes();
+    }
+
+    /** Any thread. */
+    public TimerCounts timers() {
+        return timers;
     }
 
     /** Off-heap bytes that rows have freed and the process still holds. Any thread. */

@@ -1,5 +1,6 @@
 package io.tidetable.node;
 
+import io.tidetable.engine.run.TimerCounts;
 import io.micrometer.core.instrument.Timer;
 import io.tidetable.client.HomeNode;
 import io.tidetable.core.Node;
@@ -144,6 +145,10 @@ final class Incarnation implements AutoCloseable {
 
     Replicas.StandbyCount standbys() {
         return node.isDone() ? node.join().standbys() : Replicas.StandbyCount.NONE;
+    }
+
+    TimerCounts timers() {
+        return engine.timers();
     }
 
     int connections() {

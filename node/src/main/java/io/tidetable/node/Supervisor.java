@@ -1,5 +1,8 @@
 package io.tidetable.node;
 
+import io.tidetable.engine.run.TimerCounts;
+import java.util.function.ToDoubleFunction;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -46,10 +49,20 @@ final class Supervisor {
                         () -> current.map(Incarnation::connections).orElse(0))
                 .description("Open connections on the client port")
                 .register(meters);
+        FunctionCounter.builder("tidetable.node.timers.fired", this, self -> self.timers(TimerCounts::fired))
+                .description("Timers that have fired in this node's partitions")
+                .register(meters);
+        Gauge.builder("tidetable.node.timers.overdue.seconds", () -> timers(TimerCounts::overdueMillis) / 1000)
+                .description("For how long the oldest timer or record that the last epoch left to the next had been due")
+                .register(meters);
         standbyGauge(meters, "ready", Replicas.StandbyCount::ready);
         standbyGauge(meters, "unbuilt", Replicas.StandbyCount::unbuilt);
         var _ = stopped.whenComplete(
                 (_, _) -> current.ifPresent(running -> running.host().restart("stopping")));
+    }
+
+    private double timers(ToDoubleFunction<TimerCounts> figure) {
+        return current.map(running -> figure.applyAsDouble(running.timers())).orElse(0.0);
     }
 
     private void standbyGauge(MeterRegistry meters, String state, ToIntFunction<Replicas.StandbyCount> part) {

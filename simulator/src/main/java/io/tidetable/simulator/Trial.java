@@ -1,5 +1,7 @@
 package io.tidetable.simulator;
 
+import java.util.Collections;
+import io.tidetable.simulator.check.OnTime;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
@@ -46,15 +48,15 @@ final class Trial implements AutoCloseable {
     final Epochs epochs;
     final Clients clients;
     final Operator operator;
-    private final List<Invariant> invariants;
+    private final List<Invariant> invariants = new ArrayList<>();
     private long noise;
 
-    Trial(Mode mode, Dice dice, Setup setup, @Nullable Consumer<String> traceLines) {
-        LedgerJob job = new LedgerJob(() -> mode == Mode.NOT_DETERMINISTIC ? noise++ : 0);
+    Trial(Mode mode, boolean timers, Dice dice, Setup setup, @Nullable Consumer<String> traceLines) {
+        LedgerJob job = new LedgerJob(() -> mode == Mode.NOT_DETERMINISTIC ? noise++ : 0, timers);
         world = new World(dice, setup, new World.Software(LedgerJob.version(1), job), traceLines);
         world.trace.note(0, () -> mode + " " + Show.of(setup));
         epochs = new Epochs(world);
-        invariants = List.of(
+        Collections.addAll(invariants, 
                 new P1Saved(),
                 new P2Once(),
                 new P3Whole(epochs),
@@ -63,6 +65,7 @@ final class Trial implements AutoCloseable {
                 new P6Fresh(setup.intervalNanos(), mode == Mode.CALM),
                 new P7Majority(world),
                 new R14Kept(world, epochs));
+        if (timers) invariants.add(new OnTime(epochs, world.trace));
         world.watch(epochs);
         invariants.forEach(world::watch);
         clients = new Clients(world, invariants);

@@ -42,7 +42,7 @@ abstract class Script {
     }
 
     Script(Mode mode, Setup setup) {
-        trial = new Trial(mode, new Dice(1), setup, null);
+        trial = new Trial(mode, false, new Dice(1), setup, null);
         world = trial.world;
         state = trial.epochs.state();
     }

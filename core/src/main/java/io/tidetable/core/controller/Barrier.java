@@ -55,6 +55,7 @@ final class Barrier {
     private Manifest manifest;
     private CommittedEpoch epoch = new CommittedEpoch(0, 0);
     private List<String> full = List.of();
+    private List<String> timerNotes = List.of();
     private List<Peer> leftOut = List.of();
     private boolean quiet;
     private long tick;
@@ -163,6 +164,7 @@ final class Barrier {
         quiet = onlyInput && manifest.attempts().isEmpty();
         if (quiet) {
             context.tally().hotKeys = List.of();
+            timerNotes = List.of();
             finish();
             return;
         }
@@ -230,6 +232,7 @@ final class Barrier {
         finish();
         tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
         costs.committed(prepared.values());
+        timerNotes = TimerNotes.of(prepared.values());
         Tally tally = context.tally();
         tally.discardedAttempts += manifest.discarded();
         tally.deadLetters += prepared.values().stream()
@@ -325,7 +328,7 @@ final class Barrier {
     }
 
     List<String> problems() {
-        List<String> problems = new ArrayList<>(0);
+        List<String> problems = new ArrayList<>(timerNotes);
         if (!full.isEmpty()) problems.add("input is pushed back on, because memory is at its limit on " + full);
         clock.problem().ifPresent(problems::add);
         long openFor = context.now() - openNanos;

@@ -1,5 +1,6 @@
 package io.tidetable.core.message;
 
+import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Sources;
 import io.tidetable.core.state.Decision;
@@ -124,7 +125,7 @@ public sealed interface ToController extends Message {
     record Ran(long epoch, long waitedNanos) implements ToController {}
 
     /** The epoch has run, and its lineage is on all three of each trio. */
-    record Prepared(long epoch, List<Touched> touched, long updates, long deadLetters, List<Status.HotKey> hotKeys)
+    record Prepared(long epoch, List<Touched> touched, long updates, long deadLetters, EpochRun.Timers timers, List<Status.HotKey> hotKeys)
             implements ToController {}
 
     record Touched(int partition, long records) {}

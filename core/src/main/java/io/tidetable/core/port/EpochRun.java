@@ -24,10 +24,11 @@ public interface EpochRun {
     /** @param outcomes for each partition that had an update or a record; the others did not change */
     record Result(List<Outcome> outcomes, long deadLetters, Timers timers, List<Status.HotKey> hotKeys) {}
 
-    /** @param overdueMillis for how long the oldest work that is left to the next epoch has been due, on its own clock */
-    record Timers(long fired, long overdueMillis) {
-        public static final Timers NONE = new Timers(0, 0);
-    }
+    /**
+     * @param overdueMillis for how long the oldest work that is left to the next epoch has been due, on its own clock
+     * @param notes for the status, and the same on every node
+     */
+    record Timers(long fired, long overdueMillis, List<String> notes) {}
 
     interface InputListener {
         /** On a worker, before the round's own callback: the first of the partition's {@link Outcome#inputs}. */

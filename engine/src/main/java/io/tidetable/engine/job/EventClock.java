@@ -84,6 +84,10 @@ public final class EventClock implements EventTime {
         return this;
     }
 
+    public long latenessMillis() {
+        return latenessMillis;
+    }
+
     public long timeIn(RowView row) {
         return row.get(time);
     }

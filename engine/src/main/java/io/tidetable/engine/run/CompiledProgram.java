@@ -20,14 +20,16 @@ public final class CompiledProgram implements Program {
     final int partitions;
     final Store store;
     final Watchdog watchdog;
+    final TimerCounts timerCounts;
 
     private final Deque<Lane> idleLanes = new ConcurrentLinkedDeque<>();
 
-    public CompiledProgram(Plan plan, int partitions, Store store, Watchdog watchdog) {
+    public CompiledProgram(Plan plan, int partitions, Store store, Watchdog watchdog, TimerCounts timerCounts) {
         this.plan = plan;
         this.partitions = partitions;
         this.store = store;
         this.watchdog = watchdog;
+        this.timerCounts = timerCounts;
     }
 
     @Override

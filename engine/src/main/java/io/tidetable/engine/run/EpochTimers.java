@@ -1,5 +1,10 @@
 package io.tidetable.engine.run;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.time.Instant;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.engine.job.Timing;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.engine.job.Plan;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,6 +18,9 @@ import java.util.concurrent.atomic.LongAdder;
 final class EpochTimers {
     /** Steps for each worker in each half: some 10 ms of work, and much the same for a standby. */
     private static final int STEPS_PER_WORKER = 16_384;
+
+    /** How far behind an event time must be, beyond its lateness, for the status to say so. */
+    private static final long WORTH_TELLING_MILLIS = 60_000;
 
     final EventTimes eventTimes;
     final long stepsPerTask;
@@ -44,7 +52,17 @@ final class EpochTimers {
         overdueMillis.accumulate(millis);
     }
 
-    EpochRun.Timers report() {
-        return new EpochRun.Timers(fired.sum(), overdueMillis.get());
+    /** After the last round. */
+    EpochRun.Timers report(long timeMillis) {
+        List<String> notes = new ArrayList<>(0);
+        if (plan.timing().paused()) notes.add("no timer fires, because the job's parameter " + JobSpec.TIMERS_PAUSED + " is true");
+        for (int number = 0; number < eventTimes.now.length; number++) {
+            Timing.Clock clock = plan.timing().clocks().get(number);
+            long time = eventTimes.now[number];
+            if (time > 0 && timeMillis - time - WORTH_TELLING_MILLIS > clock.row().latenessMillis())
+                notes.add("the event time of source '%s' stands at %s, %d s behind batch time"
+                        .formatted(clock.source(), Instant.ofEpochMilli(time), (timeMillis - time) / 1000));
+        }
+        return new EpochRun.Timers(fired.sum(), overdueMillis.get(), notes);
     }
 }

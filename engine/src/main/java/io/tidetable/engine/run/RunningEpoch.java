@@ -96,10 +96,12 @@ final class RunningEpoch implements EpochRun {
                         task.records,
                         task.busyNanos));
         }
+        Timers timed = timers.report(tasks.isEmpty() ? 0 : tasks.getFirst().timeMillis);
+        program.timerCounts.add(timed);
         return new Result(
                 outcomes,
                 deadLetters,
-                timers.report(),
+                timed,
                 hotKeys.report(program.plan, (double) tasks.size() / program.partitions));
     }
 

@@ -24,6 +24,7 @@ public final class Epochs implements Watcher {
     private final ClusterState state = new ClusterState();
     private final Map<Long, Long> openedAt = new HashMap<>();
     private final TreeSet<Long> committed = new TreeSet<>(List.of(0L));
+    private final TreeMap<Long, Long> committedByTime = new TreeMap<>();
     private final TreeMap<Long, Long> committedByOpening = new TreeMap<>();
 
     public Epochs(World world) {
@@ -43,6 +44,7 @@ public final class Epochs implements Watcher {
             world.trace.count(PASSED_OVER, 1);
         if (!committed.add(state.committed())) return;
         committedByOpening.put(Objects.requireNonNull(openedAt.get(state.committed())), state.committed());
+        committedByTime.put(state.recent(1).getFirst().timeMillis(), state.committed());
         world.trace.count("epochs", 1);
     }
 
@@ -56,6 +58,12 @@ public final class Epochs implements Watcher {
 
     long firstCommittedFrom(long epoch) {
         return Objects.requireNonNullElse(committed.ceiling(epoch), Long.MAX_VALUE);
+    }
+
+    /** The first whose batch time is that or later. */
+    long firstCommittedAtTime(long timeMillis) {
+        var first = committedByTime.ceilingEntry(timeMillis);
+        return first == null ? Long.MAX_VALUE : first.getValue();
     }
 
     long firstCommittedOpenedAfter(long nanos) {

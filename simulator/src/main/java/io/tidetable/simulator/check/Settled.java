@@ -23,12 +23,12 @@ public final class Settled {
                 && status.partitions().shortOfCopies() == 0;
     }
 
-    /** Machines that are lost for good may leave the cluster with fewer than five, which status rightly mentions, as it does past damage. */
+    /** Machines that are lost for good may leave the cluster with fewer than five, which status rightly mentions, as it does past damage and an event time that stands still. */
     public static boolean drained(Status status) {
         return status.nodes().stream().allMatch(node -> node.load().backlogBytes() == 0)
                 && status.partitions().moving() == 0
                 && status.problems().stream()
-                        .allMatch(problem -> problem.contains("nodes are up") || problem.contains("damage was found"));
+                        .allMatch(problem -> problem.contains("nodes are up") || problem.contains("damage was found") || problem.startsWith(Status.NOTE + "the event time"));
     }
 
     /** @return the first thing amiss on a running machine's disk; empty if nothing */

@@ -1,5 +1,8 @@
 package io.tidetable.simulator.client;
 
+import io.tidetable.simulator.job.TimedRows;
+import io.tidetable.simulator.job.Alarms;
+import java.util.Objects;
 import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.job.History;
 import io.tidetable.simulator.job.Ledger;
@@ -26,6 +29,7 @@ public final class Scanner {
     private final long scan;
     private final Map<Ledger.Key, long[]> rows = new LinkedHashMap<>();
     private final Map<String, Long> offsets = new TreeMap<>();
+    private final TimedRows timed = new TimedRows();
     private int deadLetters;
     private int waiting;
     private String failure = "";
@@ -72,7 +76,7 @@ public final class Scanner {
         Runnable done = () -> {
             if (waiting > 0) return;
             finished = true;
-            clients.history.scans.add(new History.Scan(epoch, rows, deadLetters, offsets));
+            clients.history.scans.add(new History.Scan(epoch, rows, deadLetters, offsets, timed));
             for (Server owner : owners) connections.call(owner, id -> new Request.Pin(id, scan, epoch, 0), _ -> {});
         };
         readStreams(owners.getFirst(), 0, done);
@@ -93,9 +97,13 @@ public final class Scanner {
         ask(owner, id -> new Request.Scan(id, scan, table, partition, number), Reply.Page.class, page -> {
             take(table, page.rows());
             if (!page.last()) readPage(partition, table, number + 1, done);
-            else if (table < Ledger.RECEIPTS) readPage(partition, table + 1, 0, done);
+            else if (table < lastTable()) readPage(partition, table + 1, 0, done);
             else done.run();
         });
+    }
+
+    private int lastTable() {
+        return Objects.requireNonNull(connections.map()).catalog().hasTimers() ? Alarms.HELD : Ledger.RECEIPTS;
     }
 
     private void take(int table, byte[] bytes) {
@@ -103,6 +111,7 @@ public final class Scanner {
             int keyBytes = in.length();
             var key = new Ledger.Key(table, new String(bytes, in.skip(keyBytes), keyBytes, StandardCharsets.UTF_8));
             int from = in.skip(in.length());
+            if (timed.take(key, bytes, from, in.position())) continue;
             if (table == Ledger.DEAD_LETTERS) deadLetters++;
             else if (rows.put(key, Ledger.row(bytes, from, in.position())) != null)
                 throw new Violation("P3Whole", "a scan gave " + key + " twice");

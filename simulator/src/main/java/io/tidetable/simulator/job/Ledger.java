@@ -56,14 +56,14 @@ public final class Ledger {
         return bytes;
     }
 
-    /** One record of a batch, behind its length. */
-    public static byte[] event(String id, Key account, Key target, long amount) {
+    /** One record of a batch, behind its length. Its time may be left out. */
+    public static byte[] event(String id, Key account, Key target, long... amountAndTime) {
         ByteArrayOutputStream fields = new ByteArrayOutputStream();
         for (byte[] text : List.of(id.getBytes(StandardCharsets.UTF_8), account.bytes(), target.bytes())) {
             fields.writeBytes(varint(text.length));
             fields.writeBytes(text);
         }
-        fields.writeBytes(varint(Packed.zigzag(amount)));
+        for (long number : amountAndTime) fields.writeBytes(varint(Packed.zigzag(number)));
         ByteArrayOutputStream record = new ByteArrayOutputStream();
         record.writeBytes(varint(fields.size()));
         record.writeBytes(fields.toByteArray());

@@ -30,9 +30,14 @@ public final class LedgerJob implements Job {
     private static final int HANGING_VERSION = 3;
 
     private final LongSupplier noise;
+    private final boolean timers;
 
-    /** @param noise goes into a field that nothing depends on; unless it is constant, the job is not deterministic */
-    public LedgerJob(LongSupplier noise) {
+    /**
+     * @param noise goes into a field that nothing depends on; unless it is constant, the job is not deterministic
+     * @param timers whether it has {@link Alarms} too, and so runs epochs when there is no input
+     */
+    public LedgerJob(LongSupplier noise, boolean timers) {
+        this.timers = timers;
         this.noise = noise;
     }
 
@@ -79,6 +84,10 @@ public final class LedgerJob implements Job {
             row.set(takenBy, version);
         });
         if (version % 2 == 0) countLately(job, moves);
+        else if (timers) job.table("lately"); // So that the next tables have the same numbers in every version.
+        if (!timers) return;
+        Alarms.ringLater(job, moves.source, moves.id);
+        Alarms.keepDiaries(job, moves.source, moves.account, moves.at);
     }
 
     /** The model cannot know batch time, so these rows are only checked against their replays and against other reads. */
@@ -88,9 +97,9 @@ public final class LedgerJob implements Job {
         moves.source.keyBy(moves.target).fold("lately", lately, (_, row, _) -> row.add(count, 1));
     }
 
-    private record Moves(Source source, StringField id, StringField account, StringField target, IntegerField amount) {
+    private record Moves(Source source, StringField id, StringField account, StringField target, IntegerField amount, IntegerField at) {
         Moves(Source source) {
-            this(source, source.key("id"), source.key("account"), source.key("target"), source.integer("amount"));
+            this(source, source.key("id"), source.key("account"), source.key("target"), source.integer("amount"), source.integer("at"));
         }
     }
 

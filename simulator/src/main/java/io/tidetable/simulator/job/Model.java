@@ -60,7 +60,7 @@ public final class Model {
     }
 
     public boolean certain(Ledger.Key key, long epoch) {
-        return key.table() != Ledger.LATELY && epoch < uncertainFrom.getOrDefault(key, Long.MAX_VALUE);
+        return key.table() < Ledger.LATELY && epoch < uncertainFrom.getOrDefault(key, Long.MAX_VALUE);
     }
 
     /** @return how the row differs from the model's; empty if it does not, or if the model cannot tell */

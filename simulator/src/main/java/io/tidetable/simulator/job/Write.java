@@ -102,7 +102,9 @@ public abstract sealed class Write {
         }
 
         public byte[] packed() {
-            return Ledger.event(Tokens.text(token), key, target, amount);
+            // Its time lies up to 250 ms before it was sent, so that streams are out of order.
+            long timeMillis = 1000 + sentAt / 1_000_000 - token * 97L % 250;
+            return Ledger.event(Tokens.text(token), key, target, amount, timeMillis);
         }
     }
 }
