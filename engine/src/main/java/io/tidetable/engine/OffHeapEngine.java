@@ -1,6 +1,5 @@
 package io.tidetable.engine;
 
-import io.tidetable.engine.run.TimerCounts;
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.Lookups;
@@ -12,6 +11,7 @@ import io.tidetable.engine.job.JarLoader;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Planner;
 import io.tidetable.engine.run.CompiledProgram;
+import io.tidetable.engine.run.TimerCounts;
 import io.tidetable.engine.run.Watchdog;
 import io.tidetable.engine.table.BatchRead;
 import io.tidetable.engine.table.Store;

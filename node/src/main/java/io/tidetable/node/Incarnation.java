@@ -1,6 +1,5 @@
 package io.tidetable.node;
 
-import io.tidetable.engine.run.TimerCounts;
 import io.micrometer.core.instrument.Timer;
 import io.tidetable.client.HomeNode;
 import io.tidetable.core.Node;
@@ -13,6 +12,7 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Ports;
 import io.tidetable.core.port.Sources;
 import io.tidetable.engine.OffHeapEngine;
+import io.tidetable.engine.run.TimerCounts;
 import io.tidetable.node.client.ClientPolicy;
 import io.tidetable.node.client.ClientPort;
 import io.tidetable.node.link.PeerTrust;

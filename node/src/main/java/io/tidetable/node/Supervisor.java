@@ -1,18 +1,18 @@
 package io.tidetable.node;
 
-import io.tidetable.engine.run.TimerCounts;
-import java.util.function.ToDoubleFunction;
-import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.tidetable.core.history.Replicas;
+import io.tidetable.engine.run.TimerCounts;
 import io.tidetable.node.threads.ProtocolThread;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +53,8 @@ final class Supervisor {
                 .description("Timers that have fired in this node's partitions")
                 .register(meters);
         Gauge.builder("tidetable.node.timers.overdue.seconds", () -> timers(TimerCounts::overdueMillis) / 1000)
-                .description("For how long the oldest timer or record that the last epoch left to the next had been due")
+                .description(
+                        "For how long the oldest timer or record that the last epoch left to the next had been due")
                 .register(meters);
         standbyGauge(meters, "ready", Replicas.StandbyCount::ready);
         standbyGauge(meters, "unbuilt", Replicas.StandbyCount::unbuilt);

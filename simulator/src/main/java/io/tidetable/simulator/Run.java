@@ -36,7 +36,8 @@ public final class Run {
     public static Outcome of(long seed, @Nullable Consumer<String> traceLines) {
         Mode mode = Mode.of(seed);
         Dice dice = new Dice(seed);
-        try (Trial trial = new Trial(mode, Math.floorMod(seed, 3) == 0, dice, Setup.draw(dice, mode == Mode.CALM), traceLines)) {
+        try (Trial trial =
+                new Trial(mode, Math.floorMod(seed, 3) == 0, dice, Setup.draw(dice, mode == Mode.CALM), traceLines)) {
             Throwable failure = null;
             try {
                 new Run(mode, trial).play();

@@ -1,12 +1,11 @@
 package io.tidetable.simulator;
 
-import java.util.Collections;
-import io.tidetable.simulator.check.OnTime;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
 import io.tidetable.simulator.check.Epochs;
 import io.tidetable.simulator.check.Invariant;
+import io.tidetable.simulator.check.OnTime;
 import io.tidetable.simulator.check.P1Saved;
 import io.tidetable.simulator.check.P2Once;
 import io.tidetable.simulator.check.P3Whole;
@@ -31,6 +30,7 @@ import io.tidetable.simulator.world.Setup;
 import io.tidetable.simulator.world.World;
 import io.tidetable.wire.Status;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -56,7 +56,8 @@ final class Trial implements AutoCloseable {
         world = new World(dice, setup, new World.Software(LedgerJob.version(1), job), traceLines);
         world.trace.note(0, () -> mode + " " + Show.of(setup));
         epochs = new Epochs(world);
-        Collections.addAll(invariants, 
+        Collections.addAll(
+                invariants,
                 new P1Saved(),
                 new P2Once(),
                 new P3Whole(epochs),

@@ -18,7 +18,8 @@ final class TimerNotes {
                 .orElse(0));
         Stream<String> overdue = overdueSeconds == 0
                 ? Stream.empty()
-                : Stream.of("more is due than an epoch takes, so timers run up to " + overdueSeconds + " s behind their clock");
+                : Stream.of("more is due than an epoch takes, so timers run up to " + overdueSeconds
+                        + " s behind their clock");
         return Stream.concat(overdue, reports.stream().flatMap(report -> report.timers().notes().stream()))
                 .distinct()
                 .map(note -> Status.NOTE + note)

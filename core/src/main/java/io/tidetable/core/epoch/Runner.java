@@ -216,7 +216,12 @@ public final class Runner {
             touched.add(new ToController.Touched(partition, outcome.records()));
         }
         var prepared = new ToController.Prepared(
-                current.epoch(), touched, current.updates.size(), result.deadLetters(), result.timers(), result.hotKeys());
+                current.epoch(),
+                touched,
+                current.updates.size(),
+                result.deadLetters(),
+                result.timers(),
+                result.hotKeys());
         var lineage = new EpochLineage(current.open.epoch(), current.jobVersion, current.updates);
         context.workers().run(Workers.Urgency.BARRIER, () -> lineage.write(changes), written -> {
             if (!current.aborting) save(current, written, prepared);

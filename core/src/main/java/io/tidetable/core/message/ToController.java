@@ -125,7 +125,13 @@ public sealed interface ToController extends Message {
     record Ran(long epoch, long waitedNanos) implements ToController {}
 
     /** The epoch has run, and its lineage is on all three of each trio. */
-    record Prepared(long epoch, List<Touched> touched, long updates, long deadLetters, EpochRun.Timers timers, List<Status.HotKey> hotKeys)
+    record Prepared(
+            long epoch,
+            List<Touched> touched,
+            long updates,
+            long deadLetters,
+            EpochRun.Timers timers,
+            List<Status.HotKey> hotKeys)
             implements ToController {}
 
     record Touched(int partition, long records) {}

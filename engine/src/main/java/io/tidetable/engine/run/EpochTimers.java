@@ -1,12 +1,12 @@
 package io.tidetable.engine.run;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.time.Instant;
-import io.tidetable.wire.JobSpec;
-import io.tidetable.engine.job.Timing;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.job.Timing;
+import io.tidetable.wire.JobSpec;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
@@ -55,11 +55,13 @@ final class EpochTimers {
     /** After the last round. */
     EpochRun.Timers report(long timeMillis) {
         List<String> notes = new ArrayList<>(0);
-        if (plan.timing().paused()) notes.add("no timer fires, because the job's parameter " + JobSpec.TIMERS_PAUSED + " is true");
+        if (plan.timing().paused())
+            notes.add("no timer fires, because the job's parameter " + JobSpec.TIMERS_PAUSED + " is true");
         for (int number = 0; number < eventTimes.now.length; number++) {
             Timing.Clock clock = plan.timing().clocks().get(number);
             long time = eventTimes.now[number];
-            if (time > 0 && timeMillis - time - WORTH_TELLING_MILLIS > clock.row().latenessMillis())
+            if (time > 0
+                    && timeMillis - time - WORTH_TELLING_MILLIS > clock.row().latenessMillis())
                 notes.add("the event time of source '%s' stands at %s, %d s behind batch time"
                         .formatted(clock.source(), Instant.ofEpochMilli(time), (timeMillis - time) / 1000));
         }

@@ -99,10 +99,7 @@ final class RunningEpoch implements EpochRun {
         Timers timed = timers.report(tasks.isEmpty() ? 0 : tasks.getFirst().timeMillis);
         program.timerCounts.add(timed);
         return new Result(
-                outcomes,
-                deadLetters,
-                timed,
-                hotKeys.report(program.plan, (double) tasks.size() / program.partitions));
+                outcomes, deadLetters, timed, hotKeys.report(program.plan, (double) tasks.size() / program.partitions));
     }
 
     @Override

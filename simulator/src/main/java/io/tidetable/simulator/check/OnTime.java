@@ -24,7 +24,8 @@ public final class OnTime implements Invariant {
     @Override
     public void atEnd(History history, Model model) {
         for (History.Scan scan : history.scans) {
-            long events = scan.offsets().values().stream().mapToLong(Long::longValue).sum();
+            long events =
+                    scan.offsets().values().stream().mapToLong(Long::longValue).sum();
             checkAlarms(scan.timed(), scan.epoch(), events);
             checkDiaries(scan.timed(), events);
         }
@@ -48,7 +49,12 @@ public final class OnTime implements Invariant {
             require(
                     Arrays.equals(rings, expected) && alarm[Alarms.DUE] == (dueIn <= epoch ? 0 : alarm[Alarms.SET_FOR]),
                     () -> "at epoch %d, alarm %s is %s and has rung %s, not %s"
-                            .formatted(epoch, id, Arrays.toString(alarm), Arrays.toString(rings), Arrays.toString(expected)));
+                            .formatted(
+                                    epoch,
+                                    id,
+                                    Arrays.toString(alarm),
+                                    Arrays.toString(rings),
+                                    Arrays.toString(expected)));
         });
     }
 
@@ -64,10 +70,13 @@ public final class OnTime implements Invariant {
                 diary[Alarms.OUT_OF_TURN] == 0
                         && diary[Alarms.LATEST] <= rows.eventTime
                         && (diary[Alarms.DUE] == 0 || diary[Alarms.DUE] > rows.eventTime),
-                () -> "at event time " + rows.eventTime + ", the diary of " + account + " is " + Arrays.toString(diary)));
+                () -> "at event time " + rows.eventTime + ", the diary of " + account + " is "
+                        + Arrays.toString(diary)));
     }
 
     private static long entries(TimedRows rows) {
-        return rows.diaries.values().stream().mapToLong(diary -> diary[Alarms.ENTRIES]).sum();
+        return rows.diaries.values().stream()
+                .mapToLong(diary -> diary[Alarms.ENTRIES])
+                .sum();
     }
 }

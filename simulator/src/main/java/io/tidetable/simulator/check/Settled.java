@@ -28,7 +28,9 @@ public final class Settled {
         return status.nodes().stream().allMatch(node -> node.load().backlogBytes() == 0)
                 && status.partitions().moving() == 0
                 && status.problems().stream()
-                        .allMatch(problem -> problem.contains("nodes are up") || problem.contains("damage was found") || problem.startsWith(Status.NOTE + "the event time"));
+                        .allMatch(problem -> problem.contains("nodes are up")
+                                || problem.contains("damage was found")
+                                || problem.startsWith(Status.NOTE + "the event time"));
     }
 
     /** @return the first thing amiss on a running machine's disk; empty if nothing */

@@ -1,11 +1,10 @@
 package io.tidetable.simulator.client;
 
-import io.tidetable.simulator.job.TimedRows;
-import io.tidetable.simulator.job.Alarms;
-import java.util.Objects;
 import io.tidetable.simulator.check.Violation;
+import io.tidetable.simulator.job.Alarms;
 import io.tidetable.simulator.job.History;
 import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.job.TimedRows;
 import io.tidetable.simulator.time.Show;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.PackedReader;
@@ -15,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;

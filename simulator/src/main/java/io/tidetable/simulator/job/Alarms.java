@@ -39,7 +39,8 @@ public final class Alarms {
         IntegerField setFor = alarms.integer("set_for");
         moves.keyBy(id).fold("set_alarm", alarms, (_, row, context) -> {
             // Twice, so that some are brought forward and some put off.
-            for (int i = 0; i < 2; i++) row.setTimer(due, context.timeMillis() + context.random().nextInt(LONGEST_ALARM_MILLIS));
+            for (int i = 0; i < 2; i++)
+                row.setTimer(due, context.timeMillis() + context.random().nextInt(LONGEST_ALARM_MILLIS));
             row.set(setFor, row.timer(due));
         });
         Table rings = job.table("rings");

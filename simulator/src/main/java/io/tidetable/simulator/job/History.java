@@ -22,7 +22,8 @@ public final class History {
     }
 
     /** Every table at one epoch. Dead letters are only counted. */
-    public record Scan(long epoch, Map<Ledger.Key, long[]> rows, int deadLetters, Map<String, Long> offsets, TimedRows timed) {}
+    public record Scan(
+            long epoch, Map<Ledger.Key, long[]> rows, int deadLetters, Map<String, Long> offsets, TimedRows timed) {}
 
     /** @param epoch said to hold everything that was acknowledged before {@code sentAt} */
     public record Sync(long sentAt, long epoch) {}

@@ -97,9 +97,21 @@ public final class LedgerJob implements Job {
         moves.source.keyBy(moves.target).fold("lately", lately, (_, row, _) -> row.add(count, 1));
     }
 
-    private record Moves(Source source, StringField id, StringField account, StringField target, IntegerField amount, IntegerField at) {
+    private record Moves(
+            Source source,
+            StringField id,
+            StringField account,
+            StringField target,
+            IntegerField amount,
+            IntegerField at) {
         Moves(Source source) {
-            this(source, source.key("id"), source.key("account"), source.key("target"), source.integer("amount"), source.integer("at"));
+            this(
+                    source,
+                    source.key("id"),
+                    source.key("account"),
+                    source.key("target"),
+                    source.integer("amount"),
+                    source.integer("at"));
         }
     }
 

@@ -41,7 +41,9 @@ public final class TimedRows {
     private void takeHeld(byte[] bytes, PackedReader in) {
         in.varint();
         int length = in.length();
-        for (ByteBuffer records = ByteBuffer.wrap(bytes, in.skip(length), length); records.hasRemaining(); heldRecords++) {
+        for (ByteBuffer records = ByteBuffer.wrap(bytes, in.skip(length), length);
+                records.hasRemaining();
+                heldRecords++) {
             earliestHeld = Math.min(earliestHeld, records.getLong());
             int fieldBytes = records.getInt();
             records.position(records.position() + fieldBytes);
