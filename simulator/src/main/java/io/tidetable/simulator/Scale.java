@@ -91,9 +91,11 @@ final class Scale implements Caller, AutoCloseable {
                 state.snapshot().length);
         world.timeline.runFor(2 * INTERVAL_NANOS);
         meter.take(2).print(out, "idle, per interval");
-        withEvents().print(out, "events, per epoch");
-        world.timeline.every(MILLI, this::update);
-        overEpochs().print(out, "events and updates, per epoch");
+        TrafficMeter.Traffic events = withEvents();
+        events.print(out, "events, per epoch");
+        TrafficMeter.Traffic both = withUpdates();
+        both.print(out, "events and updates, per epoch");
+        out.printf(Locale.ROOT, "packets that servers send for an update: %.2f%n", packetsPerUpdate(events, both));
         long start = world.now();
         world.servers.getLast().kill();
         awaitEpochs(1);
@@ -110,6 +112,17 @@ final class Scale implements Caller, AutoCloseable {
         return traffic;
     }
 
+    /** Adds the updates to whatever runs already. */
+    TrafficMeter.Traffic withUpdates() {
+        world.timeline.every(MILLI / UPDATES_PER_MILLI, this::update);
+        return overEpochs();
+    }
+
+    /** The client's answer counts as one. */
+    double packetsPerUpdate(TrafficMeter.Traffic without, TrafficMeter.Traffic with) {
+        return 1 + (with.meanPackets() - without.meanPackets()) * shape.nodes / (UPDATES_PER_MILLI * INTERVAL_MILLIS);
+    }
+
     @Override
     public void close() {
         world.end();
@@ -123,15 +136,13 @@ final class Scale implements Caller, AutoCloseable {
     }
 
     private void update() {
-        for (int i = 0; i < UPDATES_PER_MILLI; i++) {
-            byte[] key = anyKey(Ledger.ACCOUNTS).bytes();
-            var add = new RowUpdate.Edit(Ledger.CHAIN, true, Ledger.varint(2));
-            byte[] body = RowUpdate.CODEC.encode(new RowUpdate(Ledger.ACCOUNTS, key, false, List.of(add)));
-            Peer owner = state.placement(Partitioning.of(Ledger.ACCOUNTS, key, state.partitions()))
-                    .assigned()
-                    .owner();
-            send(world.serverAt(owner.address()), new Request.Update(0, 0, ++requests, 0, state.committed(), body));
-        }
+        byte[] key = anyKey(Ledger.ACCOUNTS).bytes();
+        var add = new RowUpdate.Edit(Ledger.CHAIN, true, Ledger.varint(2));
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(Ledger.ACCOUNTS, key, false, List.of(add)));
+        Peer owner = state.placement(Partitioning.of(Ledger.ACCOUNTS, key, state.partitions()))
+                .assigned()
+                .owner();
+        send(world.serverAt(owner.address()), new Request.Update(0, 0, ++requests, 0, state.committed(), body));
     }
 
     private void produce() {

@@ -6,7 +6,7 @@ import io.tidetable.simulator.TrafficMeter.Traffic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
-/** What an epoch with events costs in packets, acknowledgements included. */
+/** What events and updates cost in packets, acknowledgements included. */
 class ScaleTest {
     private static final int BUSY_STREAMS = 1_000;
 
@@ -18,8 +18,22 @@ class ScaleTest {
     }
 
     @Test
+    void aBusyOwnerSendsEachPeerOneAppendARound() {
+        try (Scale scale = new Scale(new Scale.Shape(5, 60, 5, 100))) {
+            scale.withEvents();
+            double rounds = Math.ceil(500 / 6.0);
+            assertThat(scale.withUpdates().byKind().get("Append").messages()).isBetween(3.9 * rounds, 4.2 * rounds);
+        }
+    }
+
+    @Test
     void aNodeAmongNinetySendsAtMost150PacketsAndTheControllersWorkGrowsNoFasterThanTheNodes() {
-        Traffic ninety = traffic(90, 1_024, BUSY_STREAMS);
+        Traffic ninety;
+        try (Scale scale = new Scale(new Scale.Shape(90, 1_024, BUSY_STREAMS, 20 * BUSY_STREAMS))) {
+            ninety = scale.withEvents();
+            // With no sharing it would be five, and TCP's acknowledgements.
+            assertThat(scale.packetsPerUpdate(ninety, scale.withUpdates())).isLessThan(4.9);
+        }
         assertPackets(ninety, 150);
 
         Traffic thirty = traffic(30, 1_024, BUSY_STREAMS);

@@ -7,86 +7,93 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.Trio;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Sends new log entries to their trios, and counts the syncs. All partitions with the same trio share one journal record. */
+/**
+ * Sends new log entries to their trios, and counts the syncs. An entry is encoded once, and each node gets one journal
+ * record a round, with the entries of all the trios that it is in.
+ */
 public final class GroupCommit {
-    /** Where the entries for one set of three nodes gather. */
+    /** Where the entries for one node gather. This node has one for itself too. */
     static final class Outlet {
-        private final List<Peer> peers;
-        private Round gathering = new Round(0);
+        private final Peer peer;
+        private final EncodedEntries entries = new EncodedEntries();
+        /** A node answers its appends in order. */
+        private final Deque<List<PendingUpdate>> unsynced = new ArrayDeque<>();
 
-        private Outlet(List<Peer> peers) {
-            this.peers = peers;
-        }
-    }
+        private List<PendingUpdate> updates = new ArrayList<>();
+        private long newestStamp;
 
-    /** The entries of one record. */
-    private static final class Round {
-        final List<ToLog.Appended> entries;
-        final List<PendingUpdate> updates;
-        /** Partitions whose entries a member has refused. */
-        final BitSet fenced = new BitSet(0);
-
-        long newestStamp;
-        int copies;
-
-        Round(int likelySize) {
-            entries = new ArrayList<>(likelySize);
-            updates = new ArrayList<>(likelySize);
+        private Outlet(Peer peer) {
+            this.peer = peer;
         }
     }
 
     private final Context context;
-    private final Map<Set<Peer>, Outlet> outlets = new HashMap<>();
+    private final Map<Peer, Outlet> outlets = new HashMap<>();
+    /** The partitions of a trio share one array, which therefore stays in the cache. */
+    private final Map<Set<Peer>, Outlet[]> trios = new HashMap<>();
+
     private final List<Outlet> gathering = new ArrayList<>();
-    /** A member answers its appends in order. */
-    private final Map<Peer, Deque<Round>> unsynced = new HashMap<>();
+    private final EncodedEntries entry = new EncodedEntries();
 
     public GroupCommit(Context context) {
         this.context = context;
     }
 
     void add(OwnedLog log, PendingUpdate update) {
-        if (log.outlet == null)
-            log.outlet = outlets.computeIfAbsent(Set.copyOf(log.trio.peers()), _ -> new Outlet(log.trio.peers()));
-        Round round = log.outlet.gathering;
-        if (round.entries.isEmpty()) gathering.add(log.outlet);
-        round.entries.add(new ToLog.Appended(log.term, update.entry));
-        round.updates.add(update);
-        round.newestStamp = Math.max(round.newestStamp, update.entry.stamp());
+        if (log.outlets == null) log.outlets = outletsOf(log.trio);
+        entry.clear().add(new ToLog.Appended(log.term, update.entry));
+        for (Outlet outlet : log.outlets) {
+            if (outlet.updates.isEmpty()) gathering.add(outlet);
+            outlet.entries.addAll(entry);
+            outlet.updates.add(update);
+            outlet.newestStamp = Math.max(outlet.newestStamp, update.entry.stamp());
+        }
     }
 
-    void flush() {
+    private Outlet[] outletsOf(Trio trio) {
+        return trios.computeIfAbsent(
+                Set.copyOf(trio.peers()),
+                _ -> trio.peers().stream()
+                        .map(peer -> outlets.computeIfAbsent(peer, Outlet::new))
+                        .toArray(Outlet[]::new));
+    }
+
+    /** @param roundNanos as in {@link ToLog.Append} */
+    void flush(long roundNanos) {
         for (Outlet outlet : gathering) {
-            Round round = outlet.gathering;
-            outlet.gathering = new Round(2 * round.entries.size());
-            var append = new ToLog.Append(
-                    round.newestStamp, JournalRecord.CODEC.encode(new JournalRecord.Entries(round.entries)));
-            for (Peer peer : outlet.peers) {
-                unsynced.computeIfAbsent(peer, _ -> new ArrayDeque<>()).add(round);
-                context.send(peer, Lane.PROMPT, append);
-            }
+            context.send(
+                    outlet.peer,
+                    Lane.PROMPT,
+                    new ToLog.Append(outlet.newestStamp, roundNanos, outlet.entries.toRecord()));
+            outlet.entries.clear();
+            outlet.unsynced.add(outlet.updates);
+            outlet.updates = new ArrayList<>(2 * outlet.updates.size());
         }
         gathering.clear();
     }
 
+    /** Whether an append has yet to be answered. */
+    boolean busy() {
+        for (Outlet outlet : outlets.values()) if (!outlet.unsynced.isEmpty()) return true;
+        return false;
+    }
+
     public void synced(Peer from, ToLog.Synced answer) {
-        Deque<Round> rounds = unsynced.get(from);
-        if (rounds == null || !context.state().isMember(from)) return;
-        Round round = rounds.removeFirst();
-        answer.fenced().forEach(round.fenced::set);
-        if (++round.copies < Trio.SIZE) return;
-        for (PendingUpdate update : round.updates) if (!round.fenced.get(update.partition)) update.save();
+        Outlet outlet = outlets.get(from);
+        if (outlet == null || !context.state().isMember(from)) return;
+        Set<Integer> fenced = answer.fenced().isEmpty() ? Set.of() : new HashSet<>(answer.fenced());
+        for (PendingUpdate update : outlet.unsynced.removeFirst())
+            if (!fenced.contains(update.partition) && ++update.copies == Trio.SIZE) update.save();
     }
 
     public void reconcile() {
-        unsynced.keySet().removeIf(peer -> !context.state().isMember(peer));
-        outlets.keySet().removeIf(peers -> !peers.stream().allMatch(context.state()::isMember));
+        if (outlets.keySet().removeIf(peer -> !context.state().isMember(peer))) trios.clear();
     }
 }

@@ -4,41 +4,56 @@ import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Journal;
 import io.tidetable.core.port.Peer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
 /**
  * The way into the journal. Owners start their rounds together, so their appends reach an heir within a moment of each
- * other. While several are sending, the first waits for that moment, and one sync takes them all.
+ * other. The first waits for those that are due, but only for that moment, and one sync takes them all.
  */
 final class JournalGate {
     /** The moment, as a part of a round. */
-    private static final int ROUND_DIVISOR = 10;
+    private static final int ROUND_DIVISOR = 4;
 
     private record Write(byte[] record, Runnable synced) {}
 
     private final Context context;
     private final Journal journal;
-    private final long roundNanos;
+    private final long momentNanos;
     private final List<Write> waiting = new ArrayList<>();
-    private @Nullable Peer lastOwner;
-    private long lastNanos;
+    /** When the next append should come, for the owners that are in rounds. */
+    private final Map<Peer, Long> dueNanos = new HashMap<>();
+
+    private long openings;
 
     JournalGate(Context context) {
         this.context = context;
         journal = context.ports().journal();
-        roundNanos = context.tuning().updateLinger().toNanos();
+        momentNanos = context.tuning().updateLinger().toNanos() / ROUND_DIVISOR;
     }
 
-    void append(Peer owner, byte[] record, Runnable synced) {
+    /** @param roundNanos when the owner's next append should follow, or 0 if that is not known */
+    void append(Peer owner, long roundNanos, byte[] record, Runnable synced) {
         long now = context.now();
-        boolean company = lastOwner != null && !owner.equals(lastOwner) && now - lastNanos < roundNanos;
-        lastOwner = owner;
-        lastNanos = now;
+        if (roundNanos > 0) dueNanos.put(owner, now + roundNanos);
+        else dueNanos.remove(owner);
         waiting.add(new Write(record, synced));
-        if (waiting.size() > 1) return;
-        if (company) context.host().after(roundNanos / ROUND_DIVISOR, this::open);
-        else open();
+        if (!anyDue(now)) {
+            open();
+        } else if (waiting.size() == 1) {
+            long opening = openings;
+            context.host().after(momentNanos, () -> {
+                if (openings == opening) open();
+            });
+        }
+    }
+
+    /** An owner that is overdue by more than the moment has had nothing to send, or is late. */
+    private boolean anyDue(long now) {
+        dueNanos.values().removeIf(due -> now - due > momentNanos);
+        for (long due : dueNanos.values()) if (due - now <= momentNanos) return true;
+        return false;
     }
 
     /** Replaces all that came before, what still waits included. */
@@ -48,6 +63,7 @@ final class JournalGate {
     }
 
     private void open() {
+        openings++;
         waiting.forEach(write -> journal.append(write.record, write.synced));
         waiting.clear();
     }

@@ -113,7 +113,7 @@ public final class LogCopies {
                 && generation == state.generation()
                 && !purged(append.newestStamp())) {
             unsorted.add(append);
-            write(append.record(), from, NONE_FENCED);
+            write(append.record(), from, append.roundNanos(), NONE_FENCED);
             return;
         }
         sort();
@@ -160,11 +160,11 @@ public final class LogCopies {
 
     private void write(JournalRecord record, Peer owner, ToLog.ToOwner answer) {
         take(record);
-        write(JournalRecord.CODEC.encode(record), owner, answer);
+        write(JournalRecord.CODEC.encode(record), owner, 0, answer);
     }
 
-    private void write(byte[] record, Peer owner, ToLog.ToOwner answer) {
-        gate.append(owner, record, disk.watching(() -> context.send(owner, Lane.PROMPT, answer)));
+    private void write(byte[] record, Peer owner, long roundNanos, ToLog.ToOwner answer) {
+        gate.append(owner, roundNanos, record, disk.watching(() -> context.send(owner, Lane.PROMPT, answer)));
     }
 
     /** An epoch that holds all the account's acknowledged updates of the row, if this node has the partition's active segment. */

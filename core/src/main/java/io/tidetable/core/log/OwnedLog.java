@@ -46,7 +46,7 @@ final class OwnedLog {
     Leavers leavers;
     Trio trio;
     /** The trio's, once an update has been sent to it. */
-    GroupCommit.@Nullable Outlet outlet;
+    GroupCommit.Outlet @Nullable [] outlets;
     /** The trio's, which spares each update a cache miss. */
     long term;
 
@@ -72,7 +72,7 @@ final class OwnedLog {
         else leavers.waitAnew(now);
         trio = next;
         term = next.term();
-        outlet = null;
+        outlets = null;
         phase = Phase.LOADING;
         started = 0;
         whole.clear();

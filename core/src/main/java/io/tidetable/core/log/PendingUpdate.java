@@ -13,6 +13,9 @@ final class PendingUpdate {
     /** Copied from the entry, so that a pass over all updates touches one object for each. */
     final int partition;
 
+    /** The members of its trio that have synced its append. */
+    int copies;
+
     private @Nullable Waiter waiters;
     private boolean saved;
 

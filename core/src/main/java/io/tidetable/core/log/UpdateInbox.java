@@ -16,19 +16,18 @@ final class UpdateInbox {
     /** A flood must not keep the protocol thread from its other work. */
     private static final int MOST_PER_ROUND = 2048;
 
-    /** Fewer in a whole round are a few callers that each wait for their answer, and get rounds of half the length. */
-    private static final int BUSY_ROUND = 12;
-
     private final Context context;
+    private final GroupCommit groupCommit;
+    private final RoundPace pace;
     private final Consumer<List<Updates.Checked>> taker;
     private final Queue<Updates.Checked> queue = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean roundDue = new AtomicBoolean();
 
-    private boolean halved;
-
-    UpdateInbox(Context context, Consumer<List<Updates.Checked>> taker) {
+    UpdateInbox(Context context, GroupCommit groupCommit, Consumer<List<Updates.Checked>> taker) {
         this.context = context;
+        this.groupCommit = groupCommit;
         this.taker = taker;
+        pace = new RoundPace(context.tuning().updateLinger().toNanos(), context.now());
     }
 
     /** Any thread. */
@@ -43,11 +42,11 @@ final class UpdateInbox {
     }
 
     private void round() {
-        int count = drain();
-        if (count > 1) {
-            long linger = context.tuning().updateLinger().toNanos();
-            halved = count < (halved ? BUSY_ROUND / 2 : BUSY_ROUND);
-            context.host().after(untilNextRound(halved ? linger / 2 : linger), this::round);
+        long roundNanos =
+                pace.next(drain(), groupCommit.busy(), context.state().members().size(), context.now());
+        groupCommit.flush(roundNanos);
+        if (roundNanos > 0) {
+            context.host().after(untilNextRound(roundNanos), this::round);
             return;
         }
         roundDue.set(false);
@@ -56,7 +55,7 @@ final class UpdateInbox {
 
     /** Rounds keep to the wall clock, so that where clocks agree an heir syncs its owners' rounds together. */
     private long untilNextRound(long linger) {
-        return linger == 0 ? 0 : linger - Math.floorMod(context.host().wallNanos(), linger);
+        return linger - Math.floorMod(context.host().wallNanos(), linger);
     }
 
     private int drain() {
@@ -70,6 +69,7 @@ final class UpdateInbox {
     /** Takes what has arrived, and says whether more is left. */
     boolean takeNow() {
         drain();
+        groupCommit.flush(0);
         return !queue.isEmpty();
     }
 }

@@ -77,7 +77,7 @@ public final class Updates {
         this.groupCommit = groupCommit;
         context.every(MEMORY_PERIOD, this::followMemory);
         verdicts = new Verdicts(replicas);
-        inbox = new UpdateInbox(context, this::takeRound);
+        inbox = new UpdateInbox(context, groupCommit, this::takeRound);
     }
 
     /** Any thread. */
@@ -88,7 +88,6 @@ public final class Updates {
     private void takeRound(List<Checked> round) {
         prefetch(round);
         round.forEach(this::take);
-        groupCommit.flush();
     }
 
     /** An update follows a dozen references that miss the cache. In short loops, those of different updates overlap. */
@@ -132,7 +131,7 @@ public final class Updates {
             if (!answered) refuse(one.update, Refusal.UNAVAILABLE, recovering(one.update));
             parkedBytes -= one.update.request.body().length;
         }
-        groupCommit.flush();
+        groupCommit.flush(0);
     }
 
     private static String recovering(Checked update) {

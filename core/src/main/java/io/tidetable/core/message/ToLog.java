@@ -12,9 +12,10 @@ public sealed interface ToLog extends Message {
 
     /**
      * @param newestStamp no entry has a later one
+     * @param roundNanos how soon the next append should follow, or 0 if the sender is not in rounds
      * @param record the entries as the journal keeps them
      */
-    record Append(long newestStamp, byte[] record) implements ToCopy {}
+    record Append(long newestStamp, long roundNanos, byte[] record) implements ToCopy {}
 
     record Appended(long term, LogEntry entry) {}
 
