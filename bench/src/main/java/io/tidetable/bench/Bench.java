@@ -91,6 +91,7 @@ public final class Bench {
             records.add(own);
             Findings oldReads = new Findings();
             records.forEach(record -> oldReads.addAll(record.oldReads()));
+            progress.accept(LiveFigures.wholeRun(run, oldReads.summary().count()));
             double busiest =
                     records.stream().mapToDouble(ShareRecord::busy).max().orElseThrow();
             List<Evidence> evidence =

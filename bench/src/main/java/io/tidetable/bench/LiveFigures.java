@@ -2,6 +2,7 @@ package io.tidetable.bench;
 
 import io.tidetable.bench.drive.Run;
 import io.tidetable.bench.measure.Count;
+import io.tidetable.bench.measure.Latency;
 import io.tidetable.bench.measure.Meter;
 import io.tidetable.bench.measure.Timing;
 import java.util.Locale;
@@ -32,5 +33,27 @@ record LiveFigures(Run run, Consumer<String> progress) implements Script {
                     second < warmup ? "  (warming up)" : ""));
             eventsBefore = events;
         }
+    }
+
+    /** The main figures of all shares together. The report has them too, but a large run's check takes many minutes. */
+    static String wholeRun(Run run, long oldReads) {
+        int from = run.plan().warmupSeconds();
+        int to = run.plan().totalSeconds();
+        Meter meter = run.meter();
+        Latency read = meter.latency(Timing.READ, from, to);
+        Latency update = meter.latency(Timing.UPDATE, from, to);
+        return String.format(
+                Locale.ROOT,
+                "Measured: %,d events/s; read p50 %.1f, p99 %.1f ms; update p50 %.1f, p99 %.1f ms; "
+                        + "%,d of %,d reads stale; %,d requests failed; %,d epochs read when old, and not marked",
+                meter.total(Count.EVENTS, from, to) / (to - from),
+                read.p50Ms(),
+                read.p99Ms(),
+                update.p50Ms(),
+                update.p99Ms(),
+                meter.total(Count.STALE_READS, from, to),
+                meter.total(Count.READS, from, to),
+                meter.total(Count.FAILED_READS, from, to) + meter.total(Count.FAILED_UPDATES, from, to),
+                oldReads);
     }
 }
