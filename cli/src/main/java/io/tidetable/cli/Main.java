@@ -19,6 +19,7 @@ import io.tidetable.cli.data.IngestCommand;
 import io.tidetable.cli.data.JobCommand;
 import io.tidetable.cli.data.RestoreCommand;
 import io.tidetable.cli.data.RetireCommand;
+import io.tidetable.cli.data.RewindCommand;
 import io.tidetable.cli.data.StatusCommand;
 import io.tidetable.cli.data.UpdateCommand;
 import io.tidetable.cli.node.FoundCommand;
@@ -63,6 +64,7 @@ public final class Main {
             BackupCommand.class,
             RestoreCommand.class,
             CloseStreamsCommand.class,
+            RewindCommand.class,
             JobCommand.class,
             DeadLettersCommand.class,
             EraseCommand.class,

@@ -119,6 +119,11 @@ public final class EventBatch {
         Arrays.fill(starts, UNSET);
     }
 
+    /** Whether no field has been named since the last event. */
+    public boolean isBlank() {
+        return Arrays.stream(starts).allMatch(start -> start == UNSET);
+    }
+
     public void clear() {
         events.clear();
         count = 0;

@@ -12,7 +12,10 @@ import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import io.tidetable.api.Tuple;
 import io.tidetable.core.port.EpochRun;
+import io.tidetable.wire.Bundle;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -74,6 +77,21 @@ class DeadLetterTest {
                         pass.accept(event, Where.SECOND_FOLD);
                     });
         };
+    }
+
+    @Test
+    void aBundlesEventsCountEachForItselfAndItsDamageStaysInside() {
+        try (Rig rig = new Rig(counting(false), 4, 2)) {
+            byte[] good = Packing.pack("a", Where.NOWHERE.ordinal(), 1L);
+            byte[] many = Bundle.pack(Packing.batch(Collections.nCopies(200, good)));
+            byte[] mixed = Bundle.pack(
+                    Packing.batch(List.of(good, Packing.pack("a", Where.FILTER.ordinal(), 1L), many, good)));
+            byte[] cut = Arrays.copyOf(many, many.length - 1);
+            rig.send("events", many, mixed, Bundle.pack(new byte[0]), cut, good).commit();
+
+            assertThat(rig.read("second", "a")).containsExactly(200L + 2 + 199 + 1);
+            assertThat(rig.scan("dead_letters", rig.committed)).hasSize(3);
+        }
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.tidetable.kafka;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.core.port.Sources;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One source on this node. Its thread watches the topic's partitions and their ends, and keeps the share read. */
+/** One topic of one source on this node. Its thread watches the topic's partitions and their ends, and keeps the share read. */
 final class Feed implements AutoCloseable {
     /** What a feed is made for. Any change makes a new one. */
     record Task(
@@ -68,7 +69,8 @@ final class Feed implements AutoCloseable {
         this.settings = task.settings();
         this.clientOptions = clientOptions;
         this.fields = fields;
-        this.meters = new FeedMeters(this, settings.source().name(), registry);
+        this.meters =
+                new FeedMeters(this, Tags.of("source", settings.source().name(), "topic", settings.topic()), registry);
         this.thread = Thread.ofPlatform()
                 .name("kafka-" + settings.source().name())
                 .daemon()

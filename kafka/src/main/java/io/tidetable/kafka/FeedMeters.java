@@ -15,24 +15,24 @@ final class FeedMeters implements AutoCloseable {
     private final MultiGauge absent;
     private boolean closed;
 
-    FeedMeters(Feed feed, String source, MeterRegistry registry) {
+    FeedMeters(Feed feed, Tags tags, MeterRegistry registry) {
         this.registry = registry;
         gauges = List.of(
                 Gauge.builder("tidetable.kafka.lag.offsets", feed::knownLagOffsets)
                         .description("Offsets that Kafka holds and no epoch has committed")
-                        .tag("source", source)
+                        .tags(tags)
                         .register(registry),
                 Gauge.builder("tidetable.kafka.backlog.seconds", () -> feed.backlogNanos() / 1e9)
                         .description("Age of the oldest record that may not have been read")
-                        .tag("source", source)
+                        .tags(tags)
                         .register(registry));
         unread = MultiGauge.builder("tidetable.kafka.unread.field")
                 .description("A field that arrives, and that the source does not declare")
-                .tag("source", source)
+                .tags(tags)
                 .register(registry);
         absent = MultiGauge.builder("tidetable.kafka.absent.field")
                 .description("A field that the source declares, and that does not arrive")
-                .tag("source", source)
+                .tags(tags)
                 .register(registry);
     }
 

@@ -24,7 +24,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
     private final String self;
     private final ClientOptions clientOptions;
     private final MeterRegistry meters;
-    private final Map<String, Feed> feeds = new ConcurrentHashMap<>();
+    private final Map<SourceSettings, Feed> feeds = new ConcurrentHashMap<>();
 
     /** The running job's sources. What is known of their fields outlasts the feeds, which each change of nodes replaces. */
     private final Map<SourceSettings, FieldCensus> running = new ConcurrentHashMap<>();
@@ -61,16 +61,14 @@ public final class KafkaSources implements Sources, AutoCloseable {
     public synchronized void follow(Plan plan, Positions positions) {
         if (closed) return;
         long patienceNanos = TimeUnit.MILLISECONDS.toNanos((long) FRESH_INTERVALS * plan.intervalMillis());
-        Map<String, Feed.Task> tasks = new HashMap<>();
+        Map<SourceSettings, Feed.Task> tasks = new HashMap<>();
         List<SourceSettings> sources = SourceSettings.parseAll(plan.parameters(), plan.catalog());
         fetches = !sources.isEmpty();
         running.keySet().retainAll(sources);
         sources.forEach(this::fieldsOf);
         if (plan.nodes().contains(self)) {
             for (SourceSettings settings : sources) {
-                tasks.put(
-                        settings.source().name(),
-                        new Feed.Task(settings, plan.nodes(), self, patienceNanos, positions));
+                tasks.put(settings, new Feed.Task(settings, plan.nodes(), self, patienceNanos, positions));
             }
         }
         feeds.forEach((source, feed) -> {
@@ -101,7 +99,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
         feeds.forEach((source, feed) ->
                 feed.problems().forEach(problem -> problems.add(feed.task().settings() + ": " + problem)));
         running.forEach((settings, fields) -> {
-            if (feeds.containsKey(settings.source().name()))
+            if (feeds.containsKey(settings))
                 fields.note().ifPresent(note -> problems.add(Status.NOTE + settings + ": " + note));
         });
         return problems;

@@ -85,7 +85,7 @@ final class PartitionStream {
     void send(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next, RecordDecoder events) {
         Position from = handed();
         if (from == null) return;
-        for (ConsumerRecord<?, ByteBuffer> record : records) {
+        for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
             events.add(record);
             if (events.batch().sizeBytes() >= BATCH_BYTES)
                 hand(events, from.advance(record.offset() + 1, record.leaderEpoch()));

@@ -46,7 +46,7 @@ final class Reader implements Runnable {
             Runnable endReading) {
         this.settings = settings;
         this.topic = topic;
-        this.events = new RecordDecoder(settings.schema(), fields);
+        this.events = new RecordDecoder(settings.format(), fields);
         this.endReading = endReading;
         for (PartitionStream stream : streams) this.streams.put(stream.partition, stream);
     }

@@ -2,31 +2,44 @@ package io.tidetable.kafka;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
-import io.tidetable.client.Schema;
-import io.tidetable.client.json.EventJson;
-import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Rejected;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Turns each record into exactly one event, or into one dead letter that says where it came from (R5). One thread. */
-final class RecordDecoder {
-    private static final int KEPT_BYTES = 64 << 10;
+public final class RecordDecoder {
+    private static final int CAUSE_CHARS = 2048;
 
+    private final RecordFormat format;
+    private final int rawField;
     private final EventBatch batch;
     private final FieldCensus fields;
-    private final EventJson json;
+    private final JsonValue json;
 
-    RecordDecoder(Schema source, FieldCensus fields) {
-        this.batch = new EventBatch(source);
+    RecordDecoder(RecordFormat format, FieldCensus fields) {
+        this.format = format;
         this.fields = fields;
-        // Topics are shared, and tend to carry more than one job needs.
-        json = EventJson.ignoringUnknown(name -> fields.onUnread(name, batch));
+        rawField = format.rawField();
+        batch = new EventBatch(format.schema());
+        json = new JsonValue(format, fields, batch);
+    }
+
+    /** A decoder as a job with these parameters has for the source, if that reads Kafka. */
+    public static Optional<RecordDecoder> of(String source, List<JobSpec.Parameter> parameters, Catalog catalog) {
+        return SourceSettings.parseAll(parameters, catalog).stream()
+                .filter(settings -> settings.source().name().equals(source))
+                .findFirst()
+                .map(settings -> new RecordDecoder(
+                        settings.format(), new FieldCensus(settings.source().fields())));
     }
 
     /** What has been added since the last {@link #clear}. */
-    EventBatch batch() {
+    public EventBatch batch() {
         return batch;
     }
 
@@ -40,32 +53,53 @@ final class RecordDecoder {
         addLetter(cause, new byte[0]);
     }
 
-    void add(ConsumerRecord<?, ByteBuffer> record) {
-        ByteBuffer value = record.value();
-        if (value == null) {
-            reject(record, "the record has no value", new byte[0]);
-            return;
-        }
-        int from = value.arrayOffset() + value.position();
+    /** Adds a dead letter's {@link KeptRecord}. One that fails again is a new letter. */
+    public void addAgain(byte[] kept) {
         try {
-            if (takesRawValue(batch.source()))
-                batch.setBytes(0, value.array(), from, value.remaining()).endEvent();
-            else json.add(value.array(), from, from + value.remaining(), batch);
+            KeptRecord record = KeptRecord.CODEC.decode(kept);
+            if (record.whole()) add(record.toRecord());
+            else reject(record, "the record was too large to keep: mend it, and produce it anew");
+        } catch (MalformedException e) {
+            addLetter("the letter holds no Kafka record", kept);
+        }
+    }
+
+    void add(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+        try {
+            decode(record);
         } catch (RefusedException e) {
             batch.discardEvent();
-            byte[] kept = Arrays.copyOfRange(value.array(), from, from + Math.min(value.remaining(), KEPT_BYTES));
-            reject(record, String.valueOf(e.getMessage()), kept);
+            reject(KeptRecord.of(record), String.valueOf(e.getMessage()));
         }
     }
 
-    private static boolean takesRawValue(Schema source) {
-        return source.fields().size() == 1 && source.fields().getFirst().type() == FieldType.BYTES;
+    private void decode(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+        ByteBuffer value = record.value();
+        if (value == null && !format.takesTombstones())
+            throw RefusedException.invalid(
+                    "the record has no value. To take such records, give the source a bool field," + " and deploy with "
+                            + format.parameter(RecordFormat.FIELD_PREFIX) + "NAME=tombstone");
+        if (value != null && !format.ignoresValue()) {
+            int from = value.arrayOffset() + value.position();
+            if (rawField < 0) {
+                json.add(value.array(), from, from + value.remaining(), event -> fillParts(record, event));
+                return;
+            }
+            batch.setBytes(rawField, value.array(), from, value.remaining());
+        }
+        fillParts(record, batch);
+        batch.endEvent();
     }
 
-    private void reject(ConsumerRecord<?, ?> record, String cause, byte[] input) {
+    private void fillParts(ConsumerRecord<ByteBuffer, ByteBuffer> record, EventBatch event) {
+        for (RecordPart part : format.parts()) part.fill(record, event);
+    }
+
+    private void reject(KeptRecord record, String cause) {
         String where = "topic " + record.topic() + ", partition " + record.partition() + ", offset " + record.offset();
-        String why = cause.substring(0, Math.min(cause.length(), KEPT_BYTES));
-        addLetter(where + ": " + why, input);
+        addLetter(
+                where + ": " + cause.substring(0, Math.min(cause.length(), CAUSE_CHARS)),
+                KeptRecord.CODEC.encode(record));
     }
 
     private void addLetter(String cause, byte[] input) {

@@ -12,7 +12,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /** The partitions of a topic that this node reads, and the threads that read them. */
 final class Share implements AutoCloseable {
-    /** Uncommitted input of one source on one node. */
+    /** Uncommitted input of one topic on one node. */
     private static final int PENDING_BYTES = 32 << 20;
 
     private final List<PartitionStream> streams = new ArrayList<>();

@@ -1,12 +1,12 @@
 package io.tidetable.kafka;
 
-import io.tidetable.client.Schema;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -14,23 +14,29 @@ import org.apache.kafka.common.IsolationLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One source's job parameters, {@code kafka.SOURCE.NAME}. A name with a dot in it is Kafka's own, and is passed on.
+ * One topic of one source, from the job's parameters {@code kafka.SOURCE.NAME}. Kafka's own names are passed on.
  *
+ * @param ownStart whether the topic's start has a parameter of its own, as it must among several topics to name offsets or an id
  * @param startFor the {@link Topic#reading} that the start is meant for, if it names one
  * @param skipExpired whether to go on past offsets that Kafka has deleted, instead of stopping
- * @param readers the most threads that read this source on one node
+ * @param readers the most threads that read this topic on one node
  */
 record SourceSettings(
-        Catalog.Source source,
-        int sourceNumber,
+        RecordFormat format,
         String topic,
+        boolean ownStart,
         Start start,
         @Nullable String startFor,
         boolean skipExpired,
         int readers,
         Map<String, String> passedOn) {
     private static final String PREFIX = "kafka.";
-    private static final List<String> OWN = List.of("topic", "start", "expired", "readers");
+    private static final String START = "start";
+    private static final List<String> OWN = List.of("topic", START, "expired", "readers", RecordFormat.ENVELOPE);
+
+    /** Each has connections and threads of its own on every node. */
+    private static final int MOST_TOPICS = 32;
+
     static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
 
     /** Offsets are the epoch's business, and records reach the job as bytes. */
@@ -64,7 +70,7 @@ record SourceSettings(
         List<SourceSettings> all = new ArrayList<>();
         bySource.forEach((source, values) -> {
             try {
-                all.add(parse(source, values, catalog));
+                all.addAll(parse(source, values, catalog));
             } catch (IllegalArgumentException e) {
                 throw new IllegalArgumentException("Kafka source '" + source + "': " + e.getMessage(), e);
             }
@@ -72,13 +78,16 @@ record SourceSettings(
         return all;
     }
 
-    private static SourceSettings parse(String source, Map<String, String> values, Catalog catalog) {
+    private static List<SourceSettings> parse(String source, Map<String, String> values, Catalog catalog) {
         int number = catalog.sourceIndex(source);
         require(
                 number >= 0 && catalog.sources().get(number).live(),
                 "the job has no such source; parameters are named kafka.SOURCE.SETTING");
         Map<String, String> passedOn = new TreeMap<>(values);
-        passedOn.keySet().removeAll(OWN);
+        passedOn.keySet()
+                .removeIf(name -> OWN.contains(name)
+                        || name.startsWith(START + ".")
+                        || name.startsWith(RecordFormat.FIELD_PREFIX));
         for (String name : passedOn.keySet()) {
             require(
                     name.contains(".") || ConsumerConfig.configNames().contains(name),
@@ -86,25 +95,48 @@ record SourceSettings(
             require(!FIXED.containsKey(name), name + " cannot be set");
         }
         require(passedOn.containsKey(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG), "bootstrap.servers is missing");
-        String topic = values.getOrDefault("topic", "");
-        require(
-                TOPIC.matcher(topic).matches(),
-                topic.isEmpty() ? "topic is missing" : "'" + topic + "' is not a topic's name");
         String expired = values.getOrDefault("expired", "stop");
         require(expired.equals("stop") || expired.equals("skip"), "expired is stop or skip, not '" + expired + "'");
         String readers = values.getOrDefault(
                 "readers", Integer.toString(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8)));
         require(readers.matches("[1-9][0-9]?"), "readers is a number from 1 to 99, not '" + readers + "'");
-        String[] start = values.getOrDefault("start", "earliest").split("@", 2);
-        return new SourceSettings(
-                catalog.sources().get(number),
-                number,
-                topic,
-                Start.parse(start[0]),
-                start.length > 1 ? start[1] : null,
-                expired.equals("skip"),
-                Integer.parseInt(readers),
-                passedOn);
+        var format = RecordFormat.parse(catalog.sources().get(number), number, values);
+        List<String> topics = topics(values);
+        List<SourceSettings> all = new ArrayList<>();
+        for (String topic : topics) {
+            String own = values.get(START + "." + topic);
+            String[] words = Objects.requireNonNullElse(own, values.getOrDefault(START, "earliest"))
+                    .split("@", 2);
+            Start start = Start.parse(words[0]);
+            require(
+                    own != null || topics.size() == 1 || !(start instanceof Start.Offsets),
+                    "offsets hold for one topic, so give them as start.TOPIC, and drop start");
+            all.add(new SourceSettings(
+                    format,
+                    topic,
+                    own != null || topics.size() > 1,
+                    start,
+                    words.length > 1 ? words[1] : null,
+                    expired.equals("skip"),
+                    Math.ceilDiv(Integer.parseInt(readers), topics.size()),
+                    passedOn));
+        }
+        return all;
+    }
+
+    private static List<String> topics(Map<String, String> values) {
+        require(!values.getOrDefault("topic", "").isEmpty(), "topic is missing");
+        List<String> topics = List.of(values.getOrDefault("topic", "").strip().split("\\s*,\\s*", -1));
+        for (String topic : topics) {
+            require(TOPIC.matcher(topic).matches(), "'" + topic + "' is not a topic's name");
+            require(topics.indexOf(topic) == topics.lastIndexOf(topic), "topic '" + topic + "' is named twice");
+        }
+        require(topics.size() <= MOST_TOPICS, "a source reads at most " + MOST_TOPICS + " topics");
+        for (String name : values.keySet())
+            require(
+                    !name.startsWith(START + ".") || topics.contains(name.substring(START.length() + 1)),
+                    name + " names none of the topics " + topics + ": drop it");
+        return topics;
     }
 
     private static void require(boolean condition, String otherwise) {
@@ -113,11 +145,23 @@ record SourceSettings(
 
     /** Whether both ask the same of the same brokers. */
     boolean readsAs(SourceSettings other) {
-        return topic.equals(other.topic) && start.equals(other.start) && passedOn.equals(other.passedOn);
+        return topic.equals(other.topic)
+                && start.equals(other.start)
+                && Objects.equals(startFor, other.startFor)
+                && passedOn.equals(other.passedOn);
     }
 
-    Schema schema() {
-        return new Schema(source.name(), sourceNumber, source.fields());
+    Catalog.Source source() {
+        return format.source();
+    }
+
+    int sourceNumber() {
+        return format.sourceNumber();
+    }
+
+    /** The parameter that gives this topic's start. */
+    String startParameter() {
+        return format.parameter(ownStart ? START + "." + topic : START);
     }
 
     Map<String, Object> kafkaConfig() {
@@ -138,6 +182,6 @@ record SourceSettings(
 
     @Override
     public String toString() {
-        return "Kafka source '" + source.name() + "'";
+        return "Kafka source '" + source().name() + "'" + (ownStart ? ", topic " + topic : "");
     }
 }

@@ -17,7 +17,7 @@ import org.apache.kafka.common.TopicPartition;
  *
  * <pre>
  * NEW -> STARTED      every partition has been moved to its start
- * STARTED -> ENDED    another topic of this name is started, or Kafka's log has gone back to a point that it cannot name
+ * STARTED -> ENDED    another reading of this name is started, or Kafka's log has gone back to a point that it cannot name
  * </pre>
  *
  * Only the first reading of a name starts by itself. Any other may hold records that have been applied, as a mirror does, so
@@ -25,14 +25,16 @@ import org.apache.kafka.common.TopicPartition;
  */
 record Starter(Feed.Task task, Tidetable cluster) {
     private static final long NEW = 0;
-    private static final long STARTED = 1;
+    static final long STARTED = 1;
     private static final long ENDED = 2;
 
-    /** The topic's first reading that has not ended. */
+    /** The topic's first reading that has not ended, or the one after it if an operator has asked for that. */
     Topic current(Topic described) throws ExecutionException, InterruptedException {
         Topic topic = described;
-        while (task.position(topic.startStream()).get() == ENDED) topic = topic.attempt(topic.attempt() + 1);
-        return topic;
+        while (task.position(topic.startStream()).get() == ENDED) topic = topic.next();
+        boolean rewound = topic.next().reading().equals(task.settings().startFor())
+                && task.position(topic.startStream()).get() == STARTED;
+        return rewound ? topic.next() : topic;
     }
 
     /**
@@ -58,8 +60,21 @@ record Starter(Feed.Task task, Tidetable cluster) {
             if (topic.isStartStream(stream.getKey()) && stream.getValue() == STARTED)
                 move(stream.getKey(), STARTED, ENDED).get();
         }
+        if (topic.attempt() > 1) fence(topic.attempt(topic.attempt() - 1));
         commit(topic, starts);
         return true;
+    }
+
+    /** Moves an ended reading's streams past the batches that are still on their way, which would land among the next reading's. */
+    private void fence(Topic ended) throws ExecutionException, InterruptedException {
+        List<CompletableFuture<?>> moves = new ArrayList<>();
+        task.streams(ended.startStream() + ":").get().forEach((stream, offset) -> {
+            if (offset == Request.Produce.CLOSED) return;
+            Position at = Position.of(offset);
+            moves.add(move(stream, offset, new Position(at.leaderEpoch() + 1, at.offset()).streamOffset()));
+        });
+        // If such a batch comes first, this fails, and the start is tried again.
+        for (CompletableFuture<?> move : moves) move.get();
     }
 
     /** Parameters carry over, so a start that does not name this reading was meant for another. */
@@ -72,9 +87,9 @@ record Starter(Feed.Task task, Tidetable cluster) {
                 : topic.attempt() > 1
                         ? "Kafka has lost records, or another topic of this name was read since, so the committed offsets no longer hold"
                         : "it has a new id, as a mirror or a topic that was made again has, and its records may have been applied";
-        throw new IllegalStateException(("%s. To go on, deploy with kafka.%s.start=WHERE@%s,"
+        throw new IllegalStateException(("%s. To go on, deploy with %s=WHERE@%s,"
                         + " where WHERE is earliest, latest, a time or offsets%s")
-                .formatted(why, task.settings().source().name(), topic.reading(), lastOffsets(topic, earlier)));
+                .formatted(why, task.settings().startParameter(), topic.reading(), lastOffsets(topic, earlier)));
     }
 
     /** Where the reading before this one stands, in the form that {@code start} takes. */
@@ -115,6 +130,7 @@ record Starter(Feed.Task task, Tidetable cluster) {
     }
 
     private CompletableFuture<?> move(String stream, long from, long to) {
-        return cluster.send(stream, from, to, new EventBatch(task.settings().schema()));
+        return cluster.send(
+                stream, from, to, new EventBatch(task.settings().format().schema()));
     }
 }

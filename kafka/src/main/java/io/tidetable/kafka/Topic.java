@@ -22,6 +22,15 @@ record Topic(String name, String id, int partitions, int attempt) {
         return new Topic(name, id, partitions, number);
     }
 
+    Topic next() {
+        return attempt(attempt + 1);
+    }
+
+    Topic withReading(String reading) {
+        String[] parts = reading.split("\\.", 2);
+        return new Topic(name, parts[0], partitions, parts.length == 1 ? 1 : Integer.parseInt(parts[1]));
+    }
+
     /** What an operator calls this reading. Kafka's ids have no dots. */
     String reading() {
         return attempt == 1 ? id : id + "." + attempt;

@@ -46,7 +46,9 @@ final class TopicProbe {
     private static Optional<String> objection(SourceSettings source) {
         try (var brokers = new Brokers(source)) {
             Topic topic = describe(brokers);
-            if (source.start() instanceof Start.Offsets && source.startFor() == null) brokers.starts(topic);
+            String reading = source.startFor();
+            if (source.start() instanceof Start.Offsets && (reading == null || reading.startsWith(topic.id())))
+                brokers.starts(topic);
             return Optional.empty();
         } catch (ExecutionException e) {
             return switch (e.getCause()) {

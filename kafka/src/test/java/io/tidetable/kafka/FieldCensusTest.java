@@ -3,11 +3,11 @@ package io.tidetable.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.client.Schema;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -18,7 +18,8 @@ class FieldCensusTest {
             .map(name -> new Catalog.Field(name, FieldType.INTEGER, 8, List.of(), Long.MIN_VALUE, false))
             .toList();
     private final FieldCensus census = new FieldCensus(fields);
-    private final RecordDecoder decoder = new RecordDecoder(new Schema("orders", 0, fields), census);
+    private final RecordDecoder decoder =
+            new RecordDecoder(RecordFormat.parse(new Catalog.Source("orders", fields, true), 0, Map.of()), census);
 
     private void read(String... values) {
         for (String value : values)

@@ -2,57 +2,195 @@ package io.tidetable.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidetable.client.EventBatch;
-import io.tidetable.client.Schema;
+import io.tidetable.client.Row;
+import io.tidetable.wire.Bundle;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Rejected;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecordDecoderTest {
-    /** The one event that the value gives, without its length. The value lies inside a larger array, as fetched. */
-    private static byte[] decode(FieldType type, String value) {
-        var field = new Catalog.Field("x", type, 8, List.of(), Long.MIN_VALUE, true);
-        var decoder = new RecordDecoder(new Schema("events", 0, List.of(field)), new FieldCensus(List.of(field)));
-        EventBatch batch = decoder.batch();
-        byte[] padded = ("<<" + value + ">>").getBytes(UTF_8);
-        ByteBuffer bytes = value == null ? null : ByteBuffer.wrap(padded).slice(2, padded.length - 4);
-        decoder.add(new ConsumerRecord<>("clicks", 3, 99, null, bytes));
-        assertThat(batch.count()).isOne();
-        byte[] packed = batch.toBytes();
-        return Arrays.copyOfRange(
-                packed, packed.length - new PackedReader(packed, 0, packed.length).length(), packed.length);
+    private static final Catalog.Field NUMBER = field("x", FieldType.INTEGER);
+    private static final Catalog.Field TEXT = field("y", FieldType.STRING);
+    private static final Catalog.Field RAW = field("raw", FieldType.BYTES);
+
+    private FieldCensus census;
+    private RecordDecoder decoder;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"z": [1], "x": 4}                          | [4, ]
+            {"x": 4, "score": NaN}                      | [4, ]
+            ^^^^@{"x": 4}                               | [4, ]
+            [{"x": 4}, {"y": "\\u0061"}]                | [4, ][0, a]
+            ^^^^@ [{"x": 4}]                            | [4, ]
+            []                                          | ''
+            {"x": 4, "schema": 1, "payload": {"x": 5}}  | [4, ]
+            """)
+    void readsJsonAsProducersWriteIt(String value, String events) {
+        use(Map.of(), NUMBER, TEXT);
+        assertThat(events(value.replace('^', '\0'))).isEqualTo(events);
     }
 
-    private static Rejected rejected(FieldType type, String value) {
-        byte[] event = decode(type, value);
-        assertThat(Rejected.isAt(event, 0, event.length)).isTrue();
-        return Rejected.unpack(event, 0, event.length);
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', nullValues = "null", textBlock = """
+            {"x":                               | malformed JSON
+            ''                                  | JSON object
+            null                                | kafka.events.field.NAME=tombstone
+            {"schema": {}, "payload": {"x": 1}} | kafka.events.envelope=payload
+            ^^^^@avro                           | Avro or Protobuf
+            [{"x": 1}, {"x": "one"}]            | element 2 of the array: field 'x'
+            [{"x": 1}, 2]                       | element 2 of the array
+            [{"x": 1}                           | malformed JSON
+            """)
+    void aBadRecordIsOneLetterWithItsPlaceCauseAndBytes(String given, String cause) {
+        use(Map.of(), NUMBER, TEXT);
+        String value = given == null ? null : given.replace('^', '\0');
+        Rejected letter = letter(value);
+        assertThat(letter.cause())
+                .startsWith("topic clicks, partition 3, offset 99: ")
+                .contains(cause);
+        assertThat(KeptRecord.CODEC.decode(letter.input()).toRecord().value()).isEqualTo(fetched(value));
+        assertThat(events("[{\"x\": 7}]")).isEqualTo("[7, ]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "y, key, '[4, ann]'",
+        "y, header:trace, '[4, 12]'",
+        "x, header:trace, '[12, b]'",
+        "y, header:none, '[4, ]'",
+        "y, topic, '[4, clicks]'",
+        "x, timestamp, '[1700, b]'",
+        "x, partition, '[3, b]'",
+        "x, offset, '[99, b]'"
+    })
+    void aPartOfTheRecordTakesAMembersPlace(String field, String part, String event) {
+        use(Map.of("field." + field, part), NUMBER, TEXT);
+        assertThat(events("{\"x\": 4, \"y\": \"b\"}")).isEqualTo(event);
+        assertThat(events("[{\"\\u0078\": 4, \"y\": \"b\"}]")).isEqualTo(event);
+        assertThat(census.unread()).isEmpty();
     }
 
     @Test
-    void packsJsonAndLeavesOutUnknownFields() {
-        assertThat(decode(FieldType.INTEGER, "{\"y\": [1], \"x\": 4}")).containsExactly(8);
+    void aPartMustFitItsField() {
+        assertThatThrownBy(() -> use(Map.of("field.y", "timestamp"), TEXT)).hasMessageContaining("of type integer");
+        assertThatThrownBy(() -> use(Map.of("field.y", "header"), TEXT)).hasMessageContaining("header:NAME");
+        use(Map.of("field.x", "key"), NUMBER, TEXT);
+        assertThat(letter("{}").cause()).contains("field 'x' takes a 64-bit integer");
+    }
+
+    @Test
+    void aTombstoneIsAnEventIfAFieldSaysSo() {
+        use(Map.of("field.y", "key", "field.gone", "tombstone"), NUMBER, TEXT, field("gone", FieldType.BOOLEAN));
+        assertThat(events(null) + events("{\"x\": 1}")).isEqualTo("[0, ann, true][1, ann, false]");
     }
 
     @Test
     void aSingleBytesFieldTakesTheValueAsItIs() {
-        assertThat(decode(FieldType.BYTES, "{a")).containsExactly(2, '{', 'a');
+        use(Map.of("field.y", "key"), RAW, TEXT);
+        decoder.add(record("{a"));
+        assertThat(only()).containsExactly(2, '{', 'a', 3, 'a', 'n', 'n');
+
+        Rejected large = letter("z".repeat(2 << 20));
+        assertThat(large.cause()).contains("at most 8 bytes");
+        decoder.addAgain(large.input());
+        assertThat(rejected(only()).cause()).contains("offset 99: the record was too large to keep");
     }
 
     @Test
-    void aBadRecordKeepsItsPlaceCauseAndBytes() {
-        Rejected letter = rejected(FieldType.INTEGER, "{\"x\": ");
-        assertThat(letter.cause()).startsWith("topic clicks, partition 3, offset 99: malformed JSON");
-        assertThat(letter.input()).asString(UTF_8).isEqualTo("{\"x\": ");
-        assertThat(rejected(FieldType.INTEGER, null).cause()).endsWith("has no value");
-        assertThat(rejected(FieldType.INTEGER, "").cause()).contains("JSON object");
-        assertThat(rejected(FieldType.BYTES, "z".repeat(2 << 20)).cause()).contains("at most 8 bytes");
+    void aLetterIsDecodedAgainUnderOtherSettings() {
+        use(Map.of(), NUMBER, TEXT);
+        byte[] kept = letter("{\"schema\": {}, \"payload\": {\"after\": {\"x\": 1, \"z\": 2}}}")
+                .input();
+        use(Map.of("envelope", "payload.after", "field.y", "header:trace"), NUMBER, TEXT);
+        decoder.addAgain(kept);
+        assertThat(show(only())).isEqualTo("[1, 12]");
+    }
+
+    private static Catalog.Field field(String name, FieldType type) {
+        return new Catalog.Field(name, type, 8, List.of(), Long.MIN_VALUE, false);
+    }
+
+    private void use(Map<String, String> settings, Catalog.Field... fields) {
+        census = new FieldCensus(List.of(fields));
+        decoder = new RecordDecoder(
+                RecordFormat.parse(new Catalog.Source("events", List.of(fields), true), 0, settings), census);
+    }
+
+    private static ConsumerRecord<ByteBuffer, ByteBuffer> record(String value) {
+        var headers = new RecordHeaders();
+        headers.add("trace", "11".getBytes(UTF_8))
+                .add("trace", "12".getBytes(UTF_8))
+                .add("none", null);
+        return new ConsumerRecord<>(
+                "clicks",
+                3,
+                99,
+                1700,
+                TimestampType.CREATE_TIME,
+                0,
+                0,
+                fetched("ann"),
+                fetched(value),
+                headers,
+                Optional.empty());
+    }
+
+    /** What is fetched lies inside a larger array. */
+    private static ByteBuffer fetched(String text) {
+        byte[] padded = ("<<" + text + ">>").getBytes(UTF_8);
+        return text == null ? null : ByteBuffer.wrap(padded).slice(2, padded.length - 4);
+    }
+
+    private String events(String value) {
+        decoder.add(record(value));
+        byte[] event = only();
+        if (!Bundle.isAt(event, 0, event.length)) return show(event);
+        return String.join(
+                "", split(event, Bundle.FLAG_BYTES).stream().map(this::show).toList());
+    }
+
+    private Rejected letter(String value) {
+        decoder.add(record(value));
+        return rejected(only());
+    }
+
+    private static Rejected rejected(byte[] event) {
+        assertThat(Rejected.isAt(event, 0, event.length)).isTrue();
+        return Rejected.unpack(event, 0, event.length);
+    }
+
+    private String show(byte[] event) {
+        return new Row(decoder.batch().source(), event).values().toString();
+    }
+
+    /** Each record takes one place in the batch. */
+    private byte[] only() {
+        List<byte[]> events = split(decoder.batch().toBytes(), 0);
+        assertThat(events).hasSize(1);
+        decoder.clear();
+        return events.getFirst();
+    }
+
+    private static List<byte[]> split(byte[] batch, int from) {
+        List<byte[]> events = new ArrayList<>();
+        for (PackedReader in = new PackedReader(batch, from, batch.length); in.hasMore(); )
+            events.add(Arrays.copyOfRange(batch, in.skip(in.length()), in.position()));
+        return events;
     }
 }

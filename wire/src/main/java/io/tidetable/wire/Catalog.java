@@ -25,6 +25,9 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     /** Dead letters are sent again in streams of this name, followed by a dash and their stage. */
     public static final String RESEND_STREAM = "dead-letters";
 
+    /** Before the source's name, in the dead letter of a record that must be decoded before the source can take it. */
+    public static final String UNDECODED_PREFIX = "undecoded:";
+
     /** A restore gives this prefix to the cluster's own tables and sources, which are empty, to free their names. */
     public static final String REPLACED_PREFIX = "replaced:";
 

@@ -16,6 +16,10 @@ public final class PackedReader {
         return at;
     }
 
+    public int end() {
+        return end;
+    }
+
     public boolean hasMore() {
         return at < end;
     }

@@ -4,10 +4,12 @@ import io.tidetable.client.Row;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.UnknownNameException;
+import io.tidetable.kafka.KeptRecord;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,16 @@ record DeadLetter(String key, long timeMillis, String stage, String source, Stri
                 }));
     }
 
+    /** Whether it holds a {@link KeptRecord}, and not a packed event. */
+    boolean undecoded() {
+        return source.startsWith(Catalog.UNDECODED_PREFIX);
+    }
+
+    /** The name of the source to which it is sent again. */
+    String taker() {
+        return undecoded() ? source.substring(Catalog.UNDECODED_PREFIX.length()) : source;
+    }
+
     /** The record is given by its fields if it can be decoded, and otherwise as its bytes. */
     ObjectNode toJson(Tidetable client) {
         ObjectNode json = DataCommand.object()
@@ -55,9 +67,26 @@ record DeadLetter(String key, long timeMillis, String stage, String source, Stri
                 .put("stage", stage)
                 .put("cause", cause);
         try {
+            if (undecoded()) return json.set("record", toJson(KeptRecord.CODEC.decode(record)));
             return json.putRawValue("record", new RawValue(new Row(client.source(source), record).toString()));
         } catch (MalformedException | UnknownNameException e) {
             return json.put("record_base64", record);
         }
+    }
+
+    private static ObjectNode toJson(KeptRecord kept) {
+        ObjectNode json = DataCommand.object().put("timestamp", kept.timestamp());
+        put(json, "key", kept.key());
+        for (KeptRecord.Header header : kept.headers())
+            put(json.withObjectProperty("headers"), header.name(), header.value());
+        put(json, "value", kept.value());
+        return json;
+    }
+
+    private static void put(ObjectNode json, String name, KeptRecord.Data data) {
+        String text = new String(data.bytes(), StandardCharsets.UTF_8);
+        if (!data.present()) json.putNull(name);
+        else if (Arrays.equals(text.getBytes(StandardCharsets.UTF_8), data.bytes())) json.put(name, text);
+        else json.put(name + "_base64", data.bytes());
     }
 }

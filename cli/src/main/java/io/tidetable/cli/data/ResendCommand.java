@@ -10,6 +10,7 @@ import io.tidetable.client.Session;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
+import io.tidetable.kafka.RecordDecoder;
 import io.tidetable.wire.Catalog;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,8 +56,7 @@ final class ResendCommand extends DataCommand {
         List<String> refusals = new ArrayList<>();
         for (List<DeadLetter> letters : client.withSnapshot(this::byStage).values()) {
             letters.sort(DeadLetter.OLDEST_FIRST);
-            Optional<String> obstacle =
-                    obstacle(client.map().catalog(), letters.getFirst().source());
+            Optional<String> obstacle = obstacle(client, letters.getFirst());
             if (obstacle.isPresent()) {
                 remark("kept " + describe(letters) + ": " + obstacle.get());
                 kept += letters.size();
@@ -92,13 +92,21 @@ final class ResendCommand extends DataCommand {
         return byStage;
     }
 
-    private static Optional<String> obstacle(Catalog catalog, String source) {
-        if (source.isEmpty())
-            return Optional.of("they hold no event, as with a Kafka record that could not be decoded");
+    private static Optional<String> obstacle(Tidetable client, DeadLetter letter) {
+        Catalog catalog = client.map().catalog();
+        String source = letter.taker();
+        if (source.isEmpty()) return Optional.of("they hold no event, as with a gap in a Kafka topic");
+        if (letter.undecoded() && decoder(client, source).isEmpty())
+            return Optional.of("source '" + source + "' reads no Kafka topic now, so they cannot be decoded");
         int number = catalog.sourceIndex(source);
         return number >= 0 && catalog.sources().get(number).live()
                 ? Optional.empty()
                 : Optional.of("the running job has no source '" + source + "' to take them");
+    }
+
+    private static Optional<RecordDecoder> decoder(Tidetable client, String source) {
+        return RecordDecoder.of(
+                source, client.admin().job().job().parameters(), client.map().catalog());
     }
 
     private static String describe(List<DeadLetter> letters) {
@@ -127,12 +135,13 @@ final class ResendCommand extends DataCommand {
     }
 
     private void send(Tidetable client, List<DeadLetter> letters) {
-        String source = letters.getFirst().source();
+        String source = letters.getFirst().taker();
+        Optional<RecordDecoder> decoder = letters.getFirst().undecoded() ? decoder(client, source) : Optional.empty();
         String stream = streamName + "-" + letters.getFirst().stage();
         long committed = Futures.await(client.position(source, stream));
         requireNoneImported(letters, committed);
         try (Producer producer = client.producer(ProducerOptions.of(source).withStream(stream, committed))) {
-            EventBatch batch = producer.newBatch();
+            EventBatch batch = decoder.map(RecordDecoder::batch).orElseGet(producer::newBatch);
             long next = 0;
             for (DeadLetter letter : letters) {
                 if (batch.sizeBytes() >= Spool.BATCH_BYTES) {
@@ -140,7 +149,9 @@ final class ResendCommand extends DataCommand {
                     batch.clear();
                 }
                 next = Math.max(next, letter.timeMillis() << OFFSET_BITS_PER_MILLI) + 1;
-                if (next > committed) batch.addPacked(letter.record(), 0, letter.record().length);
+                if (next <= committed) continue;
+                if (letter.undecoded()) decoder.orElseThrow().addAgain(letter.record());
+                else batch.addPacked(letter.record(), 0, letter.record().length);
             }
             if (batch.count() > 0) {
                 var _ = producer.send(batch, next);

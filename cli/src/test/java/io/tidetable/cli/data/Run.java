@@ -12,8 +12,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** One run of a command with {@code --json}, in this process. */
-record Run(int exitCode, String out, String err) {
-    static Run on(LocalCluster target, Object... arguments) {
+public record Run(int exitCode, String out, String err) {
+    public static Run on(LocalCluster target, Object... arguments) {
         var out = new StringWriter();
         var err = new StringWriter();
         String[] all = Stream.concat(
@@ -27,12 +27,12 @@ record Run(int exitCode, String out, String err) {
         return new Run(exitCode, out.toString(), err.toString());
     }
 
-    JsonNode json() {
+    public JsonNode json() {
         assertThat(exitCode).as(err).isZero();
         return JsonMapper.shared().readTree(out);
     }
 
-    String error() {
+    public String error() {
         assertThat(exitCode).isEqualTo(1);
         assertThat(out).isEmpty();
         return err;

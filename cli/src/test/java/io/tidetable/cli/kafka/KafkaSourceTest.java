@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.cli.cluster.LocalNode;
+import io.tidetable.cli.data.Run;
 import io.tidetable.client.EventBatch;
+import io.tidetable.client.Row;
+import io.tidetable.kafka.KeptRecord;
 import io.tidetable.wire.JobSpec;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -30,6 +33,8 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
@@ -279,11 +284,68 @@ class KafkaSourceTest extends KafkaFixture {
         client.admin().deploy(new JobSpec(jar, List.of()));
         send(0, 1, 3);
         awaitEvents(0, LongStream.rangeClosed(1, 3));
-        soon().untilAsserted(
-                        () -> assertThat(metrics()).contains("tidetable_kafka_lag_offsets{source=\"events\"} 0.0"));
+        soon().untilAsserted(() -> assertThat(metrics())
+                .contains("tidetable_kafka_lag_offsets{source=\"events\",topic=\"" + topic + "\"} 0.0"));
 
         stopReading();
         soon().untilAsserted(() -> assertThat(metrics()).isEmpty());
+    }
+
+    @Test
+    void aSourceReadsSeveralTopicsAndOneOfThemIsRewoundOnce() throws Exception {
+        String other = topic + "Too";
+        broker.createTopic(topic, 2);
+        broker.createTopic(other, 1);
+        send(0, 1, 10);
+        send(1, 1, 4);
+        for (int number = 11; number <= 13; number++)
+            producer.send(new ProducerRecord<>(other, event(0, number).value())).get();
+        deploy("topic", topic + "," + other, "start." + other, "0:1");
+        soon().until(() -> views(0) == 12 && views(1) == 4);
+
+        assertThat(Run.on(cluster, "rewind", "events", "--to", "0:3").error()).contains("--topic");
+        assertThat(Run.on(cluster, "rewind", "events", "--topic", topic, "--to", "0:11")
+                        .error())
+                .contains("which ends at 10");
+        Run.on(cluster, "rewind", "events", "--topic", topic, "--to", "0:7,1:4").json();
+        soon().until(() -> views(0) == 15);
+
+        client.admin().deploy(new JobSpec(jar, List.of(new JobSpec.Parameter("kafka.events.expired", "skip"))));
+        send(0, 20, 20);
+        send(1, 5, 5);
+        awaitEvents(1, LongStream.rangeClosed(1, 5));
+        awaitEvents(0, LongStream.of(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13, 8, 9, 10, 20));
+    }
+
+    private long views(int partition) {
+        Row row = client.session().get("viewers", topic + "-" + partition).row();
+        return row == null ? 0 : row.getLong("views");
+    }
+
+    @Test
+    void recordsThatCouldNotBeDecodedAreSentAgainOnceTheSettingsFit() throws Exception {
+        broker.createTopic(topic, 1);
+        String payload = "{\"payload\": {\"video\": \"v\", \"watch_ms\": %d}, \"schema\": {}}";
+        List<Header> view = List.of(new RecordHeader("kind", "view".getBytes(StandardCharsets.UTF_8)));
+        List<String> values =
+                List.of(payload.formatted(1), "[%s, %s]".formatted(payload.formatted(2), payload.formatted(3)), "{bad");
+        for (String value : values)
+            producer.send(new ProducerRecord<>(topic, 0, 3L, topic + "-0", value, view))
+                    .get();
+        deploy();
+        soon().until(() -> deadLetters().size() == 3);
+        assertThat(Run.on(cluster, "dead-letters", "list").json().toString())
+                .contains("kafka.events.envelope=payload", "\"headers\":{\"kind\":\"view\"},\"value\":\"{bad\"");
+
+        deploy("envelope", "payload", "field.viewer", "key", "field.type", "header:kind", "field.ts", "timestamp");
+        Run.on(cluster, "dead-letters", "resend").json();
+        awaitEvents(0, LongStream.rangeClosed(1, 3));
+        producer.send(new ProducerRecord<>(topic, 0, 4L, topic + "-0", "\0\0\0\0\7" + payload.formatted(4), view))
+                .get();
+        awaitEvents(0, LongStream.rangeClosed(1, 4));
+        assertThat(deadLetters())
+                .singleElement()
+                .matches(letter -> letter.getString("cause").contains("offset 2: malformed JSON"));
     }
 
     @Test
@@ -296,8 +358,9 @@ class KafkaSourceTest extends KafkaFixture {
         soon().until(() -> client.status().join().healthy());
         soon().untilAsserted(() -> assertThat(metrics())
                 .contains(
-                        "tidetable_kafka_unread_field{field=\"watchMs\",source=\"events\"} 1.0",
-                        "tidetable_kafka_absent_field{field=\"watch_ms\",source=\"events\"} 1.0"));
+                        "tidetable_kafka_unread_field{field=\"watchMs\",source=\"events\",topic=\"" + topic + "\"} 1.0",
+                        "tidetable_kafka_absent_field{field=\"watch_ms\",source=\"events\",topic=\"" + topic
+                                + "\"} 1.0"));
     }
 
     @Test
@@ -357,7 +420,12 @@ class KafkaSourceTest extends KafkaFixture {
         awaitStale(false);
         assertThat(deadLetters())
                 .allMatch(letter -> letter.getString("cause").contains("malformed JSON"))
-                .map(letter -> new String(letter.getBytes("record"), StandardCharsets.UTF_8))
+                .map(letter -> new String(
+                        KeptRecord.CODEC
+                                .decode(letter.getBytes("record"))
+                                .value()
+                                .bytes(),
+                        StandardCharsets.UTF_8))
                 .containsExactlyInAnyOrderElementsOf(IntStream.range(0, rounds.get())
                         .mapToObj(round -> "{bad " + round)
                         .toList());

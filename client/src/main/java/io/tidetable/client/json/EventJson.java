@@ -1,11 +1,13 @@
 package io.tidetable.client.json;
 
 import io.tidetable.client.EventBatch;
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.wire.Catalog;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
@@ -55,6 +57,51 @@ public final class EventJson {
     public void add(byte[] json, int from, int to, Schema names, EventBatch batch) {
         if (!PlainJson.addEvent(json, from, to, batch, in -> readFields(in, names, 0)))
             parse(json, from, to, names, batch);
+    }
+
+    /** The same. Once the object has been read, {@code more} may set other fields of the event, or refuse it. */
+    public void add(byte[] json, int from, int to, Schema names, EventBatch batch, Consumer<EventBatch> more) {
+        Consumer<PlainJson> plain = in -> {
+            readFields(in, names, 0);
+            more.accept(batch);
+        };
+        if (PlainJson.addEvent(json, from, to, batch, plain)) return;
+        Json.addEvent(json, from, to, batch, in -> {
+            readFields(in, names, 0, batch);
+            more.accept(batch);
+        });
+    }
+
+    public static boolean isArray(byte[] json, int from, int to) {
+        int at = from;
+        while (at < to && Character.isWhitespace(json[at])) at++;
+        return at < to && json[at] == '[';
+    }
+
+    /**
+     * The same for an array of objects, each of which is an event.
+     *
+     * @throws RefusedException naming the element and the cause; the batch then holds the events before it
+     */
+    public void addEach(byte[] json, int from, int to, Schema names, EventBatch batch, Consumer<EventBatch> more) {
+        try (JsonParser in = Json.parser(json, from, to)) {
+            in.nextToken();
+            for (int element = 1; in.nextToken() != JsonToken.END_ARRAY; element++) {
+                try {
+                    Json.expectObject(in.currentToken(), "it");
+                    readFields(in, names, 0, batch);
+                    more.accept(batch);
+                    batch.endEvent();
+                } catch (RefusedException e) {
+                    throw RefusedException.invalid("element " + element + " of the array: " + e.getMessage());
+                }
+            }
+            Json.expectEnd(in);
+        } catch (JacksonException e) {
+            throw Json.malformed(e);
+        } finally {
+            batch.discardEvent();
+        }
     }
 
     /** As {@link #add}, by Jackson alone. */

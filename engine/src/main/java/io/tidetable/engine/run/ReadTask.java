@@ -7,6 +7,8 @@ import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.Bundle;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Rejected;
@@ -15,6 +17,7 @@ import java.util.List;
 /** One thread's read tasks: checks each event, and runs it through the steps before the first shuffle. */
 final class ReadTask {
     private static final String STAGE = "(read)";
+    private static final String DECODING = "(decode)";
 
     private final Plan plan;
     private final int partitions;
@@ -24,6 +27,7 @@ final class ReadTask {
     private final Slots[] events;
     private final Pipe[] pipes;
     private final Buffer copy = new Buffer();
+    private boolean inBundle;
 
     ReadTask(Plan plan, int partitions, Shuffle shuffle, DeadLetters letters, Activity activity) {
         this.plan = plan;
@@ -63,7 +67,7 @@ final class ReadTask {
         long offset = first;
         for (; offset < first + ProbeBatch.SIZE && in.hasMore(); offset++) {
             int from = in.position();
-            int end = batch.length;
+            int end = in.end();
             activity.atOffset(offset);
             shuffle.mark();
             try {
@@ -71,12 +75,7 @@ final class ReadTask {
                 from = in.skip(length);
                 end = from + length;
                 if (event == null || steps == null) throw new MalformedException("the job does not read this source");
-                if (Memory.getByte(start + from) == -1 && Rejected.isAt(batch, from, end)) {
-                    // Not a packed event, so it names no source to which it could be sent again.
-                    Rejected bad = Rejected.unpack(batch, from, end);
-                    post(input, offset, letters.of(bad.cause(), STAGE, "", bad.input(), 0, bad.input().length));
-                    continue;
-                }
+                if (Memory.getByte(start + from) == -1 && routeFlagged(input, offset, batch, from, end)) continue;
                 event.decodeChecked(start + from, start + end);
                 steps.accept(event);
             } catch (Throwable e) {
@@ -89,12 +88,30 @@ final class ReadTask {
         return offset;
     }
 
-    private void reject(Program.Input input, long offset, byte[] batch, int from, int end, Throwable thrown) {
+    /** Takes what stands in a packed event's place, and returns whether it was such. */
+    private boolean routeFlagged(Program.Input input, long offset, byte[] batch, int from, int end) {
+        if (Rejected.isAt(batch, from, end)) {
+            Rejected bad = Rejected.unpack(batch, from, end);
+            String source = bad.input().length == 0 ? "" : Catalog.UNDECODED_PREFIX + sourceName(input);
+            post(input, offset, letters.of(bad.cause(), DECODING, source, bad.input(), 0, bad.input().length));
+            return true;
+        }
+        if (inBundle || !Bundle.isAt(batch, from, end)) return false;
+        inBundle = true;
+        PackedReader events = new PackedReader(batch, from + Bundle.FLAG_BYTES, end);
+        while (events.hasMore()) routeSome(input, offset, batch, events);
+        inBundle = false;
+        return true;
+    }
+
+    private String sourceName(Program.Input input) {
         int source = input.source();
-        String name =
-                source >= 0 && source < pipes.length ? plan.inlets().get(source).name() : "";
+        return source >= 0 && source < pipes.length ? plan.inlets().get(source).name() : "";
+    }
+
+    private void reject(Program.Input input, long offset, byte[] batch, int from, int end, Throwable thrown) {
         String cause = "offset " + offset + " of stream '" + input.stream() + "': " + DeadLetters.describe(thrown);
-        post(input, offset, letters.of(cause, STAGE, name, batch, from, end - from));
+        post(input, offset, letters.of(cause, STAGE, sourceName(input), batch, from, end - from));
     }
 
     private void post(Program.Input input, long offset, Slots letter) {

@@ -1,0 +1,47 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.client.Snapshot;
+import io.tidetable.client.Tidetable;
+import io.tidetable.kafka.Rewind;
+import io.tidetable.wire.JobSpec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "rewind",
+        description = {
+            "Has a source read its Kafka topics from another place, earlier or later.",
+            "Rows stay as they are, so a record that is read again is applied again."
+        })
+public final class RewindCommand extends DataCommand {
+    @Parameters(paramLabel = "SOURCE")
+    private String source = "";
+
+    @Option(
+            names = "--to",
+            required = true,
+            paramLabel = "WHERE",
+            description = "earliest, latest, a time such as 2027-01-05T12:00:00Z, or offsets such as 0:120,1:97.")
+    private String where = "";
+
+    @Option(names = "--topic", paramLabel = "NAME", description = "Only this topic. Default: all of the source's.")
+    private @Nullable String topic;
+
+    @Override
+    void run(Tidetable client) {
+        JobSpec running = client.admin().job().job();
+        List<JobSpec.Parameter> starts = Rewind.parameters(
+                source,
+                topic,
+                where,
+                running.parameters(),
+                client.map().catalog(),
+                client.withSnapshot(Snapshot::streams));
+        client.admin().deploy(new JobSpec(running.jar(), starts));
+        var job = new JobSummary(client.admin().job());
+        report("source '" + source + "' goes on from " + where + ", as " + job.text(), job.json());
+    }
+}

@@ -1,0 +1,82 @@
+package io.tidetable.kafka;
+
+import io.tidetable.client.Schema;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Where a source's fields lie in its records.
+ *
+ * @param parts the fields that do not come from the value
+ * @param envelope the path of the object in the value that holds the other fields, with a dot after it; or empty
+ */
+record RecordFormat(Catalog.Source source, int sourceNumber, List<RecordPart> parts, String envelope) {
+    static final String FIELD_PREFIX = "field.";
+    static final String ENVELOPE = "envelope";
+
+    /** @throws IllegalArgumentException with the cause */
+    static RecordFormat parse(Catalog.Source source, int number, Map<String, String> settings) {
+        List<RecordPart> parts = new ArrayList<>();
+        settings.forEach((name, value) -> {
+            if (name.startsWith(FIELD_PREFIX))
+                parts.add(RecordPart.parse(source, name.substring(FIELD_PREFIX.length()), value));
+        });
+        String path = settings.get(ENVELOPE);
+        if (path != null && !path.matches("[^.\\s]+(\\.[^.\\s]+)*"))
+            throw new IllegalArgumentException(
+                    "envelope is a path such as payload or payload.after, not '" + path + "'");
+        var format = new RecordFormat(source, number, parts, path == null ? "" : path + ".");
+        if (path != null && format.rawField() >= 0)
+            throw new IllegalArgumentException("a single bytes field takes the whole value, so envelope cannot be set");
+        return format;
+    }
+
+    Schema schema() {
+        return new Schema(source.name(), sourceNumber, source.fields());
+    }
+
+    /** The source's fields by their paths in the value. Those that come from elsewhere get a name that no member has. */
+    Schema paths() {
+        List<Catalog.Field> fields = new ArrayList<>();
+        for (Catalog.Field field : source.fields()) {
+            String path = (inValue(fields.size()) ? envelope : "\0") + field.name();
+            fields.add(new Catalog.Field(
+                    path, field.type(), field.size(), field.choices(), field.least(), field.required()));
+        }
+        return new Schema(source.name(), sourceNumber, fields);
+    }
+
+    /** The number of the field that takes the value as it is, or -1. */
+    int rawField() {
+        int[] left =
+                IntStream.range(0, source.fields().size()).filter(this::inValue).toArray();
+        return left.length == 1 && source.fields().get(left[0]).type() == FieldType.BYTES ? left[0] : -1;
+    }
+
+    boolean ignoresValue() {
+        return !parts.isEmpty() && parts.size() == source.fields().size();
+    }
+
+    boolean takesTombstones() {
+        return parts.stream().anyMatch(part -> part.kind() == RecordPart.Kind.TOMBSTONE);
+    }
+
+    boolean comesFromElsewhere(String field) {
+        for (RecordPart part : parts)
+            if (source.fields().get(part.number()).name().equals(field)) return true;
+        return false;
+    }
+
+    /** How an operator writes one of this source's settings. */
+    String parameter(String setting) {
+        return "kafka." + source.name() + "." + setting;
+    }
+
+    private boolean inValue(int field) {
+        return parts.stream().noneMatch(part -> part.number() == field);
+    }
+}
