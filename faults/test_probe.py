@@ -28,8 +28,12 @@ AT_11 = {"b": book(2, B11, 2), "k": book(2, K11, 2)}
 AT_20 = {"b": book(2, B11, None), "k": book(2, K11, None)}
 
 
+def rung(count):
+    return {name: [count, count * (count + 1) // 2] for name in "bk"}
+
+
 def audit(t0, epoch, books, stale=False, **fields):
-    return call("audit", t0, epoch=epoch, stale=stale, books=books, **fields)
+    return call("audit", t0, epoch=epoch, stale=stale, books=books, rung=rung(2 if epoch == 20 else 0), **fields)
 
 
 def true_record():
@@ -53,7 +57,8 @@ def true_record():
         "letters": {"op": "letters", "causes": [THROWN, MALFORMED]},
         "backup rows": test_promises.read(10.2, 10, rows(), **backup),
         "backup books": audit(10.2, 10, copy.deepcopy(AT_10), **backup),
-        "restored": {"op": "restored", "backup": "backup", "rows": rows(), "books": copy.deepcopy(AT_11), "causes": [MALFORMED, THROWN]},
+        "restored": {"op": "restored", "backup": "backup", "rows": rows(), "books": copy.deepcopy(AT_11), "rung": rung(2),
+                     "causes": [MALFORMED, THROWN]},
         "deploy": {"op": "drill", "kind": "deploy", "clash_accepted": False},
         "hang": {"op": "drill", "kind": "hang", "key": "b-0", "problems": [HUNG]},
         "replay": {"op": "drill", "kind": "dice", "problems": [DIFFERED]},
@@ -91,6 +96,10 @@ class LedgerTest(unittest.TestCase):
 
     def test_a_book_that_fell_back(self):
         self.assertIn("books", doctored("new", **audit(16, 21, AT_10, stale=True)))
+
+    def test_timers_that_ring_twice_never_or_early(self):
+        for name, rings in (("at 20", [2, 2]), ("at 20", [3, 6]), ("at 20", [1, 1]), ("at 11", [1, 1]), ("restored", [1, 1])):
+            self.assertEqual(doctored(name, rung={"b": rings}), {"timers"})
 
     def test_a_true_page_that_was_called_a_conflict(self):
         self.assertEqual(doctored("new", **call("post", 10.6, status=409, book="b", end=3)), {"books"})

@@ -2,7 +2,7 @@
 import json
 import time
 
-from . import ledger
+from . import ledger, timers
 from .clients import Client, keys_body
 from .record import OK
 
@@ -68,12 +68,13 @@ class Auditor(Client):
         time.sleep(0.1)
 
     def audit(self, node, timeout, **notes):
-        keys = [key for book in self.books for key in ledger.keys_of(book)]
+        keys = [key for book in self.books for key in ledger.keys_of(book)] + timers.keys_of(self.books)
         call = self.http.call(node, "/v1/read", keys_body(keys), timeout)
         if call["status"] == OK:
             answer = call["answer"]
+            row_of = dict(zip(keys, answer["rows"], strict=True)).get
             call.update(answer={}, epoch=answer["epoch"], stale=answer["stale"],
-                        books=ledger.packed(self.books, dict(zip(keys, answer["rows"], strict=True)).get))
+                        books=ledger.packed(self.books, row_of), rung=timers.packed(self.books, row_of))
         self.run.record.add("audit", **call, **notes)
         return call
 

@@ -4,7 +4,7 @@ import json
 import re
 import time
 
-from . import ledger, model
+from . import ledger, model, timers
 from .commands import BUILT
 from .drills import Operator
 from .kafka import Broker, Feeder
@@ -91,7 +91,7 @@ class Probe:
                 "offsets": {stream["stream"]: stream["next_offset"] for stream in manifest["streams"]}}
         keys = self.recorder.keys
         self.recorder.record.add("read", keys=keys, rows=[model.packed(key, rows.get(key)) for key in keys], **read)
-        self.recorder.record.add("audit", books=ledger.packed(self.books, rows.get), **read)
+        self.recorder.record.add("audit", books=ledger.packed(self.books, rows.get), rung=timers.packed(self.books, rows.get), **read)
         self.backup = folder
         return True
 

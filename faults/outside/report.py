@@ -2,12 +2,12 @@
 import collections
 import itertools
 
-from . import drill_checks, ledger_checks, pool, promises, races, standbys
+from . import drill_checks, ledger_checks, pool, promises, races, standbys, timers
 from .history import History
 from .ledger import accounts_in
 
 FEATURE_CHECKS = {"standbys": standbys.standbys, "conditions": races.conditions, "pools": pool.pools}
-CHECKS = promises.CHECKS | FEATURE_CHECKS | ledger_checks.CHECKS | drill_checks.CHECKS
+CHECKS = promises.CHECKS | FEATURE_CHECKS | ledger_checks.CHECKS | {"timers": timers.timers} | drill_checks.CHECKS
 SHOWN = 5
 
 
@@ -66,6 +66,8 @@ def coverage(history):
         "expiry": {"reads of an expired row at a known batch time": sum(
             account.count > 0 and streak is None for audit in ledger.audits if audit["epoch"] in ledger.batch_times
             for rows in audit["books"].values() for account, streak in zip(accounts_in(rows), rows[2]))},
+        "timers": {"rung": max((sum(count for count, _ in audit.get("rung", {}).values()) for audit in ledger.audits), default=0),
+                   "reads at a known batch time": sum("rung" in audit and audit["epoch"] in ledger.batch_times for audit in ledger.audits)},
         "replays": {"accept-replay": commands["accept-replay", True]},
         "drills": {**drills, "foreign disks": len(entries["foreign"]), "retired": commands["retire", True]},
         "backups": {"taken": commands["backup", True], "failed and run again": commands["backup", False]},

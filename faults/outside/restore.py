@@ -3,7 +3,7 @@ import itertools
 import json
 import time
 
-from . import ledger, model
+from . import ledger, model, timers
 from .clients import keys_body
 from .connections import Http
 from .ledger_clients import post
@@ -39,14 +39,19 @@ class Restore:
                 self.recorder.await_("a resend to the restored cluster",
                                      lambda: post(self._http, next(self._nodes), keeper.book, entries, 12.0)["status"] == OK)
         time.sleep(2)
-        self.recorder.await_("a fresh read of the restored cluster", self._read)
+        self.recorder.await_("a fresh read of the restored cluster, with all its timers rung", self._read)
 
     def _read(self):
-        keys = self.recorder.keys + [key for book in self.probe.books for key in ledger.keys_of(book)]
+        books = self.probe.books
+        keys = self.recorder.keys + [key for book in books for key in ledger.keys_of(book)] + timers.keys_of(books)
         answer = self._http.call(next(self._nodes), "/v1/read", keys_body(keys))["answer"]
         if answer.get("stale", True):
             return False
         rows = dict(zip(keys, answer["rows"], strict=True))
+        rung = timers.packed(books, rows.get)
+        # The last entries' timers may still be pending. One that was lost keeps this from ever being done, which fails the run.
+        if any(rung[name][0] < book[0] for name, book in ledger.packed(books, rows.get).items()):
+            return False
         self.recorder.record.add("restored", backup=self._backup.name, rows=[model.packed(key, rows[key]) for key in self.recorder.keys],
-                                 books=ledger.packed(self.probe.books, rows.get), causes=self.probe.dead_letters(self.commands) or [])
+                                 books=ledger.packed(books, rows.get), rung=rung, causes=self.probe.dead_letters(self.commands) or [])
         return True

@@ -29,6 +29,7 @@ final class Ledger {
     private final IntegerField posted;
     private final IntegerField recentStreak;
     private final Edition edition;
+    private final Bells bells;
 
     Ledger(JobBuilder job, boolean trapped) {
         this.trapped = trapped;
@@ -44,6 +45,7 @@ final class Ledger {
         recent = job.table("recent");
         recent.expireAfter(LIFETIME);
         recentStreak = recent.integer("streak");
+        bells = new Bells(job);
     }
 
     void wire(Source source, String name) {
@@ -73,7 +75,15 @@ final class Ledger {
                 LockSupport.park();
             }
         });
-        passed.keyBy(book).fold("sum_" + name, books, (entry, row, context) -> row.add(posted, 1));
+        var numbered = passed.keyBy(book).fold("sum_" + name, books, bells.numbered, (entry, row, context) -> {
+            row.add(posted, 1);
+            var bell = context.blank();
+            bell.set(bells.book, entry, book);
+            bell.set(bells.id, entry.get(book) + "@" + row.get(posted));
+            bell.set(bells.number, row.get(posted));
+            context.emit(bell);
+        });
+        bells.wire(numbered, name);
         passed.keyBy(account).fold("touch_" + name, recent, (entry, row, context) -> row.add(recentStreak, 1));
     }
 }

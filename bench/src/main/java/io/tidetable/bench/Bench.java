@@ -129,7 +129,7 @@ public final class Bench {
         });
     }
 
-    private static Callable<Object> playing(Script script, Stage stage) {
+    static Callable<Object> playing(Script script, Stage stage) {
         return () -> {
             script.play(stage);
             return script;

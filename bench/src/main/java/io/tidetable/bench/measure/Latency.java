@@ -4,7 +4,7 @@ import org.HdrHistogram.Histogram;
 
 /** Percentiles, rounded up by under 1%. All are 0 if nothing was timed. */
 public record Latency(long count, double p50Ms, double p99Ms, double p999Ms, double maxMs) {
-    static Latency of(Histogram micros) {
+    public static Latency of(Histogram micros) {
         return new Latency(
                 micros.getTotalCount(),
                 millis(micros, 50),

@@ -5,6 +5,7 @@ import io.tidetable.bench.OutputOptions;
 import io.tidetable.bench.PlanOptions;
 import io.tidetable.bench.Script;
 import io.tidetable.bench.Share;
+import io.tidetable.bench.SideLoads;
 import io.tidetable.cli.ClusterOptions;
 import io.tidetable.client.ClientOptions;
 import java.io.IOException;
@@ -72,6 +73,9 @@ public final class BenchCommand implements Callable<Integer> {
     Step only;
 
     @Mixin
+    final SideLoads beside = new SideLoads();
+
+    @Mixin
     final OutputOptions output = new OutputOptions();
 
     @Mixin
@@ -91,7 +95,7 @@ public final class BenchCommand implements Callable<Integer> {
         Bench bench = new Bench(client, load.plan(client, shares), own, OutputOptions.progress(command));
         if (only != Step.RUN) bench.preload();
         if (only == Step.ROWS) return 0;
-        return output.present(bench.run(script(own)), cluster.json(), command);
+        return output.present(bench.run(beside.addTo(script(own), client)), cluster.json(), command);
     }
 
     private Script script(Share own) {
