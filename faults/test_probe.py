@@ -98,7 +98,7 @@ class LedgerTest(unittest.TestCase):
         self.assertIn("books", doctored("new", **audit(16, 21, AT_10, stale=True)))
 
     def test_timers_that_ring_twice_never_or_early(self):
-        for name, rings in (("at 20", [2, 2]), ("at 20", [3, 6]), ("at 20", [1, 1]), ("at 11", [1, 1]), ("restored", [1, 1])):
+        for name, rings in (("at 20", [2, 2]), ("at 20", [3, 6]), ("at 20", [1, 1]), ("at 10", [2, 3]), ("restored", [1, 1])):
             self.assertEqual(doctored(name, rung={"b": rings}), {"timers"})
 
     def test_a_true_page_that_was_called_a_conflict(self):
@@ -174,8 +174,8 @@ class DrillsTest(unittest.TestCase):
 
     def test_a_restore_that_lost_or_doubled_something(self):
         self.assertEqual(doctored("restored", rows=rows(label=0)), {"restores"})
-        self.assertEqual(doctored("restored", books=AT_10), {"restores"})
-        self.assertEqual(doctored("restored", books=AT_11 | {"k": book(3, K11, 2)}), {"restores"})
+        self.assertEqual(doctored("restored", books=AT_10), {"restores", "timers"})
+        self.assertEqual(doctored("restored", books=AT_11 | {"k": book(3, K11, 2)}), {"restores", "timers"})
         self.assertEqual(doctored("restored", causes=[THROWN, THROWN, MALFORMED]), {"restores"})
 
     def test_a_restore_that_left_out_a_field_or_table_of_its_job(self):

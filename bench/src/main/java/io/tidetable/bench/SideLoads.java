@@ -38,6 +38,10 @@ public final class SideLoads {
             }
             scripts.add(alarms);
         }
-        return scripts.size() == 1 ? other : stage -> Threads.all(scripts.stream().map(script -> Bench.playing(script, stage)).toList());
+        return scripts.size() == 1
+                ? other
+                : stage -> Threads.all(scripts.stream()
+                        .map(script -> Bench.playing(script, stage))
+                        .toList());
     }
 }

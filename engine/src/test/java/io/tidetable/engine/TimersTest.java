@@ -11,9 +11,11 @@ import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import io.tidetable.api.Timer;
+import io.tidetable.core.port.EpochRun;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.RowUpdate;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,22 +115,19 @@ class TimersTest {
 
     @Test
     void aBurstIsSpreadOverEpochs() {
-        int count = 250_000;
+        int count = 150_000;
         try (Rig rig = new Rig(TimersTest::alarms, 8, 1)) {
             rig.send(
                     "settings",
                     IntStream.range(0, count)
-                            .mapToObj(i -> Packing.pack("k" + i, 2000L))
+                            .mapToObj(i -> Packing.pack("k" + i, 3000L))
                             .toArray(byte[][]::new));
-            rig.commit();
-            long fired = 0;
-            for (int epoch = 0; epoch < 3; epoch++) {
-                rig.commit();
-                assertThat(rig.results.getFirst().timers().fired()).isBetween(1L, 100_000L);
-                assertThat(rig.results.getFirst().timers().overdueMillis()).isEqualTo(epoch == 1 ? 1000 : 0);
-                fired += rig.results.getFirst().timers().fired();
-            }
-            assertThat(fired).isEqualTo(count);
+            List<EpochRun.Timers> epochs = new ArrayList<>();
+            while (rig.commit() <= 6) epochs.add(rig.results.getFirst().timers());
+
+            assertThat(epochs).map(EpochRun.Timers::fired).allMatch(fired -> fired <= 65_536);
+            assertThat(epochs.stream().mapToLong(EpochRun.Timers::fired).sum()).isEqualTo(count);
+            assertThat(epochs).map(EpochRun.Timers::overdueMillis).containsExactly(0L, 0L, 0L, 1000L, 0L, 0L);
             assertThat(rig.rowCount()).isEqualTo(2L * count);
         }
     }

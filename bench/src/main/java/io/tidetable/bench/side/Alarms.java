@@ -41,7 +41,9 @@ public final class Alarms implements Script {
         try (Producer producer = client.producer(ProducerOptions.of("alarms").asBulk())) {
             EventBatch batch = producer.newBatch();
             for (int alarm = 0; alarm < pending; alarm++) {
-                batch.setString(0, Integer.toString(alarm)).setLong(1, firstDue(alarm)).setLong(2, periodMillis);
+                batch.setString(0, Integer.toString(alarm))
+                        .setLong(1, firstDue(alarm))
+                        .setLong(2, periodMillis);
                 batch.endEvent();
                 if (batch.sizeBytes() < BATCH_BYTES && alarm + 1 < pending) continue;
                 var _ = producer.send(batch);
@@ -74,11 +76,14 @@ public final class Alarms implements Script {
     private String check(Snapshot snapshot) {
         LongAdder right = new LongAdder();
         LongAdder firings = new LongAdder();
-        snapshot.scan("alarms", 4, page -> page.forEach((key, row) -> {
-            long first = firstDue(Integer.parseInt(new String(key, StandardCharsets.UTF_8)));
-            if (row.getLong("due") == first + row.getLong("rings") * periodMillis) right.increment();
-            firings.add(row.getLong("rings"));
-        }));
+        snapshot.scan(
+                "alarms",
+                4,
+                page -> page.forEach((key, row) -> {
+                    long first = firstDue(Integer.parseInt(new String(key, StandardCharsets.UTF_8)));
+                    if (row.getLong("due") == first + row.getLong("rings") * periodMillis) right.increment();
+                    firings.add(row.getLong("rings"));
+                }));
         long counted = sum(firingsByDelay(snapshot));
         String found = String.format(
                 Locale.ROOT,
@@ -97,7 +102,11 @@ public final class Alarms implements Script {
 
     private static NavigableMap<Long, Long> firingsByDelay(Snapshot snapshot) {
         NavigableMap<Long, Long> counts = new ConcurrentSkipListMap<>();
-        snapshot.scan("delays", 4, page -> page.forEach((key, row) -> counts.put(Long.valueOf(new String(key, StandardCharsets.UTF_8)), row.getLong("firings"))));
+        snapshot.scan(
+                "delays",
+                4,
+                page -> page.forEach((key, row) ->
+                        counts.put(Long.valueOf(new String(key, StandardCharsets.UTF_8)), row.getLong("firings"))));
         return counts;
     }
 

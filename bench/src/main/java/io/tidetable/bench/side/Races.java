@@ -69,7 +69,9 @@ public final class Races implements Script {
     /** Whether it won. */
     private CompletableFuture<Boolean> ban(Stage stage, Session session, int race, double due) {
         Side side = Side.VIEWERS;
-        Update update = Update.of(side.table(), prefix + race).onlyIf(side.flag(), false).set(side.flag(), true);
+        Update update = Update.of(side.table(), prefix + race)
+                .onlyIf(side.flag(), false)
+                .set(side.flag(), true);
         return session.updateAsync(update).handle((_, failure) -> {
             if (failure != null && !(Futures.cause(failure) instanceof UnmetConditionException))
                 throw new IllegalStateException(failure);

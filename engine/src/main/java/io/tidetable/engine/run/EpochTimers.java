@@ -16,8 +16,8 @@ import java.util.concurrent.atomic.LongAdder;
  * over epochs. Half the budget is dealt out evenly, so that no partition starves. The other half goes to whichever asks first.
  */
 final class EpochTimers {
-    /** Steps for each worker in each half: some 10 ms of work, and much the same for a standby. */
-    private static final int STEPS_PER_WORKER = 16_384;
+    /** The steps in each half. Both together take some 50 ms of one core, and a standby takes about as long again. */
+    private static final int STEPS = 32_768;
 
     /** How far behind an event time must be, beyond its lateness, for the status to say so. */
     private static final long WORTH_TELLING_MILLIS = 60_000;
@@ -30,11 +30,11 @@ final class EpochTimers {
     private final AtomicLong spareSteps;
     private final LongAccumulator overdueMillis = new LongAccumulator(Math::max, 0);
 
-    EpochTimers(Plan plan, int tasks, int workers) {
+    EpochTimers(Plan plan, int tasks) {
         this.plan = plan;
         eventTimes = new EventTimes(plan.version(), plan.timing().clocks().size());
-        spareSteps = new AtomicLong((long) STEPS_PER_WORKER * workers);
-        stepsPerTask = Math.ceilDiv(spareSteps.get(), Math.max(1, tasks));
+        spareSteps = new AtomicLong(STEPS);
+        stepsPerTask = Math.ceilDiv(STEPS, Math.max(1, tasks));
     }
 
     /** For the partition's writer, before the epoch has written a row. */

@@ -41,7 +41,7 @@ final class RunningEpoch implements EpochRun {
         this.tasks = tasks;
         this.routing = routing;
         this.workers = workers;
-        timers = new EpochTimers(program.plan, tasks.size(), workers.count());
+        timers = new EpochTimers(program.plan, tasks.size());
         slices = Slices.of(tasks, workers.count());
         hotKeys = new HotKeys(program.plan.tables().size());
     }

@@ -44,12 +44,13 @@ final class Sequencer {
         return stage.round();
     }
 
-    void run(TaskState task, TaskTimers timers, long records) {
+    void run(TaskState task, TaskTimers timers) {
         long now = timers.epoch.eventTimes.now[sequence.clock()];
         List<Taken> due = new ArrayList<>();
-        take(timers, sequence.release(), now, records, due);
-        for (Timing.Timer timer : sequence.timers()) take(timers, timer, now, records, due);
-        timers.renew(records);
+        take(timers, sequence.release(), now, due);
+        for (Timing.Timer timer : sequence.timers()) take(timers, timer, now, due);
+        // Each record that the task has held is one more to fold, and may set a timer.
+        timers.renew(2 * task.records);
         boolean inBudget = true;
         for (Taken taken : due) {
             inBudget = inBudget && catchUp(task, timers, taken.key, now);
@@ -60,9 +61,8 @@ final class Sequencer {
         }
     }
 
-    private static void take(TaskTimers timers, Timing.Timer timer, long now, long records, List<Taken> due) {
+    private static void take(TaskTimers timers, Timing.Timer timer, long now, List<Taken> due) {
         TimerQueue.Due keep = (key, length, _) -> due.add(new Taken(timer, Memory.read(key, length)));
-        timers.renew(records);
         timers.takeDue(timer, now, keep);
     }
 

@@ -27,11 +27,12 @@ final class TaskTimers {
     }
 
     /**
-     * Gives one kind of work its own share, so that a burst of another cannot starve it. Each of the task's records may
-     * have made work for a later epoch, so the share grows with them, and steady input never outruns it.
+     * Gives one kind of work its own share, so that a burst of another cannot starve it.
+     *
+     * @param inflow how much such work has lately been made. The share grows by that, so a steady flow never outruns it.
      */
-    void renew(long records) {
-        steps = epoch.stepsPerTask + 2 * records;
+    void renew(long inflow) {
+        steps = epoch.stepsPerTask + inflow;
     }
 
     /** Whether the budget has room for one more look at a row or one more fold. */
@@ -45,6 +46,7 @@ final class TaskTimers {
     /** Passes on the rows that are due by then, earliest first, as far as the budget goes. */
     void takeDue(Timing.Timer timer, long time, TimerQueue.Due due) {
         TimerQueue queue = queue(timer);
+        renew(queue.latelyAdded());
         while (queue.hasDue(time) && step()) queue.takeFirst(timeMillis, due);
         if (queue.hasDue(time)) epoch.leftOver(time - Math.max(0, queue.earliest()));
     }

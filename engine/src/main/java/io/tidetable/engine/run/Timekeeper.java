@@ -25,25 +25,23 @@ final class Timekeeper {
     }
 
     void run(TaskState task, TaskTimers timers, int round) {
-        long records = task.records + task.updates.size();
         made.fold(task, round); // A dead letter of a timer may have been sent again, and have failed again.
         if (round == 0) {
             long[] before = eventTimes(task);
-            if (!timing.paused()) fireOnBatchTime(task, timers, records);
+            if (!timing.paused()) fireOnBatchTime(task, timers);
             long[] now = eventTimes(task);
             for (int clock = 0; clock < now.length; clock++)
                 timers.epoch.eventTimes.announce(clock, before[clock], now[clock]);
         }
         if (timing.paused()) return;
-        for (Sequencer sequencer : sequencers) if (sequencer.round() == round) sequencer.run(task, timers, records);
+        for (Sequencer sequencer : sequencers) if (sequencer.round() == round) sequencer.run(task, timers);
         timers.epoch.fired.add(made.takeFired());
     }
 
     /** All that are due are found before any is folded, so a timer that is set again for now waits for the next epoch. */
-    private void fireOnBatchTime(TaskState task, TaskTimers timers, long records) {
+    private void fireOnBatchTime(TaskState task, TaskTimers timers) {
         for (Timing.Timer timer : timing.timers()) {
             if (timer.inEventTime() || !timers.queue(timer).hasDue(task.timeMillis)) continue;
-            timers.renew(records);
             timers.takeDue(timer, task.timeMillis, (key, length, time) -> made.addFiring(timer, key, length, time));
             made.fold(task, 0);
         }

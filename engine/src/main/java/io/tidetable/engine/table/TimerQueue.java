@@ -30,6 +30,9 @@ public final class TimerQueue {
     /** The hints that the running epoch has removed, as pairs of time and hash. The rows that an abort brings back need them. */
     private final Longs taken = new Longs();
 
+    private long addedBefore;
+    private long added;
+
     TimerQueue(VersionedTable table, BlockPool pool, int field, int offset) {
         this.table = table;
         this.field = field;
@@ -40,6 +43,8 @@ public final class TimerQueue {
 
     /** Before the epoch writes a row, since hints that were built from its writes would be wrong after an abort. */
     void startEpoch() {
+        addedBefore = added;
+        added = 0;
         taken.truncate(0);
         taken.trim();
         if (hints.size() > 2 * table.rows() + SPARE_HINTS) build();
@@ -54,7 +59,14 @@ public final class TimerQueue {
 
     /** A row's timer has changed. 0 stands for one that is not set. */
     public void moved(int hash, long from, long to) {
-        if (to != 0 && (from == 0 || to < from)) hints.add(to, hash);
+        if (to == 0 || (from != 0 && from <= to)) return;
+        hints.add(to, hash);
+        added++;
+    }
+
+    /** How many hints this epoch and the last have added. */
+    public long latelyAdded() {
+        return addedBefore + added;
     }
 
     /** Whether a timer may be due at that time. */
@@ -98,8 +110,10 @@ public final class TimerQueue {
         hints.clear();
         for (long from = 0; from < KeyIndex.HASH_LIMIT; entries.truncate(0)) {
             from = table.index.collect(from, KeyIndex.HASH_LIMIT, entries);
-            for (int i = 0; i < entries.size(); i++)
-                moved(KeyIndex.hash(entries.get(i)), 0, timerOf(table.heap.address((int) entries.get(i))));
+            for (int i = 0; i < entries.size(); i++) {
+                long time = timerOf(table.heap.address((int) entries.get(i)));
+                if (time != 0) hints.add(time, KeyIndex.hash(entries.get(i)));
+            }
         }
     }
 
