@@ -67,8 +67,7 @@ final class CheckpointPace {
                 .filter(replica -> state.needsRepair(replica.partition()))
                 .count();
         if (unrepaired == 0) {
-            // Nothing is at risk while a purge lasts, so it gets the pace of the slowest repair.
-            forRepair = state.purges().rebased() < state.purges().wanted() ? LEAST_REPAIR_PACE : 0;
+            forRepair = 0;
             return;
         }
         long meanBytes = context.ports().engine().memoryBytes()

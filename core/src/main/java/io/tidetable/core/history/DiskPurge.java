@@ -8,6 +8,9 @@ import java.util.function.Consumer;
 
 /** This node's part of a purge, once all partitions have their bases: it removes the older files, and tells the controller. */
 public final class DiskPurge {
+    /** The part of the bulk rate at which files go. The journal's syncs wait while the device frees their blocks. */
+    private static final int RATE_DIVISOR = 8;
+
     private static final Duration LEAST_PAUSE = Duration.ofMillis(20);
     private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(1);
 
@@ -52,7 +55,7 @@ public final class DiskPurge {
     }
 
     private void pause(long bytes, Runnable next) {
-        double seconds = (double) bytes / context.tuning().bulkBytesPerSecond();
+        double seconds = (double) bytes * RATE_DIVISOR / context.tuning().bulkBytesPerSecond();
         context.host().after(Math.max(LEAST_PAUSE.toNanos(), (long) (seconds * 1e9)), next);
     }
 
