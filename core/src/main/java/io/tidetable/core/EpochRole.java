@@ -19,9 +19,9 @@ final class EpochRole implements Role {
     /** @param changed asks for all roles to be reconciled */
     EpochRole(Context context, Lease lease, ReplicaRole rows, UpdateRole log, Runnable changed) {
         state = context.state();
-        intake = new Intake(context, lease, rows.programs, log.updates::anyPending);
+        intake = new Intake(context, lease, rows.programs, () -> log.updates.anyPending() || log.logs.lacksAnyTail());
         sources = new SourcePlanner(context);
-        runner = new Runner(context, rows.programs, rows.replicas, log.updates, rows.keeper, changed);
+        runner = new Runner(context, rows.programs, rows.replicas, log.updates, log.logs::canRunEpoch, rows.keeper, changed);
     }
 
     @Override

@@ -94,7 +94,10 @@ final class Roles {
                     reading.scans.epochOpened(opening.epoch().epoch());
                 if (envelope.generation() == context.state().generation()) epochs.receive(from, message);
             }
-            case ToLog message -> log.receive(from, envelope.generation(), message);
+            case ToLog message -> {
+                log.receive(from, envelope.generation(), message);
+                if (message instanceof ToLog.Fenced) epochs.runner.advance();
+            }
             case ToKeeper message -> rows.keeper.receive(from, message);
             case ToWitness message -> epochs.intake.receive(from, message);
             case ToLoans.Borrow borrow -> frontDoor.handle(borrow.read(), reading.loans.borrower(from));

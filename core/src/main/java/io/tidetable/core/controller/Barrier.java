@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.state.Layout;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Peer;
@@ -26,6 +27,9 @@ import java.util.concurrent.TimeUnit;
  *            gathering reports -> waiting, if there is nothing to do
  * gathering or open -> waiting, when a decision raises the generation
  * </pre>
+ *
+ * After a loss, an epoch opens as soon as every partition has its trio, and so runs while new terms start their segments. It commits
+ * only once they are all active (R8).
  */
 final class Barrier {
     private enum Phase {
@@ -58,6 +62,10 @@ final class Barrier {
     private List<String> timerNotes = List.of();
     private List<Peer> leftOut = List.of();
     private boolean quiet;
+
+    /** Whether the epoch opened before all segments were active. Its length then says nothing of its size. */
+    private boolean early;
+
     private long tick;
     private long dueNanos;
     private long tickNanos;
@@ -90,11 +98,16 @@ final class Barrier {
     /** Call only while no proposal is in flight, so that an epoch opens on the state that it will commit to. */
     void advance() {
         long now = context.now();
-        if (phase == Phase.WAITING && now >= dueNanos && state.layout().settled()) {
+        if (phase == Phase.WAITING && now >= dueNanos && mayTick()) {
             gather(now);
         } else if (phase == Phase.GATHERING && gathered(now)) {
             open(now);
         }
+    }
+
+    /** Updates that wait for a segment miss an epoch that opens before it is active, so that must be one which makes no read fresh. */
+    private boolean mayTick() {
+        return state.layout().settled() || (state.layout().staffed() && freshness.recovering());
     }
 
     /**
@@ -120,6 +133,7 @@ final class Barrier {
         long beatNanos = context.tuning().beatNanos(state.intervalNanos());
         dueNanos = (now - dueNanos < beatNanos / GRACE_DIVISOR ? dueNanos : now) + beatNanos;
         reports.clear();
+        early = false;
         tasks.ticked();
         freshness.ticked(now);
         var message = new ToRunner.Tick(++tick, state.version(), now, sizer.shares());
@@ -175,6 +189,7 @@ final class Barrier {
         }
         phase = Phase.OPEN;
         openNanos = now;
+        early = !state.layout().settled();
         prepared.clear();
 
         epoch = new CommittedEpoch(state.nextEpoch(), Math.max(committedMillis() + 1, clock.millis()));
@@ -216,9 +231,10 @@ final class Barrier {
         if (phase == Phase.OPEN && report.epoch() == epoch.epoch()) prepared.put(from, report);
     }
 
-    /** The commit to propose, once every owner has prepared. */
+    /** The commit to propose, once every owner has prepared and every segment is active. */
     Optional<Decision> commit() {
-        if (phase != Phase.OPEN || prepared.size() < state.layout().owners().size()) return Optional.empty();
+        Layout layout = state.layout();
+        if (phase != Phase.OPEN || prepared.size() < layout.owners().size() || !layout.settled()) return Optional.empty();
         phase = Phase.COMMITTING;
         preparedNanos = context.now();
         BitSet touched = new BitSet();
@@ -278,7 +294,7 @@ final class Barrier {
     private void finish() {
         phase = Phase.WAITING;
         freshness.ended(reports, manifest);
-        if (full.isEmpty())
+        if (full.isEmpty() && !early)
             sizer.ended(
                     demands(),
                     hasUpdates(),
@@ -315,7 +331,7 @@ final class Barrier {
 
     /** Whether no commit is to be expected soon. */
     boolean idle() {
-        return phase == Phase.WAITING && (quiet || !state.layout().settled());
+        return (phase == Phase.WAITING && quiet) || !state.layout().settled();
     }
 
     List<String> waitingFor() {

@@ -102,11 +102,12 @@ final class Controller {
                 });
     }
 
-    /** R3: first abort whatever the predecessor may have opened. */
+    /** R3: first abort whatever the predecessor may have opened. If it is known to be dead, the same record replaces it. */
     private void takeOver(List<Decision> founding) {
         List<Decision> decisions = new ArrayList<>(founding);
         if (founding.isEmpty()) decisions.add(new Decision.Abort());
         decisions.add(new Decision.Takeover(context.self()));
+        if (state.isMember(context.self())) decisions.addAll(repairs());
         propose(decisions);
     }
 

@@ -23,6 +23,7 @@ final class Roster {
     private final Detector detector;
     private final Map<Peer, Heard> latest = new LinkedHashMap<>();
     private final Set<Peer> inDoubt = new HashSet<>();
+    private final boolean survivor;
     private List<Peer> members = List.of();
     private StalledLinks stalledLinks = StalledLinks.NONE;
 
@@ -30,6 +31,7 @@ final class Roster {
         this.context = context;
         this.detector = detector;
         state = context.state();
+        survivor = state.isMember(context.self());
         state.members().forEach(member -> inDoubt.add(member.peer()));
         long allowedNanos = context.tuning().suspectAfter().toNanos();
         detector.note(state.controller(), Sign.SILENCE, (long) (PREDECESSOR_SILENCE * allowedNanos));
@@ -75,9 +77,12 @@ final class Roster {
         return inDoubt.contains(member);
     }
 
-    /** Whether each member that the controller found has been heard, or is expelled or sidelined in that state. */
+    /**
+     * Whether each member that the controller found has been heard, or is expelled or sidelined in that state. A controller
+     * that was itself a member has watched their links all along, and need not wait for that.
+     */
     boolean allAccountedFor(ClusterState next) {
-        return inDoubt.stream().allMatch(peer -> !next.isMember(peer) || next.spares(peer.name()));
+        return survivor || inDoubt.stream().allMatch(peer -> !next.isMember(peer) || next.spares(peer.name()));
     }
 
     @Nullable

@@ -1,5 +1,6 @@
 package io.tidetable.core.epoch;
 
+import java.util.function.BooleanSupplier;
 import io.tidetable.core.history.Keeper;
 import io.tidetable.core.history.Replica;
 import io.tidetable.core.history.Replicas;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Runs epochs over this node's partitions, one at a time.
  *
  * <pre>
- * opened -> (waiting for blocks -> running) for each round -> saving lineage -> prepared -> committed
+ * opened -> waiting for takeovers -> (waiting for blocks -> running) for each round -> saving lineage -> prepared -> committed
  * any of these -> aborting -> dropped, when the generation changes
  * </pre>
  */
@@ -80,22 +81,33 @@ public final class Runner {
     private final Programs programs;
     private final Replicas replicas;
     private final Updates updates;
+    private final BooleanSupplier takenOver;
     private final Keeper keeper;
     private final Runnable released;
     private final Staging staging = new Staging();
     private final BlockSender sender;
     private long generation;
     private ToRunner.@Nullable Open opened;
+    private long openedNanos;
+    private boolean awaitsTakeover;
+
+    /** For how long the epoch under way waited for that, which must not count as this node being slow. */
+    private long takeoverNanos;
+
     private @Nullable Run run;
 
-    /** @param released called when an aborted epoch has let go of its replicas */
+    /**
+     * @param takenOver whether this node has all that it needs of the partitions that it has lately been given
+     * @param released called when an aborted epoch has let go of its replicas
+     */
     public Runner(
-            Context context, Programs programs, Replicas replicas, Updates updates, Keeper keeper, Runnable released) {
+            Context context, Programs programs, Replicas replicas, Updates updates, BooleanSupplier takenOver, Keeper keeper, Runnable released) {
         this.context = context;
         this.state = context.state();
         this.programs = programs;
         this.replicas = replicas;
         this.updates = updates;
+        this.takenOver = takenOver;
         this.keeper = keeper;
         this.released = released;
         sender = new BlockSender(context);
@@ -104,6 +116,8 @@ public final class Runner {
 
     public void open(ToRunner.Open open) {
         opened = open;
+        openedNanos = context.now();
+        awaitsTakeover = false;
         advance();
     }
 
@@ -147,6 +161,11 @@ public final class Runner {
 
     public void advance() {
         if (run == null && opened != null && opened.version() <= state.version() && programs.ready()) {
+            if (!takenOver.getAsBoolean()) {
+                awaitsTakeover = true;
+                return;
+            }
+            takeoverNanos = awaitsTakeover ? context.now() - openedNanos : 0;
             if (opened.epoch().epoch() == state.nextEpoch()) run = begin(opened);
             opened = null;
         }
@@ -154,7 +173,7 @@ public final class Runner {
         if (current == null || current.aborting || current.running || current.round == current.rounds) return;
         Optional<List<byte[]>> input = current.input.take(staging);
         if (input.isEmpty()) return;
-        current.waitedNanos = current.input.waitedNanos();
+        current.waitedNanos = takeoverNanos + current.input.waitedNanos();
         current.running = true;
         current.work.round(input.get(), output -> ran(current, output));
     }

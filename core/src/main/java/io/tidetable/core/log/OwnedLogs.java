@@ -201,6 +201,18 @@ public final class OwnedLogs {
         return log != null && log.phase == OwnedLog.Phase.FENCING;
     }
 
+    /** Whether that is so of any partition. */
+    public boolean lacksAnyTail() {
+        for (OwnedLog log : inactive) if (log.phase == OwnedLog.Phase.FENCING) return true;
+        return false;
+    }
+
+    /** R6: whether this node has the rows and the acknowledged updates of all its partitions, which an epoch starts from. */
+    public boolean canRunEpoch() {
+        for (OwnedLog log : inactive) if (replicas.serving(log.partition) == null) return false;
+        return !lacksAnyTail();
+    }
+
     /** The stamp of the account's last uncommitted update of the row, or 0. */
     public long lastStamp(String account, long rowHash) {
         return pending.lastStamp(PendingRows.key(account, rowHash));

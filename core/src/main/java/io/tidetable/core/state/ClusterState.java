@@ -419,8 +419,11 @@ public final class ClusterState implements ControlLog.Machine {
     /** Whether the partition has an active segment on three members. */
     public boolean settled(int partition) {
         Placement placement = partitions.placements[partition];
-        if (!placement.activated()) return false;
-        for (Peer peer : placement.assigned().peers()) {
+        return placement.activated() && areMembers(placement.assigned());
+    }
+
+    boolean areMembers(Trio trio) {
+        for (Peer peer : trio.peers()) {
             if (!isMember(peer)) return false;
         }
         return true;

@@ -14,22 +14,26 @@ import java.util.stream.IntStream;
  * @param owners the incarnations that own partitions, in routing order
  * @param unsettled how many partitions lack an active segment on three members
  * @param routable whether every partition has a member for its owner, so that input can be sent ahead of a recovery's end
+ * @param staffed whether every partition has three members for its trio, so that an epoch can run while their segments start
  */
-public record Layout(List<Peer> owners, Routing routing, int unsettled, boolean routable) {
+public record Layout(List<Peer> owners, Routing routing, int unsettled, boolean routable, boolean staffed) {
     static Layout of(ClusterState state) {
         Map<Peer, Integer> indexes = new LinkedHashMap<>();
         int[] nodeOfPartition = new int[state.partitions()];
         int unsettled = 0;
+        boolean staffed = nodeOfPartition.length > 0;
         for (int partition = 0; partition < nodeOfPartition.length; partition++) {
             Trio trio = state.placement(partition).assigned();
             nodeOfPartition[partition] =
                     trio.term() == 0 ? -1 : indexes.computeIfAbsent(trio.owner(), _ -> indexes.size());
-            if (!state.settled(partition)) unsettled++;
+            if (state.settled(partition)) continue;
+            unsettled++;
+            staffed &= trio.term() > 0 && state.areMembers(trio);
         }
         boolean routable = IntStream.of(nodeOfPartition).allMatch(node -> node >= 0)
                 && indexes.keySet().stream().allMatch(state::isMember);
         return new Layout(
-                List.copyOf(indexes.keySet()), new Routing(nodeOfPartition, indexes.size()), unsettled, routable);
+                List.copyOf(indexes.keySet()), new Routing(nodeOfPartition, indexes.size()), unsettled, routable, staffed);
     }
 
     /** For each partition, its owner's index among those members, or -1. */
@@ -42,7 +46,7 @@ public record Layout(List<Peer> owners, Routing routing, int unsettled, boolean 
                 .toList();
     }
 
-    /** Whether an epoch can run. */
+    /** Whether an epoch can commit. */
     public boolean settled() {
         return unsettled == 0 && !owners.isEmpty();
     }
