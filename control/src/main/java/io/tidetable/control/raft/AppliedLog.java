@@ -178,6 +178,12 @@ final class AppliedLog extends BaseStateMachine {
         onChange.run();
     }
 
+    /** Ratis says so only after {@link #notifyTermIndexUpdated} has told of the term's first entry. */
+    @Override
+    public void notifyLeaderReady() {
+        onChange.run();
+    }
+
     @Override
     public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
         fail(cause);

@@ -17,15 +17,24 @@ final class Elections {
     /** No follower backs a candidate before this much silence: a pause of 300 ms, on top of the 175 between two heartbeats. */
     static final Duration LOYALTY = Duration.ofMillis(500);
 
-    /** Between two followers' turns, and before the first, since followers hear a heartbeat at different times. */
-    private static final long TURN_NANOS = Duration.ofMillis(60).toNanos();
+    /** Followers hear a heartbeat at different times, and look at their clocks late, by up to this much. */
+    private static final long SKEW_NANOS = Duration.ofMillis(60).toNanos();
+
+    /**
+     * Between two followers' turns. A first request for votes runs cold code on both sides, and takes up to 170 ms. One
+     * who stands before it has arrived splits the vote, which then waits for Ratis's timer.
+     */
+    private static final long TURN_NANOS = Duration.ofMillis(250).toNanos();
 
     private record Death(RaftPeerId leader, long nanos) {}
+
+    private record Reign(RaftPeerId leader, long term) {}
 
     private final Seat self;
     private final RaftServer.Division division;
     private final RaftLinks links;
     private volatile @Nullable Death death;
+    private volatile @Nullable Reign reign;
     private @Nullable Long stoodAfterNanos;
     private long dueNanos = System.nanoTime();
 
@@ -37,23 +46,23 @@ final class Elections {
 
     /** Any thread. */
     void gone(String node) {
-        RaftPeerId leader = division.getInfo().getLeaderId();
+        RaftPeerId leader = leader();
         boolean leads = seats().stream()
                 .anyMatch(seat -> seat.node().equals(node) && Members.id(seat).equals(leader));
-        if (leads) death = new Death(leader, System.nanoTime());
+        if (leader != null && leads) death = new Death(leader, System.nanoTime());
     }
 
     /** Stands for election if it is this follower's turn. Returns how soon to call again. */
     Duration look() {
         long now = System.nanoTime();
         // A follower that was itself held up has heartbeats waiting to be read.
-        long waitNanos = now - dueNanos > TURN_NANOS ? TURN_NANOS : standOrWait(now);
+        long waitNanos = now - dueNanos > SKEW_NANOS ? SKEW_NANOS : standOrWait(now);
         dueNanos = now + waitNanos;
         return Duration.ofNanos(waitNanos);
     }
 
     private long standOrWait(long now) {
-        RaftPeerId leader = division.getInfo().getLeaderId();
+        RaftPeerId leader = leader();
         Long ledNanos = links.ledNanos();
         int turn = seats().stream()
                 .filter(seat -> !Members.id(seat).equals(leader))
@@ -63,7 +72,7 @@ final class Elections {
             return LOYALTY.toNanos();
         Death known = death;
         boolean dead = known != null && known.leader.equals(leader);
-        long turnNanos = (dead ? Objects.requireNonNull(known).nanos : ledNanos + LOYALTY.toNanos() + TURN_NANOS)
+        long turnNanos = (dead ? Objects.requireNonNull(known).nanos : ledNanos + LOYALTY.toNanos() + SKEW_NANOS)
                 + turn * TURN_NANOS;
         if (now < turnNanos) return turnNanos - now;
         death = null;
@@ -77,7 +86,7 @@ final class Elections {
         synchronized (division) {
             if (!division.getInfo().isFollower()
                     || !division.getInfo().isAlive()
-                    || !leader.equals(division.getInfo().getLeaderId())) return;
+                    || !leader.equals(leader())) return;
             try {
                 // Ratis has no public call that starts with a trial vote.
                 OpeningEntry.method(division, "changeToCandidate", boolean.class)
@@ -86,6 +95,15 @@ final class Elections {
                 throw new IllegalStateException("cannot stand for election", e);
             }
         }
+    }
+
+    /** The leader of the present term. Ratis forgets it when its own timer starts a trial vote, even one that is refused. */
+    private @Nullable RaftPeerId leader() {
+        long term = division.getInfo().getCurrentTerm();
+        RaftPeerId leader = division.getInfo().getLeaderId();
+        if (leader != null) reign = new Reign(leader, term);
+        Reign last = reign;
+        return last != null && last.term == term ? last.leader : null;
     }
 
     private List<Seat> seats() {

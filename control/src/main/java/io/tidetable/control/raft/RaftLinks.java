@@ -1,5 +1,6 @@
 package io.tidetable.control.raft;
 
+import java.util.List;
 import io.tidetable.control.net.Dialer;
 import io.tidetable.control.net.Kind;
 import io.tidetable.control.net.Sockets;
@@ -43,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 final class RaftLinks implements RaftServerRpc, ServerFactory {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+    /** Well within the time after which a control port closes an idle connection. */
+    private static final Duration KEEP_ALIVE = Duration.ofSeconds(10);
+
     /** Ratis makes this by reflection, from its name. */
     public static final class Type implements RpcType {
         @Override
@@ -65,6 +69,7 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
     private volatile @Nullable Long ledNanos;
     private volatile Runnable onSeats = () -> {};
     private volatile boolean open;
+    private @Nullable Long greetedNanos;
 
     RaftLinks(Seat self, Dialer dialer, Snapshots snapshots) {
         this.self = self;
@@ -86,6 +91,21 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
     /** Whether the seat has answered a call that this leader sent within that time. */
     boolean answeredWithin(Seat seat, Duration time) {
         return within(answeredNanos.get(Members.id(seat)), time);
+    }
+
+    /** Call often, from one thread. Followers have nothing else to say to each other, and an election has no time for handshakes. */
+    void keepConnected(List<Seat> seats) {
+        if (!open || seats.isEmpty() || within(greetedNanos, KEEP_ALIVE)) return;
+        greetedNanos = System.nanoTime();
+        for (Seat seat : seats) if (!seat.equals(self)) Thread.startVirtualThread(() -> greet(seat));
+    }
+
+    private void greet(Seat seat) {
+        try {
+            dialer.call(seat.address(), Kind.REPORT, new byte[0], TIMEOUT);
+        } catch (IOException _) {
+            // The leader watches who answers, and an election dials again.
+        }
     }
 
     /** When a leader was last heard, if ever. */

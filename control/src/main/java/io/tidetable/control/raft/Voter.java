@@ -215,6 +215,7 @@ final class Voter {
                 else if (System.nanoTime() - progressNanos > STALL.toNanos()) resign();
                 lastApplied = index;
 
+                if (links.ledWithin(SILENCE)) links.keepConnected(roster().seats());
                 Duration pause = info.isLeader() ? WATCH_INTERVAL : elections.look();
                 if (roleChanged.tryAcquire(pause.toNanos(), TimeUnit.NANOSECONDS)) roleChanged.drainPermits();
             }

@@ -62,7 +62,7 @@ final class Roster {
     /** @param elapsedNanos for how long the controller has been listening since the last call */
     void age(long elapsedNanos) {
         stalledLinks = StalledLinks.of(heartbeats(), state);
-        Map<Peer, Long> blamed = stalledLinks.blame(state, detector::silent);
+        Map<Peer, Long> blamed = stalledLinks.blame(state, peer -> inDoubt(peer) || detector.silent(peer));
         members.forEach(member -> detector.note(member, Sign.LINK, blamed.getOrDefault(member, 0L)));
         detector.note(context.self(), Sign.SILENCE, 0);
         detector.age(elapsedNanos);
