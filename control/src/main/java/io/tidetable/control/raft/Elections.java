@@ -84,9 +84,7 @@ final class Elections {
     /** @param certain whether to skip the trial vote, which the others would refuse so soon after a heartbeat */
     private void stand(RaftPeerId leader, boolean certain) {
         synchronized (division) {
-            if (!division.getInfo().isFollower()
-                    || !division.getInfo().isAlive()
-                    || !leader.equals(leader())) return;
+            if (!division.getInfo().isFollower() || !division.getInfo().isAlive() || !leader.equals(leader())) return;
             try {
                 // Ratis has no public call that starts with a trial vote.
                 OpeningEntry.method(division, "changeToCandidate", boolean.class)

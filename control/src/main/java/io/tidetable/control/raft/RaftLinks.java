@@ -1,6 +1,5 @@
 package io.tidetable.control.raft;
 
-import java.util.List;
 import io.tidetable.control.net.Dialer;
 import io.tidetable.control.net.Kind;
 import io.tidetable.control.net.Sockets;
@@ -10,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;

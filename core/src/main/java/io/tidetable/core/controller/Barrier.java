@@ -1,12 +1,12 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.core.state.Layout;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.Layout;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Proposal;
 import io.tidetable.wire.Status;
@@ -234,7 +234,8 @@ final class Barrier {
     /** The commit to propose, once every owner has prepared and every segment is active. */
     Optional<Decision> commit() {
         Layout layout = state.layout();
-        if (phase != Phase.OPEN || prepared.size() < layout.owners().size() || !layout.settled()) return Optional.empty();
+        if (phase != Phase.OPEN || prepared.size() < layout.owners().size() || !layout.settled())
+            return Optional.empty();
         phase = Phase.COMMITTING;
         preparedNanos = context.now();
         BitSet touched = new BitSet();

@@ -1,6 +1,5 @@
 package io.tidetable.core.epoch;
 
-import java.util.function.BooleanSupplier;
 import io.tidetable.core.history.Keeper;
 import io.tidetable.core.history.Replica;
 import io.tidetable.core.history.Replicas;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +101,13 @@ public final class Runner {
      * @param released called when an aborted epoch has let go of its replicas
      */
     public Runner(
-            Context context, Programs programs, Replicas replicas, Updates updates, BooleanSupplier takenOver, Keeper keeper, Runnable released) {
+            Context context,
+            Programs programs,
+            Replicas replicas,
+            Updates updates,
+            BooleanSupplier takenOver,
+            Keeper keeper,
+            Runnable released) {
         this.context = context;
         this.state = context.state();
         this.programs = programs;

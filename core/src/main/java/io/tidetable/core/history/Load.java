@@ -164,7 +164,7 @@ final class Load {
     private void run(Supplier<LoadTasks.Outcome> task) {
         applying++;
         boolean owned = Duty.of(context, replica.partition()) == Duty.OWNER;
-        context.workers().run(owned ? Workers.Urgency.BARRIER : Workers.Urgency.BACKGROUND, task, this::applied);
+        context.workers().run(owned ? Workers.Urgency.RECOVERY : Workers.Urgency.BACKGROUND, task, this::applied);
     }
 
     private void applied(LoadTasks.Outcome outcome) {

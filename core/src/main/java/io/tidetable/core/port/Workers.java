@@ -6,7 +6,9 @@ import java.util.function.Supplier;
 /** Threads for batch work, kept away from reads and updates. */
 public interface Workers {
     enum Urgency {
-        /** An epoch or a recovery waits for it. */
+        /** The loading of partitions that nobody serves meanwhile. All epochs wait for it, so it yields to nothing. */
+        RECOVERY,
+        /** An epoch waits for it. */
         BARRIER,
         /** Read tasks. */
         INPUT,

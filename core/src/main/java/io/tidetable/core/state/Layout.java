@@ -33,7 +33,11 @@ public record Layout(List<Peer> owners, Routing routing, int unsettled, boolean 
         boolean routable = IntStream.of(nodeOfPartition).allMatch(node -> node >= 0)
                 && indexes.keySet().stream().allMatch(state::isMember);
         return new Layout(
-                List.copyOf(indexes.keySet()), new Routing(nodeOfPartition, indexes.size()), unsettled, routable, staffed);
+                List.copyOf(indexes.keySet()),
+                new Routing(nodeOfPartition, indexes.size()),
+                unsettled,
+                routable,
+                staffed);
     }
 
     /** For each partition, its owner's index among those members, or -1. */

@@ -90,8 +90,11 @@ public final class WorkerPool implements Workers {
     @Override
     public <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then) {
         queues.get(urgency.ordinal()).add(new Task(reporting(work, then), System.nanoTime()));
-        // An epoch's round is one task for each worker, so more than that is a recovery.
-        if (urgency == Urgency.BARRIER && queues.getFirst().size() > count) {
+        if (urgency == Urgency.RECOVERY) {
+            tiers.forEach(tier -> tier.starvation.relieve());
+            if (tiers.size() == 1) callSpares();
+        } else if (urgency == Urgency.BARRIER && queues.get(urgency.ordinal()).size() > count) {
+            // An epoch's round is one task for each worker, so more than that is a takeover.
             if (tiers.getFirst().priority == WorkerPriority.IDLE)
                 tiers.getFirst().starvation.relieve();
             else callSpares();

@@ -39,13 +39,15 @@ class WorkerPoolTest {
     @Test
     void theMostUrgentWorkRunsFirstAndItsResultReachesTheProtocolThread() throws InterruptedException {
         BlockingQueue<Urgency> done = new LinkedBlockingQueue<>();
-        occupy();
+        WorkerPool oneThread = new WorkerPool(host, 1, 1, WorkerPriority.NORMAL);
+        occupy(oneThread);
         for (Urgency urgency : List.of(Urgency.values()).reversed())
-            pool.run(urgency, () -> urgency, result -> {
+            oneThread.run(urgency, () -> urgency, result -> {
                 if (host.loop().inEventLoop()) done.add(result);
             });
         release.complete(null);
         for (Urgency urgency : Urgency.values()) assertThat(done.take()).isEqualTo(urgency);
+        oneThread.stop().join();
     }
 
     @Test
@@ -67,7 +69,7 @@ class WorkerPoolTest {
 
     @Test
     void workApartRunsWhileEveryWorkerHangs() {
-        occupy();
+        occupy(pool);
         var onProtocolThread = new CompletableFuture<Boolean>();
         pool.runApart(() -> 1, _ -> onProtocolThread.complete(host.loop().inEventLoop()));
         assertThat(onProtocolThread.join()).isTrue();
@@ -75,7 +77,7 @@ class WorkerPoolTest {
 
     @Test
     void stoppingDoesNotWaitForAHungWorker() {
-        occupy();
+        occupy(pool);
         CompletableFuture<Void> idle = pool.stop();
         assertThat(idle).isNotDone();
         release.complete(null);
@@ -90,6 +92,14 @@ class WorkerPoolTest {
         pool.run(Urgency.INPUT, WorkerPoolTest::niceness, worker::complete);
         assertThat(Integer.parseInt(worker.join())).isGreaterThanOrEqualTo(10);
         assertThat(niceness()).isEqualTo(before);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aRecoveryYieldsToNothing() {
+        CompletableFuture<String> worker = new CompletableFuture<>();
+        pool.run(Urgency.RECOVERY, WorkerPoolTest::niceness, worker::complete);
+        assertThat(worker.join()).isEqualTo(niceness());
     }
 
     @Test
@@ -137,7 +147,7 @@ class WorkerPoolTest {
         idle.stop().join();
     }
 
-    private void occupy() {
+    private void occupy(WorkerPool pool) {
         CompletableFuture<Void> running = new CompletableFuture<>();
         pool.run(Urgency.BACKGROUND, () -> running.complete(null) && release.join() == null, _ -> {});
         running.join();
