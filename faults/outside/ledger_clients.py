@@ -62,6 +62,7 @@ class Auditor(Client):
     def __init__(self, run, name, books):
         super().__init__(run, name, has_session=False)
         self.books = books
+        self.epoch = 0
 
     def step(self):
         self.audit(self.any_node(), 1.0)
@@ -73,6 +74,7 @@ class Auditor(Client):
         if call["status"] == OK:
             answer = call["answer"]
             row_of = dict(zip(keys, answer["rows"], strict=True)).get
+            self.epoch = max(self.epoch, answer["epoch"])
             call.update(answer={}, epoch=answer["epoch"], stale=answer["stale"],
                         books=ledger.packed(self.books, row_of), rung=timers.packed(self.books, row_of))
         self.run.record.add("audit", **call, **notes)

@@ -9,6 +9,7 @@ from .commands import BUILT
 from .drills import Operator
 from .kafka import Broker, Feeder
 from .ledger_clients import Auditor, Bookkeeper, Timekeeper
+from .outputs import Follower
 from .record import OK
 
 
@@ -25,6 +26,7 @@ class Probe:
         self.keepers = [Bookkeeper(recorder, f"{recorder.prefix}b{n}") for n in range(3)]
         self.fed_books = [f"{recorder.prefix}k{n}" for n in range(3 if "kafka" in drills else 0)]
         self.books = [keeper.book for keeper in self.keepers] + self.fed_books
+        self.followers = [Follower(recorder, f"follower{n}") for n in range(2)]
         self.operator = Operator(self, drills, trapper=self.keepers[0])
         self._kafka_address = kafka_address
         self.edition = self.broker = self.feeder = self.backup = None
@@ -39,7 +41,7 @@ class Probe:
         if not self.deploy("first"):
             raise SystemExit("the probe job could not be deployed; the record has the cause")
         auditors = [Auditor(self.recorder, f"auditor{n}", self.books) for n in range(2)]
-        self.recorder.spawn(*self.keepers[1:], *auditors, Timekeeper(self.recorder), *filter(None, [self.feeder]))
+        self.recorder.spawn(*self.keepers[1:], *auditors, *self.followers, Timekeeper(self.recorder), *filter(None, [self.feeder]))
 
     def finish(self):
         """Call this after the recorder's `finish`."""
@@ -48,6 +50,8 @@ class Probe:
             if not self.recorder.await_(f"a fresh read of the ledger through {node}",
                                         lambda: not auditor.audit(node, 7.0, final=True).get("stale", True)):
                 return
+        for follower in self.followers:
+            self.recorder.await_(f"{follower.name} to reach epoch {auditor.epoch}", lambda: follower.reaches(auditor.epoch))
         if (causes := self.dead_letters(self.commands)) is not None:
             self.recorder.record.add("letters", causes=causes)
 

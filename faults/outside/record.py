@@ -23,6 +23,7 @@ With the probe job:
     page     book, entries
     post     book, end (the offset after the page), and a call's fields; from Kafka only status and t1, when a consumer got it
     audit    epoch, stale, books, and a call's fields; maybe final. A backup is an audit and a read, both with offsets.
+    follow   follower, and a call's fields; epoch (up to which it has all), missed and changes of a page that it kept
     times    epochs, each with its batch time
     deploy   edition, t0 (of the first try), t1
     drill    kind, t0, and what status or the command said

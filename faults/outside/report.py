@@ -2,12 +2,12 @@
 import collections
 import itertools
 
-from . import drill_checks, ledger_checks, pool, promises, races, standbys, timers
+from . import drill_checks, ledger_checks, outputs, pool, promises, races, standbys, timers
 from .history import History
 from .ledger import accounts_in
 
 FEATURE_CHECKS = {"standbys": standbys.standbys, "conditions": races.conditions, "pools": pool.pools}
-CHECKS = promises.CHECKS | FEATURE_CHECKS | ledger_checks.CHECKS | {"timers": timers.timers} | drill_checks.CHECKS
+CHECKS = promises.CHECKS | FEATURE_CHECKS | ledger_checks.CHECKS | {"timers": timers.timers, "outputs": outputs.outputs} | drill_checks.CHECKS
 SHOWN = 5
 
 
@@ -61,6 +61,8 @@ def coverage(history):
                   "entries by HTTP": sum(len(book.entries) for name, book in ledger.books.items() if name not in fed),
                   "from Kafka": sum(len(ledger.books[name].entries) for name in fed)},
         "fresh books": {"reads not marked stale": sum(not audit["stale"] for audit in ledger.audits)},
+        "outputs": {"changes followed": sum(len(call.get("changes", ())) for call in entries["follow"]),
+                    "pages that failed": sum("changes" not in call for call in entries["follow"])},
         "dead letters": {"letters": sum(len(letters["causes"]) for letters in entries["letters"])},
         "deploys": {"changes of jar": sum(a["edition"] != b["edition"] for a, b in itertools.pairwise(entries["deploy"]))},
         "expiry": {"reads of an expired row at a known batch time": sum(

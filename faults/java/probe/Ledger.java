@@ -1,10 +1,13 @@
 package probe;
 
+import io.tidetable.api.Changes;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.JobBuilder;
+import io.tidetable.api.Output;
 import io.tidetable.api.Source;
 import io.tidetable.api.Table;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -85,5 +88,27 @@ final class Ledger {
         });
         bells.wire(numbered, name);
         passed.keyBy(account).fold("touch_" + name, recent, (entry, row, context) -> row.add(recentStreak, 1));
+    }
+
+    /** Call once every source is wired. outside/outputs.py follows it. */
+    void announce(Output output) {
+        var table = output.string("table");
+        var before = output.integer("before");
+        var after = output.integer("after");
+        var newChain = output.integer("chain");
+        for (Table watched : List.of(accounts, recent)) {
+            boolean isAccount = watched == accounts;
+            Changes changes = watched.changes();
+            var was = changes.before(isAccount ? count : recentStreak);
+            var is = changes.after(isAccount ? count : recentStreak);
+            var chainIs = isAccount ? changes.after(chain) : is;
+            changes.sendTo(output, (change, record) -> {
+                record.set(output.key(), change, changes.key());
+                record.set(table, isAccount ? "accounts" : "recent");
+                record.set(before, change.get(was));
+                record.set(after, change.get(is));
+                record.set(newChain, change.get(chainIs));
+            });
+        }
     }
 }
