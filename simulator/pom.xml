@@ -18,6 +18,10 @@
       <artifactId>tidetable-storage</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.tidetable</groupId>
+      <artifactId>tidetable-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>

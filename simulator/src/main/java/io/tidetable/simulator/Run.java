@@ -1,5 +1,6 @@
 package io.tidetable.simulator;
 
+import io.tidetable.simulator.job.Extra;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
@@ -37,7 +38,7 @@ public final class Run {
         Mode mode = Mode.of(seed);
         Dice dice = new Dice(seed);
         try (Trial trial =
-                new Trial(mode, Math.floorMod(seed, 3) == 0, dice, Setup.draw(dice, mode == Mode.CALM), traceLines)) {
+                new Trial(mode, Extra.of(seed), dice, Setup.draw(dice, mode == Mode.CALM), traceLines)) {
             Throwable failure = null;
             try {
                 new Run(mode, trial).play();

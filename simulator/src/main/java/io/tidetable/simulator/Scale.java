@@ -1,5 +1,6 @@
 package io.tidetable.simulator;
 
+import io.tidetable.simulator.job.Extra;
 import static io.tidetable.simulator.time.Timeline.MICRO;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
@@ -62,7 +63,7 @@ final class Scale implements Caller, AutoCloseable {
         var sizes = new Sizes(1 << 20, 1 << 20, 1 << 12);
         var setup =
                 new Setup(shape.nodes, 5, shape.partitions, INTERVAL_MILLIS, Tuning.DEFAULTS, sizes, 8, delays, false);
-        world = new World(dice, setup, new World.Software(LedgerJob.version(1), new LedgerJob(() -> 0, false)), null);
+        world = new World(dice, setup, new World.Software(LedgerJob.version(1), new LedgerJob(() -> 0, Extra.NONE)), null);
         Epochs epochs = new Epochs(world);
         state = epochs.state();
         world.watch(epochs);

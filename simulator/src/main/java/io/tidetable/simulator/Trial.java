@@ -1,5 +1,9 @@
 package io.tidetable.simulator;
 
+import io.tidetable.simulator.job.Announcements;
+import io.tidetable.simulator.check.Announced;
+import io.tidetable.simulator.client.Follower;
+import io.tidetable.simulator.job.Extra;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
@@ -49,10 +53,11 @@ final class Trial implements AutoCloseable {
     final Clients clients;
     final Operator operator;
     private final List<Invariant> invariants = new ArrayList<>();
+    private final @Nullable Announced announced;
     private long noise;
 
-    Trial(Mode mode, boolean timers, Dice dice, Setup setup, @Nullable Consumer<String> traceLines) {
-        LedgerJob job = new LedgerJob(() -> mode == Mode.NOT_DETERMINISTIC ? noise++ : 0, timers);
+    Trial(Mode mode, Extra extra, Dice dice, Setup setup, @Nullable Consumer<String> traceLines) {
+        LedgerJob job = new LedgerJob(() -> mode == Mode.NOT_DETERMINISTIC ? noise++ : 0, extra);
         world = new World(dice, setup, new World.Software(LedgerJob.version(1), job), traceLines);
         world.trace.note(0, () -> mode + " " + Show.of(setup));
         epochs = new Epochs(world);
@@ -66,11 +71,26 @@ final class Trial implements AutoCloseable {
                 new P6Fresh(setup.intervalNanos(), mode == Mode.CALM),
                 new P7Majority(world),
                 new R14Kept(world, epochs));
-        if (timers) invariants.add(new OnTime(epochs, world.trace));
+        if (extra == Extra.TIMERS) invariants.add(new OnTime(epochs, world.trace));
         world.watch(epochs);
         invariants.forEach(world::watch);
         clients = new Clients(world, invariants);
         operator = new Operator(clients);
+        announced = extra == Extra.OUTPUTS ? followOutputs() : null;
+    }
+
+    /** One follower keeps up, one is too slow for its output, and one starts at an epoch that may be far ahead, or gone. */
+    private Announced followOutputs() {
+        var check = new Announced(epochs, world.trace);
+        invariants.add(check);
+        new Follower(clients, Announcements.KEPT, 1, SECOND, check.all());
+        new Follower(clients, Announcements.BRIEF, 1, 4 * SECOND, check.another(1));
+        long from = world.dice.between(2, 40);
+        String output = world.dice.chance(0.5) ? Announcements.KEPT : Announcements.BRIEF;
+        world.timeline.after(
+                world.dice.spread(SECOND, 10 * SECOND),
+                () -> new Follower(clients, output, from, 2 * SECOND, check.another(from)));
+        return check;
     }
 
     /** Liveness: every write gets its answer, there are three copies again, the disks level off, and all nodes are back. */
@@ -79,6 +99,7 @@ final class Trial implements AutoCloseable {
         await(() -> clients.unfinished() == 0 ? "" : clients.unfinished() + " writes have no answer");
         awaitWhole();
         await(this::scan);
+        if (announced != null) await(() -> announced.awaited(clients.history.scans.getLast().epoch()));
         await(() -> world.servers.stream()
                 .filter(server -> !server.ready() && !gone.contains(server))
                 .map(server -> server + " is not back. " + server.haltedFor())

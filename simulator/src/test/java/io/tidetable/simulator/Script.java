@@ -1,5 +1,6 @@
 package io.tidetable.simulator;
 
+import io.tidetable.simulator.job.Extra;
 import static io.tidetable.simulator.time.Timeline.MICRO;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
@@ -42,7 +43,7 @@ abstract class Script {
     }
 
     Script(Mode mode, Setup setup) {
-        trial = new Trial(mode, false, new Dice(1), setup, null);
+        trial = new Trial(mode, Extra.NONE, new Dice(1), setup, null);
         world = trial.world;
         state = trial.epochs.state();
     }

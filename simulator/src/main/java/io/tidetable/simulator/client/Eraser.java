@@ -1,5 +1,6 @@
 package io.tidetable.simulator.client;
 
+import io.tidetable.wire.Outputs;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
 import io.tidetable.core.state.ClusterState;
@@ -72,6 +73,7 @@ public final class Eraser {
     private boolean deleteEverywhere() {
         int before = deletes.size();
         for (int table = Ledger.ACCOUNTS; table < state.job().catalog().tables().size(); table++) {
+            if (Outputs.isLog(state.job().catalog().tables().get(table).name())) continue;
             var row = new Ledger.Key(table, KEY.name());
             if (deletes.stream().anyMatch(delete -> delete.key.equals(row) && delete.acknowledged())) continue;
             deletes.add(new Write.Update(clients.history, row, clients.world.now(), Write.Update.Kind.DELETE, 0));

@@ -30,14 +30,11 @@ public final class LedgerJob implements Job {
     private static final int HANGING_VERSION = 3;
 
     private final LongSupplier noise;
-    private final boolean timers;
+    private final Extra feature;
 
-    /**
-     * @param noise goes into a field that nothing depends on; unless it is constant, the job is not deterministic
-     * @param timers whether it has {@link Alarms} too, and so runs epochs when there is no input
-     */
-    public LedgerJob(LongSupplier noise, boolean timers) {
-        this.timers = timers;
+    /** @param noise goes into a field that nothing depends on; unless it is constant, the job is not deterministic */
+    public LedgerJob(LongSupplier noise, Extra feature) {
+        this.feature = feature;
         this.noise = noise;
     }
 
@@ -84,8 +81,11 @@ public final class LedgerJob implements Job {
             row.set(takenBy, version);
         });
         if (version % 2 == 0) countLately(job, moves);
-        else if (timers) job.table("lately"); // So that the next tables have the same numbers in every version.
-        if (!timers) return;
+        else if (feature != Extra.NONE) job.table("lately"); // So that the next tables have the same numbers in every version.
+        if (feature == Extra.OUTPUTS)
+            Announcements.declare(
+                    job, moves.source.keyBy(moves.account), new Announcements.Watched(accounts.table, accounts.chain, accounts.count));
+        if (feature != Extra.TIMERS) return;
         Alarms.ringLater(job, moves.source, moves.id);
         Alarms.keepDiaries(job, moves.source, moves.account, moves.at);
     }
