@@ -48,6 +48,7 @@ public final class BackupCommand extends DataCommand {
             tables.add(new BackupManifest.Table(
                     table.name(),
                     TableExport.toFile(snapshot, table.name(), BackupManifest.tableFile(folder, tables.size()))));
+        BackupOutputs.write(client, snapshot.catalog(), snapshot.epoch(), folder);
         JobSpec job = current.job();
         BackupManifest.writeDurably(folder.resolve(BackupManifest.JAR), job.jar());
         return new BackupManifest(

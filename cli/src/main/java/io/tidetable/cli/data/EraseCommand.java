@@ -67,7 +67,7 @@ public final class EraseCommand extends DataCommand {
         remark("deleted %d rows and %d dead letters; if this is interrupted, wait again with --resume %d"
                 .formatted(erasure.rows(), erasure.deadLetters(), erasure.number()));
         if (!erasure.keptIn().isEmpty())
-            remark("rows with the same keys stay in tables that were not named: "
+            remark("the keys stay in tables that were not named, and in outputs until their time has passed: "
                     + String.join(", ", erasure.keptIn()));
         json.put("rows", erasure.rows()).put("dead_letters", erasure.deadLetters());
         erasure.keptIn().forEach(json.putArray("kept_in")::add);

@@ -60,7 +60,7 @@ public final class FollowCommand extends DataCommand {
         boolean missed = false;
         do {
             OutputPage page = read(client, cursor);
-            out.write(lines(page));
+            out.write(OutputJson.lines(page, Long.MAX_VALUE));
             page.missed().ifPresent(gap -> remark("missed " + gap + ", which the output no longer keeps"));
             missed |= page.missed().isPresent();
             cursor = page.next();
@@ -82,15 +82,5 @@ public final class FollowCommand extends DataCommand {
                 remark(e.getMessage() + "; trying again");
             }
         }
-    }
-
-    private static byte[] lines(OutputPage page) {
-        JsonText text = new JsonText(1 << 16);
-        page.missed()
-                .ifPresent(gap ->
-                        OutputJson.missed(text.raw("{").name("missed"), gap).raw("}\n"));
-        for (OutputRecord record : page.records())
-            OutputJson.record(text, record).raw("\n");
-        return text.toBytes();
     }
 }

@@ -1,5 +1,6 @@
 package io.tidetable.cli.kafka;
 
+import java.util.zip.GZIPInputStream;
 import static io.tidetable.cli.kafka.KafkaFixture.broker;
 import static io.tidetable.cli.kafka.KafkaFixture.client;
 import static io.tidetable.cli.kafka.KafkaFixture.cluster;
@@ -82,7 +83,7 @@ abstract class OutputChecks {
     }
 
     @Test
-    void aBanIsHeardOfOverHttpAndByTheCommand() throws Exception {
+    void aBanIsHeardOfOverHttpAndByTheCommandAndIsBackedUp() throws Exception {
         deployOutputs();
         JsonNode nothing = page("?from=now");
         assertThat(nothing.get("records")).isEmpty();
@@ -104,6 +105,11 @@ abstract class OutputChecks {
                 .containsExactly(
                         first.at("/records/0").toString(),
                         second.at("/records/0").toString());
+        Path backup = folder.resolve("backup");
+        command("backup", backup.toString(), "--dir", cluster.dir().toString());
+        try (var saved = new GZIPInputStream(Files.newInputStream(backup.resolve("output-bans.jsonl.gz")))) {
+            assertThat(saved).hasContent(first.at("/records/0") + "\n" + second.at("/records/0"));
+        }
 
         String cursor = second.get("cursor").asString();
         assertThat(get("bans?cursor=" + cursor.substring(1)).statusCode()).isEqualTo(400);

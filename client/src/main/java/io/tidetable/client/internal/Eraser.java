@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import io.tidetable.wire.Outputs;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
@@ -59,12 +60,17 @@ final class Eraser {
                 epoch,
                 found.size() - kept.size(),
                 letters.size(),
-                kept.stream().map(RowKey::table).distinct().toList());
+                Stream.concat(kept.stream().map(RowKey::table), outputs()).distinct().toList());
     }
 
     Erasure.Progress progress(long number) {
         Reply.PurgeProgress left = ask(Reply.PurgeProgress.class, id -> new Request.GetPurge(id, number));
         return new Erasure.Progress(left.partitions(), left.nodes());
+    }
+
+    /** Their records are never changed, and any field of one may hold a key. */
+    private Stream<String> outputs() {
+        return Outputs.names(client.map().catalog()).stream().map(name -> Outputs.PREFIX + name);
     }
 
     private List<RowKey> inEveryTable(Set<RowKey> rows) {

@@ -7,17 +7,25 @@ import io.tidetable.client.OutputRecord;
 public final class OutputJson {
     private OutputJson() {}
 
-    public static JsonText record(JsonText out, OutputRecord record) {
+    private static JsonText record(JsonText out, OutputRecord record) {
         out.raw("{").name("epoch").number(record.epoch());
         out.name("time").number(record.timeMillis());
         return out.name("record").row(record.fields()).raw("}");
     }
 
-    public static JsonText missed(JsonText out, OutputPage.Missed missed) {
+    private static JsonText missed(JsonText out, OutputPage.Missed missed) {
         out.raw("{").name("from_epoch").number(missed.fromEpoch());
         out.name("through_epoch").number(missed.throughEpoch());
         out.name("records");
         return (missed.records().isPresent() ? out.number(missed.records().getAsLong()) : out.raw("null")).raw("}");
+    }
+
+    /** JSON Lines: what was missed, if anything, and then the records up to and including that epoch. */
+    public static byte[] lines(OutputPage page, long lastEpoch) {
+        JsonText out = new JsonText(1 << 16);
+        page.missed().ifPresent(gap -> missed(out.raw("{").name("missed"), gap).raw("}\n"));
+        for (OutputRecord record : page.records()) if (record.epoch() <= lastEpoch) record(out, record).raw("\n");
+        return out.toBytes();
     }
 
     /** Adds the page's properties to the open object. */

@@ -43,31 +43,26 @@ final class OutputReads {
             caller.reply(view.unserved(request.id(), partition));
             return;
         }
-        long needed = Math.max(request.epoch(), served.from());
-        if (needed > view.newest().epoch()) {
-            reads.whenAt(needed, request.waitMillis(), request, caller, () -> read(request, caller));
-            return;
-        }
-        var shard = new OutputShard(served.rows(), request.table(), request.shard(), view.newest());
-        boolean stale = reads.stale(view, view.newest());
-        int bytes = Math.ceilDiv(context.tuning().chunkBytes(), SLICES_PER_CHUNK);
         // Ahead of checkpoints, which could keep a sink waiting for as long as they last.
-        context.workers()
-                .run(
-                        Workers.Urgency.STANDBY,
-                        () -> answer(request, shard, bytes, stale, view.catalog()),
-                        caller::reply);
+        Runnable answer =
+                () -> context.workers().run(Workers.Urgency.STANDBY, () -> answer(request, partition), caller::reply);
+        reads.whenAt(Math.max(request.epoch(), served.from()), request.waitMillis(), request, caller, answer);
     }
 
-    private static Reply answer(
-            Request.ReadOutput request, OutputShard shard, int bytes, boolean stale, Catalog catalog) {
+    /** On a worker. It takes the view only now, since an epoch that was chosen before the wait for one may have been freed. */
+    private Reply answer(Request.ReadOutput request, int partition) {
+        View view = reads.view();
+        View.Served served = view.served()[partition];
+        if (served == null || served.from() > view.newest().epoch()) return view.unserved(request.id(), partition);
         try {
-            OutputShard.Slice slice = shard.read(request.fromEpoch(), request.offset(), request.records(), bytes);
+            int bytes = Math.ceilDiv(context.tuning().chunkBytes(), SLICES_PER_CHUNK);
+            OutputShard.Slice slice = new OutputShard(served.rows(), request.table(), request.shard(), view.newest())
+                    .read(request.fromEpoch(), request.offset(), request.records(), bytes);
             return new Reply.OutputSlice(
                     request.id(),
-                    shard.at().epoch(),
-                    stale,
-                    catalog.version(),
+                    view.newest().epoch(),
+                    reads.stale(view, view.newest()),
+                    view.catalog().version(),
                     slice.complete(),
                     slice.first(),
                     slice.end(),

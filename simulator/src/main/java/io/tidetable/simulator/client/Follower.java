@@ -69,6 +69,11 @@ public final class Follower {
             OutputPage page = new OutputSlices(map.cluster(), new Schema(output, table, fields), cursor, slices).page(limit);
             cursor = OutputCursor.parse(page.next().toString());
             pages.accept(page);
+            // A slice may be as small as one chunk, and with pauses a backlog would then outlast the run's patience.
+            if (page.backlog() > 0 && !clients.active()) {
+                read();
+                return;
+            }
         }
         pause();
     }

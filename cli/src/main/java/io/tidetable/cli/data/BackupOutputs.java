@@ -1,0 +1,47 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
+import io.tidetable.client.Tidetable;
+import io.tidetable.client.json.OutputJson;
+import io.tidetable.storage.Durably;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * A backup's copy of each output's records, so that none is lost that no reader or sink had yet. A restore does not load them:
+ * their epochs would mean nothing in the new cluster, and its sinks would write them all again.
+ */
+final class BackupOutputs {
+    private BackupOutputs() {}
+
+    /** Writes the records that are still kept, up to and including that epoch. */
+    static void write(Tidetable client, Catalog catalog, long epoch, Path dir) throws IOException {
+        for (String output : Outputs.names(catalog)) {
+            // Only its owner can read a temporary file, and the records may be personal.
+            Path partial = Files.createTempFile(dir, "output-", ".partial");
+            try {
+                try (var out = new GZIPOutputStream(Files.newOutputStream(partial), 1 << 16)) {
+                    copy(client, output, epoch, out);
+                }
+                Durably.replace(dir.resolve("output-" + output + ".jsonl.gz"), partial);
+            } finally {
+                Files.deleteIfExists(partial);
+            }
+        }
+    }
+
+    private static void copy(Tidetable client, String output, long epoch, OutputStream out) throws IOException {
+        for (OutputCursor cursor = OutputCursor.oldest(); cursor.completeEpoch() < epoch; ) {
+            OutputPage page = client.readOutput(output, cursor, OutputPage.MOST_RECORDS, Duration.ZERO);
+            out.write(OutputJson.lines(page, epoch));
+            cursor = page.next();
+        }
+    }
+}
