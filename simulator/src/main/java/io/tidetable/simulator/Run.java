@@ -1,6 +1,5 @@
 package io.tidetable.simulator;
 
-import io.tidetable.simulator.job.Extra;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
@@ -9,6 +8,7 @@ import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.client.Eraser;
 import io.tidetable.simulator.client.Scanner;
 import io.tidetable.simulator.fault.Nemesis;
+import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.time.Dice;
 import io.tidetable.simulator.world.Server;
@@ -37,8 +37,7 @@ public final class Run {
     public static Outcome of(long seed, @Nullable Consumer<String> traceLines) {
         Mode mode = Mode.of(seed);
         Dice dice = new Dice(seed);
-        try (Trial trial =
-                new Trial(mode, Extra.of(seed), dice, Setup.draw(dice, mode == Mode.CALM), traceLines)) {
+        try (Trial trial = new Trial(mode, Extra.of(seed), dice, Setup.draw(dice, mode == Mode.CALM), traceLines)) {
             Throwable failure = null;
             try {
                 new Run(mode, trial).play();

@@ -1,6 +1,5 @@
 package io.tidetable.simulator;
 
-import io.tidetable.simulator.job.Extra;
 import static io.tidetable.simulator.time.Timeline.MICRO;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
@@ -11,6 +10,7 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.simulator.check.Epochs;
 import io.tidetable.simulator.check.Violation;
+import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.time.Dice;
@@ -63,7 +63,8 @@ final class Scale implements Caller, AutoCloseable {
         var sizes = new Sizes(1 << 20, 1 << 20, 1 << 12);
         var setup =
                 new Setup(shape.nodes, 5, shape.partitions, INTERVAL_MILLIS, Tuning.DEFAULTS, sizes, 8, delays, false);
-        world = new World(dice, setup, new World.Software(LedgerJob.version(1), new LedgerJob(() -> 0, Extra.NONE)), null);
+        world = new World(
+                dice, setup, new World.Software(LedgerJob.version(1), new LedgerJob(() -> 0, Extra.NONE)), null);
         Epochs epochs = new Epochs(world);
         state = epochs.state();
         world.watch(epochs);

@@ -1,12 +1,9 @@
 package io.tidetable.simulator;
 
-import io.tidetable.simulator.job.Announcements;
-import io.tidetable.simulator.check.Announced;
-import io.tidetable.simulator.client.Follower;
-import io.tidetable.simulator.job.Extra;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
+import io.tidetable.simulator.check.Announced;
 import io.tidetable.simulator.check.Epochs;
 import io.tidetable.simulator.check.Invariant;
 import io.tidetable.simulator.check.OnTime;
@@ -21,8 +18,11 @@ import io.tidetable.simulator.check.R14Kept;
 import io.tidetable.simulator.check.Settled;
 import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.client.Clients;
+import io.tidetable.simulator.client.Follower;
 import io.tidetable.simulator.client.Operator;
 import io.tidetable.simulator.client.Scanner;
+import io.tidetable.simulator.job.Announcements;
+import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.History;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.job.Model;
@@ -99,7 +99,8 @@ final class Trial implements AutoCloseable {
         await(() -> clients.unfinished() == 0 ? "" : clients.unfinished() + " writes have no answer");
         awaitWhole();
         await(this::scan);
-        if (announced != null) await(() -> announced.awaited(clients.history.scans.getLast().epoch()));
+        if (announced != null)
+            await(() -> announced.awaited(clients.history.scans.getLast().epoch()));
         await(() -> world.servers.stream()
                 .filter(server -> !server.ready() && !gone.contains(server))
                 .map(server -> server + " is not back. " + server.haltedFor())

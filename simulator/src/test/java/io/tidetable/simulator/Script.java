@@ -1,6 +1,5 @@
 package io.tidetable.simulator;
 
-import io.tidetable.simulator.job.Extra;
 import static io.tidetable.simulator.time.Timeline.MICRO;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
@@ -10,6 +9,7 @@ import io.tidetable.core.Tuning;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.time.Dice;
 import io.tidetable.simulator.world.Server;

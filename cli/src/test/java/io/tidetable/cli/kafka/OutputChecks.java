@@ -1,6 +1,5 @@
 package io.tidetable.cli.kafka;
 
-import java.util.zip.GZIPInputStream;
 import static io.tidetable.cli.kafka.KafkaFixture.broker;
 import static io.tidetable.cli.kafka.KafkaFixture.client;
 import static io.tidetable.cli.kafka.KafkaFixture.cluster;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;

@@ -1,6 +1,5 @@
 package io.tidetable.client.internal;
 
-import io.tidetable.wire.Outputs;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
@@ -11,6 +10,7 @@ import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -60,7 +60,9 @@ final class Eraser {
                 epoch,
                 found.size() - kept.size(),
                 letters.size(),
-                Stream.concat(kept.stream().map(RowKey::table), outputs()).distinct().toList());
+                Stream.concat(kept.stream().map(RowKey::table), outputs())
+                        .distinct()
+                        .toList());
     }
 
     Erasure.Progress progress(long number) {

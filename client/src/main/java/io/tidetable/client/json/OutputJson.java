@@ -24,7 +24,8 @@ public final class OutputJson {
     public static byte[] lines(OutputPage page, long lastEpoch) {
         JsonText out = new JsonText(1 << 16);
         page.missed().ifPresent(gap -> missed(out.raw("{").name("missed"), gap).raw("}\n"));
-        for (OutputRecord record : page.records()) if (record.epoch() <= lastEpoch) record(out, record).raw("\n");
+        for (OutputRecord record : page.records())
+            if (record.epoch() <= lastEpoch) record(out, record).raw("\n");
         return out.toBytes();
     }
 

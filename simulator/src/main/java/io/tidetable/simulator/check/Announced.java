@@ -39,7 +39,9 @@ public final class Announced implements Invariant {
                 Change change = Change.of(record);
                 require(epochs.isCommitted(change.epoch()), () -> change + " is of no committed epoch");
                 require(
-                        change.epoch() > complete && (changes.isEmpty() || change.epoch() >= changes.getLast().epoch()),
+                        change.epoch() > complete
+                                && (changes.isEmpty()
+                                        || change.epoch() >= changes.getLast().epoch()),
                         () -> change + " came late, with epoch " + complete + " complete");
                 changes.add(change);
             }
@@ -70,7 +72,9 @@ public final class Announced implements Invariant {
 
     /** Liveness, once writes have ended: what is still to come, or nothing. */
     public String awaited(long lastWrite) {
-        long last = all.changes.isEmpty() ? lastWrite : Math.max(lastWrite, all.changes.getLast().epoch());
+        long last = all.changes.isEmpty()
+                ? lastWrite
+                : Math.max(lastWrite, all.changes.getLast().epoch());
         if (all.complete < last || others.stream().anyMatch(other -> other.complete < last))
             return "a follower has not reached epoch " + last;
         return byKey(all.changes, false).values().stream()
@@ -116,7 +120,8 @@ public final class Announced implements Invariant {
     private void checkRow(Map<String, List<Change>> accounts, Ledger.Key key, long epoch, long @Nullable [] row) {
         if (key.table() != Ledger.ACCOUNTS || epoch > all.complete) return;
         List<Long> told = Announcements.MISSING;
-        for (Change change : accounts.getOrDefault(key.name(), List.of())) if (change.epoch() <= epoch) told = change.after();
+        for (Change change : accounts.getOrDefault(key.name(), List.of()))
+            if (change.epoch() <= epoch) told = change.after();
         List<Long> read = row == null ? Announcements.MISSING : List.of(row[Ledger.CHAIN], row[Ledger.COUNT]);
         require(told.equals(read), () -> "the changes of " + key + " do not lead to " + read + " at epoch " + epoch);
     }
@@ -126,15 +131,22 @@ public final class Announced implements Invariant {
         List<Change> lacking = new ArrayList<>(all.changes);
         lacking.removeIf(change -> change.epoch() < other.fromEpoch || change.epoch() > through);
         for (Change change : other.changes)
-            require(change.epoch() > through || lacking.remove(change), () -> change + " came twice, or was never made");
+            require(
+                    change.epoch() > through || lacking.remove(change),
+                    () -> change + " came twice, or was never made");
         for (Change change : lacking)
             require(
-                    other.missed.stream().anyMatch(gap -> gap.fromEpoch() <= change.epoch() && change.epoch() <= gap.throughEpoch()),
+                    other.missed.stream()
+                            .anyMatch(gap -> gap.fromEpoch() <= change.epoch() && change.epoch() <= gap.throughEpoch()),
                     () -> change + " was left out, but the follower was told only of " + other.missed);
         trace.count("gaps that a follower was told of", other.missed.size());
         if (other.missed.stream().anyMatch(gap -> gap.records().isEmpty() || gap.throughEpoch() > through)) return;
-        long told = other.missed.stream().mapToLong(gap -> gap.records().orElseThrow()).sum();
-        require(told == lacking.size(), () -> "a follower missed " + lacking.size() + " records, but was told of " + told);
+        long told = other.missed.stream()
+                .mapToLong(gap -> gap.records().orElseThrow())
+                .sum();
+        require(
+                told == lacking.size(),
+                () -> "a follower missed " + lacking.size() + " records, but was told of " + told);
     }
 
     private static Map<String, List<Change>> byKey(List<Change> changes, boolean ofAccounts) {

@@ -1,6 +1,5 @@
 package io.tidetable.simulator.client;
 
-import io.tidetable.wire.Outputs;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 
 import io.tidetable.core.state.ClusterState;
@@ -8,6 +7,7 @@ import io.tidetable.simulator.check.Violation;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.job.Write;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.nio.charset.StandardCharsets;

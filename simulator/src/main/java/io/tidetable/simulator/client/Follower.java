@@ -1,6 +1,7 @@
 package io.tidetable.simulator.client;
 
 import static io.tidetable.simulator.time.Timeline.MILLI;
+
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputSlices;
@@ -25,7 +26,8 @@ public final class Follower {
     private OutputCursor cursor;
 
     /** @param longestPauseNanos between two pages */
-    public Follower(Clients clients, String output, long fromEpoch, long longestPauseNanos, Consumer<OutputPage> pages) {
+    public Follower(
+            Clients clients, String output, long fromEpoch, long longestPauseNanos, Consumer<OutputPage> pages) {
         this.clients = clients;
         this.connections = new Connections(clients);
         this.output = output;
@@ -48,13 +50,17 @@ public final class Follower {
         int table = map.catalog().tableIndex(Outputs.PREFIX + output);
         int limit = (int) clients.dice.spread(1, 2000);
         Map<Integer, Reply> answers = new TreeMap<>();
-        IntStream.range(0, Outputs.SHARDS).forEach(shard -> connections.call(
-                connections.ownerOf(Outputs.partitionOf(shard, map.owners().size())),
-                id -> new Request.ReadOutput(id, map.cluster(), table, shard, cursor.fromEpoch(), cursor.offset(shard), limit, 0, 0),
-                answer -> {
-                    answers.put(shard, answer.reply());
-                    if (answers.size() == Outputs.SHARDS) take(map, table, List.copyOf(answers.values()), limit);
-                }));
+        IntStream.range(0, Outputs.SHARDS)
+                .forEach(shard -> connections.call(
+                        connections.ownerOf(
+                                Outputs.partitionOf(shard, map.owners().size())),
+                        id -> new Request.ReadOutput(
+                                id, map.cluster(), table, shard, cursor.fromEpoch(), cursor.offset(shard), limit, 0, 0),
+                        answer -> {
+                            answers.put(shard, answer.reply());
+                            if (answers.size() == Outputs.SHARDS)
+                                take(map, table, List.copyOf(answers.values()), limit);
+                        }));
     }
 
     private void take(Reply.ClusterMap map, int table, List<Reply> replies, int limit) {
@@ -65,8 +71,11 @@ public final class Follower {
         if (slices.size() < replies.size() || slices.stream().anyMatch(Reply.OutputSlice::stale)) connections.refresh();
         if (slices.size() == replies.size()) {
             Catalog catalog = map.catalog();
-            var fields = catalog.sources().get(catalog.sourceIndex(Outputs.PREFIX + output)).fields();
-            OutputPage page = new OutputSlices(map.cluster(), new Schema(output, table, fields), cursor, slices).page(limit);
+            var fields = catalog.sources()
+                    .get(catalog.sourceIndex(Outputs.PREFIX + output))
+                    .fields();
+            OutputPage page =
+                    new OutputSlices(map.cluster(), new Schema(output, table, fields), cursor, slices).page(limit);
             cursor = OutputCursor.parse(page.next().toString());
             pages.accept(page);
             // A slice may be as small as one chunk, and with pauses a backlog would then outlast the run's patience.

@@ -28,7 +28,14 @@ public final class Announcements {
     public static final List<Long> MISSING = List.of();
 
     /** A record, as a follower gets it. */
-    public record Change(long epoch, long timeMillis, boolean ofAccount, String key, String cause, List<Long> before, List<Long> after) {
+    public record Change(
+            long epoch,
+            long timeMillis,
+            boolean ofAccount,
+            String key,
+            String cause,
+            List<Long> before,
+            List<Long> after) {
         public static Change of(OutputRecord record) {
             Row fields = record.fields();
             return new Change(
@@ -42,7 +49,9 @@ public final class Announcements {
         }
 
         private static List<Long> row(Row fields, String when) {
-            return fields.getBoolean(when) ? List.of(fields.getLong(when + "_chain"), fields.getLong(when + "_count")) : MISSING;
+            return fields.getBoolean(when)
+                    ? List.of(fields.getLong(when + "_chain"), fields.getLong(when + "_count"))
+                    : MISSING;
         }
     }
 

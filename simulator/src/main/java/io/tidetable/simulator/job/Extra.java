@@ -1,6 +1,5 @@
 package io.tidetable.simulator.job;
 
-
 /** What {@link LedgerJob} has beside its ledger. With any, epochs run when there is no input too. */
 public enum Extra {
     /** {@link Alarms}. */

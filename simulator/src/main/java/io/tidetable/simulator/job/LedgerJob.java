@@ -81,10 +81,13 @@ public final class LedgerJob implements Job {
             row.set(takenBy, version);
         });
         if (version % 2 == 0) countLately(job, moves);
-        else if (feature != Extra.NONE) job.table("lately"); // So that the next tables have the same numbers in every version.
+        else if (feature != Extra.NONE)
+            job.table("lately"); // So that the next tables have the same numbers in every version.
         if (feature == Extra.OUTPUTS)
             Announcements.declare(
-                    job, moves.source.keyBy(moves.account), new Announcements.Watched(accounts.table, accounts.chain, accounts.count));
+                    job,
+                    moves.source.keyBy(moves.account),
+                    new Announcements.Watched(accounts.table, accounts.chain, accounts.count));
         if (feature != Extra.TIMERS) return;
         Alarms.ringLater(job, moves.source, moves.id);
         Alarms.keepDiaries(job, moves.source, moves.account, moves.at);
