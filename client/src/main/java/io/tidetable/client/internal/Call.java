@@ -83,6 +83,11 @@ abstract class Call<T> implements Exchange {
     /** Runs when a try has failed in a way that puts its node in doubt. */
     void onNodeFailed(long now) {}
 
+    /** Whether its retries count against the {@link RetryRation}. */
+    boolean rationed() {
+        return false;
+    }
+
     /** Runs before the result is published. */
     void onEnd() {}
 
@@ -153,8 +158,14 @@ abstract class Call<T> implements Exchange {
         return now - deadlineNanos >= 0 || (late && leaves(address));
     }
 
+    /** Uses up some of the ration if it says yes. A call whose time is up is due in any case, so as to fail. */
     final boolean due(long now) {
-        return now - dueNanos >= 0;
+        if (now - dueNanos < 0) return false;
+        return failures == 0
+                || ended
+                || !rationed()
+                || remainingNanos(now) <= LEAST_RETRY_NANOS
+                || dispatcher.ration().admits(address);
     }
 
     final boolean awaitsMap() {
@@ -183,6 +194,7 @@ abstract class Call<T> implements Exchange {
     }
 
     final void succeed(T value) {
+        if (rationed()) dispatcher.ration().served(address);
         end();
         result.complete(value);
     }

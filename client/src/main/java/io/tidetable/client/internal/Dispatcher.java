@@ -30,6 +30,7 @@ final class Dispatcher {
     private final Outbox outbox;
     private final HotRows hotRows = new HotRows();
     private final ReadHedges readHedges = new ReadHedges();
+    private final RetryRation ration = new RetryRation();
     private final Standbys standbys = new Standbys(this);
     private final MapFetcher maps = new MapFetcher(this);
     private final AtomicInteger callsUnderWay = new AtomicInteger();
@@ -133,6 +134,10 @@ final class Dispatcher {
         return readHedges;
     }
 
+    RetryRation ration() {
+        return ration;
+    }
+
     Standbys standbys() {
         return standbys;
     }
@@ -157,6 +162,7 @@ final class Dispatcher {
         if (links.sweep(now)) wantMap(now);
         readHedges.decide(view.size(), now);
         wake(call -> call.due(now), now);
+        ration.sweepEnded();
         if (!parked.isEmpty() || !links.idle()) sweepSoon();
     }
 

@@ -23,6 +23,11 @@ abstract class RowCall<T> extends Call<T> {
     }
 
     @Override
+    final boolean rationed() {
+        return true;
+    }
+
+    @Override
     final boolean leaves(String node) {
         return !dispatcher.view().topology().owns(node, routedBy);
     }
