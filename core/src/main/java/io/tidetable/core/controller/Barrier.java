@@ -175,7 +175,8 @@ final class Barrier {
                 && state.acceptedEpoch() <= state.committed()
                 && !state.job().catalog().hasTimers()
                 && state.job().catalog().tables().stream().allMatch(table -> table.expiryMillis() == 0);
-        quiet = onlyInput && manifest.attempts().isEmpty();
+        // The first epoch runs in cold code, and is late. Run now, it delays the start and not the first write.
+        quiet = onlyInput && manifest.attempts().isEmpty() && epoch.epoch() > 0;
         if (quiet) {
             context.tally().hotKeys = List.of();
             timerNotes = List.of();
