@@ -19,6 +19,9 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     /** A timer's stage has a source of this prefix and its name for that. */
     public static final String TIMER_PREFIX = RETRY_PREFIX + "timer:";
 
+    /** Stands between a table's name and a stage's, in the name of the table where that stage's records wait for event time. */
+    public static final String HELD_INFIX = ":held:";
+
     /** The position of a stream with this prefix says where the nodes go on reading a Kafka partition. */
     public static final String KAFKA_STREAM_PREFIX = "kafka:";
 

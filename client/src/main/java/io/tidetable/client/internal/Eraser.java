@@ -43,7 +43,8 @@ final class Eraser {
         // Without the admin right this fails now, before anything is deleted.
         progress(0);
         Futures.await(client.refresh());
-        Set<RowKey> rows = new LinkedHashSet<>(named);
+        Set<RowKey> rows = new LinkedHashSet<>(heldFor(named));
+        rows.addAll(named);
         rows.forEach(row -> client.table(row.table()));
 
         Session session = client.session();
@@ -79,6 +80,15 @@ final class Eraser {
         return client.map().catalog().tables().stream()
                 .flatMap(table -> rows.stream().map(row -> new RowKey(table.name(), row.key())))
                 .distinct()
+                .toList();
+    }
+
+    /** The records that wait to be folded into those rows. They are deleted first, or one could make its row again. */
+    private List<RowKey> heldFor(List<RowKey> rows) {
+        return client.map().catalog().tables().stream()
+                .flatMap(table -> rows.stream()
+                        .filter(row -> table.name().startsWith(row.table() + Catalog.HELD_INFIX))
+                        .map(row -> new RowKey(table.name(), row.key())))
                 .toList();
     }
 

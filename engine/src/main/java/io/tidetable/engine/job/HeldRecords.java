@@ -1,5 +1,6 @@
 package io.tidetable.engine.job;
 
+import io.tidetable.wire.Catalog;
 import io.tidetable.api.BytesField;
 import io.tidetable.api.Context;
 import io.tidetable.api.IntegerField;
@@ -48,8 +49,7 @@ public final class HeldRecords {
     HeldRecords(DeclaredTable target, String stage, int clock, IntegerField time) {
         this.clock = clock;
         this.time = time;
-        // Erasing a key from a table erases it from those whose names start with that one's too.
-        table = target.job.addBuiltIn(new DeclaredTable(target.job, target.name + ":held:" + stage));
+        table = target.job.addBuiltIn(new DeclaredTable(target.job, target.name + Catalog.HELD_INFIX + stage));
         next = new DeclaredTimer(table, "next", true, true);
         records = table.bytes("records", MOST_BYTES);
     }
