@@ -35,13 +35,18 @@ public final class LedgerJob implements Job {
     }
 
     static Path writeJar(Path file) throws IOException {
-        String path = LedgerJob.class.getName().replace('.', '/') + ".class";
+        return writeJar(LedgerJob.class, file);
+    }
+
+    /** For a job that is one class. */
+    static Path writeJar(Class<? extends Job> job, Path file) throws IOException {
+        String path = job.getName().replace('.', '/') + ".class";
         try (var jar = new JarOutputStream(Files.newOutputStream(file));
-                InputStream code = LedgerJob.class.getResourceAsStream("/" + path)) {
+                InputStream code = job.getResourceAsStream("/" + path)) {
             jar.putNextEntry(new JarEntry(path));
             code.transferTo(jar);
             jar.putNextEntry(new JarEntry("META-INF/services/" + Job.class.getName()));
-            jar.write(LedgerJob.class.getName().getBytes(StandardCharsets.UTF_8));
+            jar.write(job.getName().getBytes(StandardCharsets.UTF_8));
         }
         return file;
     }
