@@ -45,5 +45,5 @@ Left open:
 
 - Nothing slows a stream that runs ahead, so its records pile up as rows until memory pushes back on all input. After ten seconds of that, every stream looks idle.
 - A stage in event time folds one record at a time, without the prefetching of a batch. On a busy machine that came to 3 to 5 microseconds a record, against 1 to 1.5 for a timer on batch time.
-- One event from the future spoils a replay. The read task that finds the newest time does not know batch time, and so cannot leave it out.
+- A time in the future is left out of the clock, but in a replay a wrong time may be in the past too. It then spoils the rest.
 - A union of two sources has no common clock.

@@ -8,7 +8,11 @@ import io.tidetable.wire.Partitioning;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
-/** Finds the newest event time in one thread's read task, and reports it to the source's {@link EventClock}. */
+/**
+ * Finds the newest event time in one thread's read task, and reports it to the source's {@link EventClock}. Times in the
+ * future count only if there is no other, since one of them in a backlog would make the rest of it late. A read task has
+ * no batch time, so this machine's calendar judges that. If it is wrong, the report is still the time of one of the events.
+ */
 final class StreamProgress {
     static final byte[] CLOCK_KEY = EventClock.KEY.getBytes(StandardCharsets.UTF_8);
 
@@ -20,7 +24,9 @@ final class StreamProgress {
     /** A read task has one source, and so one clock at most. */
     private int clock = NO_CLOCK;
 
+    private long calendarMillis;
     private long newest;
+    private long newestPast;
 
     StreamProgress(Plan plan) {
         stages = plan.timing().clocks().stream()
@@ -30,7 +36,9 @@ final class StreamProgress {
     }
 
     void saw(int clock, long time) {
+        if (this.clock == NO_CLOCK) calendarMillis = System.currentTimeMillis();
         this.clock = clock;
+        if (time <= calendarMillis) newestPast = Math.max(newestPast, time);
         newest = Math.max(newest, time);
     }
 
@@ -40,10 +48,10 @@ final class StreamProgress {
         byte[] name = stream.getBytes(StandardCharsets.UTF_8);
         Slots report = reports.get(clock).clear();
         report.setRun(report.shape().slot(Timing.KEY), CLOCK_KEY, 0, CLOCK_KEY.length);
-        report.setNumber(report.shape().slot(Timing.TIME), newest);
+        report.setNumber(report.shape().slot(Timing.TIME), newestPast > 0 ? newestPast : newest);
         report.setNumber(report.shape().slot(Timing.STREAM), Partitioning.hash(name, 0, name.length));
         shuffle.send(stages.get(clock), report);
         clock = NO_CLOCK;
-        newest = 0;
+        newest = newestPast = 0;
     }
 }
