@@ -129,7 +129,8 @@ class EventTimeTest {
     @Test
     void aTimeInTheFutureDoesNotMakeTheRestOfABacklogLate() {
         try (Rig rig = new Rig(diary(0), 1, 1)) {
-            rig.send("events", Packing.pack("a", 500L), Packing.pack("b", Long.MAX_VALUE)).commit();
+            rig.send("events", Packing.pack("a", 500L), Packing.pack("b", Long.MAX_VALUE))
+                    .commit();
             assertThat(eventTime(rig)).isEqualTo(500 - LATENESS);
         }
     }

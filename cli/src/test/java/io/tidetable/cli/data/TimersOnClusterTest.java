@@ -47,17 +47,20 @@ class TimersOnClusterTest {
             assertThat(session.get("users", "ann").row().getLong("visits")).isOne();
             assertThat(session.get("users", "bob").row()).isNull();
             assertThat(Futures.await(client.status()).problems())
-                    .anyMatch(note -> note.startsWith("note: the event time of source 'visits' stands at 1970-01-01T00:00:08"));
+                    .anyMatch(note ->
+                            note.startsWith("note: the event time of source 'visits' stands at 1970-01-01T00:00:08"));
         }
     }
 
     private void visit(LocalCluster cluster, String lines) throws IOException {
-        Run.on(cluster, "ingest", Files.writeString(folder.resolve("visits.csv"), "user,at\n" + lines)).json();
+        Run.on(cluster, "ingest", Files.writeString(folder.resolve("visits.csv"), "user,at\n" + lines))
+                .json();
     }
 
     private static long ticksInBoth(Session session) {
         session.sync();
-        var rows = session.getAll(List.of(RowKey.of("clocks", "big_ben"), RowKey.of("echoes", "big_ben"))).rows();
+        var rows = session.getAll(List.of(RowKey.of("clocks", "big_ben"), RowKey.of("echoes", "big_ben")))
+                .rows();
         assertThat(rows.getLast().getLong("ticks")).isEqualTo(rows.getFirst().getLong("ticks"));
         return rows.getFirst().getLong("ticks");
     }

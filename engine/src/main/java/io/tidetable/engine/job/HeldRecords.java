@@ -1,6 +1,5 @@
 package io.tidetable.engine.job;
 
-import io.tidetable.wire.Catalog;
 import io.tidetable.api.BytesField;
 import io.tidetable.api.Context;
 import io.tidetable.api.IntegerField;
@@ -10,6 +9,7 @@ import io.tidetable.api.Tuple;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.table.RowEditor;
 import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.time.Instant;

@@ -4,13 +4,13 @@ import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.JobBuilder;
 import io.tidetable.api.MutableTuple;
-import io.tidetable.api.Schema;
+import io.tidetable.api.Output;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import io.tidetable.api.Timer;
 import java.time.Duration;
 
-/** A viewer's open session is a row of {@code sessions}. After a silence it moves to {@code past_sessions}, as VIEWER@START. */
+/** A viewer's open session is a row of {@code sessions}. After a silence it moves to {@code past_sessions}, as VIEWER@START, and an output tells of it. */
 final class Sessions {
     private Sessions() {}
 
@@ -28,8 +28,8 @@ final class Sessions {
                     row.setTimer(closes, play.get(plays.at()) + silence.toMillis());
                 });
 
-        Schema ended = job.schema("ended");
-        StringField id = ended.string("id");
+        Output ended = job.output("ended_sessions", Duration.ofDays(1));
+        StringField id = ended.key();
         IntegerField endedMillis = ended.integer("millis");
         IntegerField endedPlays = ended.integer("plays");
         Flow closed = closes.onFire("close", ended, (timer, row, context) -> {
@@ -40,6 +40,8 @@ final class Sessions {
             context.emit(session);
             row.delete();
         });
+
+        closed.sendTo(ended);
 
         Table past = job.table("past_sessions").expireAfter(Duration.ofDays(7));
         IntegerField pastMillis = past.integer("millis");

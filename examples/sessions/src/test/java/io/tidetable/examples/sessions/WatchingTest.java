@@ -38,6 +38,9 @@ class WatchingTest {
 
             new Play("bob", "cats", MORNING + 31 * MINUTE).send(job);
             assertThat(job.runFor(QUIET).rows("sessions")).containsOnlyKeys("bob");
+            assertThat(job.output("ended_sessions"))
+                    .map(session -> session.fields().getString("key"))
+                    .containsExactly("ann@" + MORNING);
             assertThat(job.row("past_sessions", "ann@" + MORNING).getLong("millis"))
                     .isEqualTo(10_000);
             assertThat(job.row("past_sessions", "ann@" + MORNING).getLong("plays"))
