@@ -39,7 +39,7 @@ class CommittingTwiceTest extends Script {
     }
 
     @Test
-    void aPauseOfMoreThanAnIntervalLeavesReadsFreshAndALongerStallDoesNot() {
+    void aPauseOfNearlyAnIntervalLeavesReadsFreshAndALongerStallDoesNot() {
         long before = state.committed();
         world.timeline.runFor(5 * SECOND);
         assertThat(state.committed() - before).isEqualTo(20);
@@ -51,11 +51,16 @@ class CommittingTwiceTest extends Script {
                 .filter(server -> !server.equals(leader()))
                 .findFirst()
                 .orElseThrow();
-        untilSent(ToRunner.Tick.class, () -> paused.setPaused(true));
-        world.timeline.after(550 * MILLI, () -> paused.setPaused(false));
-        for (int i = 0; i < 100; i++) {
-            world.timeline.runFor(10 * MILLI);
-            assertThat(stale(reader)).isFalse();
+        for (int phase = 0; phase < 250; phase += 25) {
+            untilSent(ToRunner.Tick.class, () -> {});
+            world.timeline.runFor(phase * MILLI);
+            paused.setPaused(true);
+            world.timeline.after(450 * MILLI, () -> paused.setPaused(false));
+            for (int i = 0; i < 300; i++) {
+                world.timeline.runFor(10 * MILLI);
+                assertThat(stale(reader)).as("paused %d ms after a tick", phase).isFalse();
+            }
+            world.timeline.runFor(5 * SECOND);
         }
 
         others.forEach(server -> server.setPaused(true));

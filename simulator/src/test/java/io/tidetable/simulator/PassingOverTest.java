@@ -62,6 +62,10 @@ class PassingOverTest extends Script {
     @Test
     void aSilentNodeIsPassedOverWithinASecondAndReturnsWholeWithNoRepair() {
         long places = places();
+        List<Integer> held = partitions()
+                .filter(p -> state.placement(p).assigned().names().contains(node.name))
+                .boxed()
+                .toList();
         node.setPaused(true);
         within(1, () -> places() == 0 && state.layout().settled());
         world.timeline.runFor(2 * SECOND);
@@ -72,7 +76,9 @@ class PassingOverTest extends Script {
         });
         assertThat(state.sidelined()).isEmpty();
         within(5, () -> places() == places && state.layout().settled());
-        assertThat(partitions()).allMatch(p -> state.placement(p).fullyCopied());
+        // A stand-in that happens to be whole keeps its place. The balancer then gives the node another, by a planned
+        // move.
+        assertThat(held).allMatch(p -> state.placement(p).fullyCopied());
         assertThat(state.members()).containsExactlyElementsOf(members);
     }
 

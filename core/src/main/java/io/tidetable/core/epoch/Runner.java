@@ -154,6 +154,7 @@ public final class Runner {
         if (ending.jobVersion != state.job().number()) programs.restartUnless(() -> !ending.equals(run));
         if (ending.aborting) return;
         ending.aborting = true;
+        replicas.prepared();
         ending.work.abort(() -> context.host().execute(() -> {
             release(ending);
             released.run();
@@ -201,6 +202,7 @@ public final class Runner {
             tasks.add(new Program.Task(replica.rows(), cut.bodies(replica.partition())));
             replica.inEpoch(true);
         }
+        replicas.preparing(epoch);
         Program program = programs.current();
         return new Run(
                 context,
@@ -263,7 +265,9 @@ public final class Runner {
         keeper.replicate(
                 pieces,
                 () -> current.early.whenSynced(() -> {
-                    if (!current.aborting) context.tellController(prepared);
+                    if (current.aborting) return;
+                    context.tellController(prepared);
+                    replicas.prepared();
                 }));
     }
 }

@@ -42,6 +42,7 @@ final class Folds {
     private final List<Step> forOwners = new ArrayList<>();
     private final List<Step> forStandbys = new ArrayList<>();
     private long heldBytes;
+    private long ownEpoch = Replica.NO_EPOCH;
 
     /** @param stepped gets replicas that a worker has finished with */
     Folds(Context context, Programs programs, Consumer<List<Replica>> stepped) {
@@ -131,10 +132,22 @@ final class Folds {
         (owned ? forOwners : forStandbys).add(step);
     }
 
+    /**
+     * Standbys leave an epoch alone until this node has prepared it. Other owners' lineage comes while it is still at work,
+     * and its last tasks, which the commit waits for, would queue behind folds that cannot be interrupted.
+     *
+     * @param epoch the one that this node has yet to prepare, or none
+     */
+    void giveWayTo(long epoch) {
+        ownEpoch = epoch;
+        start();
+    }
+
     /** Hands the planned steps to the workers, many partitions to a task. */
     void start() {
         start(forOwners, Workers.Urgency.BARRIER);
-        start(forStandbys, Workers.Urgency.STANDBY);
+        if (forStandbys.stream().anyMatch(step -> step.replica.unsettledEpoch != ownEpoch))
+            start(forStandbys, Workers.Urgency.STANDBY);
     }
 
     private void start(List<Step> steps, Workers.Urgency urgency) {

@@ -68,6 +68,16 @@ public final class Replicas {
         this.levelled = levelled;
     }
 
+    /** Standbys fold that epoch only after {@link #prepared}. */
+    public void preparing(long epoch) {
+        folds.giveWayTo(epoch);
+    }
+
+    /** Call also when the epoch is aborted. */
+    public void prepared() {
+        folds.giveWayTo(Replica.NO_EPOCH);
+    }
+
     public void reconcile() {
         unserved.clear();
         loads.clear();

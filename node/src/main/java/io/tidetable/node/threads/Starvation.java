@@ -21,6 +21,7 @@ final class Starvation {
     private static final double LEAST_HEADROOM = 0.2;
 
     private final LongSupplier clock;
+    private final boolean idleClass;
     private final DoubleSupplier headroom;
     private final AtomicLong elapsedNanos = new AtomicLong();
     private final AtomicLong processorNanos = new AtomicLong();
@@ -29,7 +30,8 @@ final class Starvation {
     private volatile boolean crowded;
 
     /** @param headroom the share of the cores left by normal threads since it was last asked */
-    Starvation(LongSupplier clock, DoubleSupplier headroom) {
+    Starvation(LongSupplier clock, WorkerPriority priority, DoubleSupplier headroom) {
+        idleClass = priority == WorkerPriority.IDLE;
         this.clock = clock;
         this.headroom = headroom;
         reliefEndNanos = clock.getAsLong();
@@ -41,7 +43,9 @@ final class Starvation {
         processorNanos.addAndGet(processor);
         if (elapsedNanos.addAndGet(elapsed) < SAMPLE_NANOS) return;
         long sampled = elapsedNanos.getAndSet(0);
-        if (processorNanos.getAndSet(0) * LEAST_SHARE_INVERSE < sampled) relieve();
+        // Nice workers on cores that are not crowded wait only for one another. Normal ones would too, and reads with
+        // them.
+        if (processorNanos.getAndSet(0) * LEAST_SHARE_INVERSE < sampled && (idleClass || isCrowded())) relieve();
     }
 
     void relieve() {
@@ -50,10 +54,14 @@ final class Starvation {
 
     /** Whether workers of a higher priority should take over for now. */
     boolean needsRelief() {
+        return (idleClass && isCrowded()) || clock.getAsLong() - reliefEndNanos < 0;
+    }
+
+    private boolean isCrowded() {
         long now = clock.getAsLong();
         long sampled = sampledNanos.get();
         if (now - sampled >= SAMPLE_NANOS && sampledNanos.compareAndSet(sampled, now))
             crowded = headroom.getAsDouble() < LEAST_HEADROOM;
-        return crowded || now - reliefEndNanos < 0;
+        return crowded;
     }
 }

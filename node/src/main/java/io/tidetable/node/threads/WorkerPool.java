@@ -12,6 +12,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,13 +57,23 @@ public final class WorkerPool implements Workers {
 
     /** @param steady how many of them work while they keep up */
     public WorkerPool(ProtocolThread host, int count, int steady, WorkerPriority priority) {
+        this(host, count, steady, priority, WorkerPriority::headroom);
+    }
+
+    WorkerPool(
+            ProtocolThread host,
+            int count,
+            int steady,
+            WorkerPriority priority,
+            Function<WorkerPriority, DoubleSupplier> headroom) {
         this.host = host;
         this.count = count;
         spares = Math.max(0, count - steady);
         for (WorkerPriority level : List.of(WorkerPriority.values())
                 .subList(0, priority.ordinal() + 1)
                 .reversed()) {
-            Tier tier = new Tier(level, new Semaphore(0), new Starvation(System::nanoTime, level.headroom()));
+            Tier tier =
+                    new Tier(level, new Semaphore(0), new Starvation(System::nanoTime, level, headroom.apply(level)));
             boolean first = tiers.isEmpty();
             tiers.add(tier);
             // A node that starts is about to compile and to load.

@@ -56,7 +56,7 @@ public enum WorkerPriority {
 
     /** The share of the cores that such workers could have had since it was last asked. */
     DoubleSupplier headroom() {
-        return this == IDLE && LINUX ? new Headroom(Path.of("/proc"))::share : () -> 1;
+        return this != NORMAL && LINUX ? new Headroom(Path.of("/proc"))::share : () -> 1;
     }
 
     private static MethodHandle libc(String name, FunctionDescriptor signature) {

@@ -11,7 +11,7 @@ class StarvationTest {
 
     private final AtomicLong now = new AtomicLong();
     private double headroom = 1;
-    private final Starvation starvation = new Starvation(now::get, () -> headroom);
+    private final Starvation starvation = new Starvation(now::get, WorkerPriority.IDLE, () -> headroom);
 
     @Test
     void workersThatShareTheirCoresGoOnYielding() {
@@ -28,6 +28,19 @@ class StarvationTest {
         headroom = 0.5;
         now.addAndGet(1000 * MILLI);
         assertThat(starvation.needsRelief()).isFalse();
+    }
+
+    @Test
+    void niceWorkersAreRelievedOnlyIfItIsNotOtherWorkersThatHaveTheCores() {
+        var nice = new Starvation(now::get, WorkerPriority.LOW, () -> headroom);
+        nice.record(400 * MILLI, MILLI);
+        assertThat(nice.needsRelief()).isFalse();
+
+        headroom = 0.05;
+        now.addAndGet(1000 * MILLI);
+        assertThat(nice.needsRelief()).isFalse();
+        nice.record(400 * MILLI, MILLI);
+        assertThat(nice.needsRelief()).isTrue();
     }
 
     @Test

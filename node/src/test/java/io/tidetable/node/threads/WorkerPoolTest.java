@@ -26,7 +26,7 @@ class WorkerPoolTest {
     private static final int POLICY = 38;
 
     private final ProtocolThread host = new ProtocolThread(_ -> {}, () -> 0);
-    private final WorkerPool pool = new WorkerPool(host, 1, 1, WorkerPriority.LOW);
+    private final WorkerPool pool = new WorkerPool(host, 1, 1, WorkerPriority.LOW, _ -> () -> 0);
     private final CompletableFuture<Void> release = new CompletableFuture<>();
 
     @AfterEach
@@ -103,7 +103,7 @@ class WorkerPoolTest {
     }
 
     @Test
-    void workGoesToTheReliefTierOnceAWorkerGetsNoProcessor() {
+    void workGoesToTheReliefTierOnceAWorkerGetsNoProcessorOnCrowdedCores() {
         CompletableFuture<String> next = new CompletableFuture<>();
         Supplier<Boolean> offTheCore = () -> new CompletableFuture<Boolean>()
                 .completeOnTimeout(true, 1, TimeUnit.SECONDS)
