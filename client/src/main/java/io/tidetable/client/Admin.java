@@ -1,5 +1,6 @@
 package io.tidetable.client;
 
+import io.tidetable.wire.UsedKeys;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
@@ -29,6 +30,12 @@ public interface Admin {
 
     /** Starts a stream where a backup has it, with its checksums. */
     CompletableFuture<Reply.Committed> restoreStream(Reply.StreamChecksums stream);
+
+    /** Some of the idempotency keys that a partition took after one epoch and up to another, for a backup. */
+    CompletableFuture<Reply.Keys> usedKeys(int partition, long after, long epoch);
+
+    /** Has a partition remember a backup's keys, and completes once that is committed. */
+    CompletableFuture<?> restoreKeys(UsedKeys used);
 
     /** Declares a machine gone for good. */
     void retire(String node);

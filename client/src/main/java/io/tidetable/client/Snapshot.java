@@ -1,5 +1,6 @@
 package io.tidetable.client;
 
+import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
 import java.util.List;
@@ -27,6 +28,9 @@ public interface Snapshot extends AutoCloseable {
 
     /** The same for some of the partitions, so that several machines can share a table. */
     void scan(String table, IntPredicate partitions, int threads, Consumer<RowPage> pages);
+
+    /** As {@link #scan}, with one more field before each row's own: {@link Deadlines#FIELD}, the time at which it expires. */
+    void scanWithDeadlines(String table, int threads, Consumer<RowPage> pages);
 
     /** Where every stream stood. */
     List<Reply.StreamOffset> streams();

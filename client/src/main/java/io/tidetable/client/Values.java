@@ -52,11 +52,11 @@ public final class Values {
                     field.choices().contains(text)
                             ? text
                             : field.choices().stream()
-                                    .filter(text::equalsIgnoreCase)
+                                    .filter(text.strip()::equalsIgnoreCase)
                                     .findFirst()
                                     .orElse(text);
-                case INTEGER -> parseLong(field, text.strip());
-                case DOUBLE -> parseDouble(text.strip());
+                case INTEGER -> parseLong(field, plainNumber(text));
+                case DOUBLE -> parseDouble(plainNumber(text));
                 case BYTES -> Base64.getDecoder().decode(text);
                 case BOOLEAN ->
                     switch (text.strip().toLowerCase(Locale.ROOT)) {
@@ -66,7 +66,7 @@ public final class Values {
                     };
                 case FLOATS ->
                     Arrays.stream(text.strip().replaceAll("^\\[|]$", "").split(",", -1))
-                            .map(part -> parseDouble(part.strip()))
+                            .map(part -> parseDouble(plainNumber(part)))
                             .toList();
             };
         } catch (IllegalArgumentException e) {
@@ -91,6 +91,11 @@ public final class Values {
             case CHOICE -> "one of " + field.choices();
         };
         return RefusedException.invalid("field '" + field.name() + "' takes " + wanted + ", not " + given);
+    }
+
+    /** Spreadsheets in some languages write the typographic minus sign. */
+    private static String plainNumber(String text) {
+        return text.strip().replace('\u2212', '-');
     }
 
     /** Data frames write 1500.0 once a column has a gap. 1.000 and 1.79E+12 stay errors: they may be a thousand, or rounded. */

@@ -1,5 +1,8 @@
 package io.tidetable.simulator;
 
+import io.tidetable.wire.UsedKeys;
+import io.tidetable.core.history.RestoredKeys;
+import java.util.List;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,6 +59,36 @@ class RequestIdsTest extends AccountScript {
 
         commitUpTo(birth + Limits.DATED_KEY_EPOCHS + 5);
         assertThat(((Reply.Refused) answerAs("billing", dated)).reason()).isEqualTo(Refusal.KEY_EXPIRED);
+    }
+
+    @Test
+    void aBackupsKeysAreRecognisedThroughFailoversAndRestarts() {
+        int partition = partition(ACCOUNT);
+        answerAs("billing", KEYED);
+        answerAs("billing", new Request.Update(0, 0, 18, 18, state.committed(), KEYED.body()));
+        commitUpTo(state.committed() + 2);
+        var listed = (Reply.Keys) answerAs("admin", new Request.ScanKeys(0, partition, 0, state.committed()));
+        assertThat(listed.used().keys()).as("the caller's key, and not the client's id").hasSize(1);
+
+        // The same update under other keys, as another cluster would have saved it.
+        UsedKeys.Key used = listed.used().keys().getFirst();
+        var restored = new UsedKeys(partition, List.of(
+                new UsedKeys.Key(20, used.low(), used.bodyHash(), true, used.millisLeft())));
+        assertThat(answerAs("admin", new Request.RestoreKeys(0, restored))).isInstanceOf(Reply.Judged.class);
+        long restoredBy = state.committed();
+        Request.Update retry = new Request.Update(0, 0, 20, 17, Request.Update.CALLER_KEY, KEYED.body());
+        Reply first = answerAs("billing", retry);
+        assertThat(((Reply.Saved) first).stamp()).isLessThanOrEqualTo(restoredBy);
+
+        owner(partition).kill();
+        world.timeline.runFor(5 * SECOND);
+        assertThat(answerAs("billing", retry)).isEqualTo(first);
+        restartAll();
+        world.timeline.runFor(2 * SECOND);
+        assertThat(answerAs("billing", retry)).isEqualTo(first);
+        assertThat(((Reply.Saved) answerAs("moderation", retry)).stamp()).isGreaterThan(restoredBy);
+        assertThat(answerAs("billing", new Request.Update(0, 0, RestoredKeys.CARRIER, 1, restoredBy, KEYED.body())))
+                .isInstanceOf(Reply.Refused.class);
     }
 
     /** An idle cluster runs no epochs. */

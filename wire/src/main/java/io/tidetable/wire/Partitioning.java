@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import java.util.stream.IntStream;
 import com.dynatrace.hash4j.hashing.ByteAccess;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -22,6 +23,12 @@ public final class Partitioning {
     /** Uses the hash's high 32 bits, which leaves the low ones to the table's index. */
     public static int ofHash(long hash, int partitions) {
         return (int) (((hash >>> 32) * partitions) >>> 32);
+    }
+
+    /** The partitions, of {@code now}, that share hashes with that one of {@code before}. */
+    public static int[] overlapping(int partition, int before, int now) {
+        return IntStream.range((int) ((long) partition * now / before), (int) (((partition + 1L) * now + before - 1) / before))
+                .toArray();
     }
 
     public static int of(int table, byte[] key, int partitions) {

@@ -133,6 +133,9 @@ public sealed interface Reply {
     /** Where a stream stands, with all that resends are compared with. */
     record StreamChecksums(StreamOffset position, List<Checksum> checksums) {}
 
+    /** @param through the last epoch whose keys are among these */
+    record Keys(long id, UsedKeys used, long through) implements Reply {}
+
     record StatusReport(long id, Status status) implements Reply {}
 
     /**

@@ -188,6 +188,20 @@ public sealed interface Request {
     /** Page 0, 1, 2 ... of a partition at the scan's epoch, asked of its owner one after another. Answered by {@link Reply.Page}. */
     record Scan(long id, long scan, int table, int partition, int page) implements Request {}
 
+    /** A {@link Scan} whose rows each start with their {@link Deadlines#FIELD}. */
+    record ScanDeadlines(Scan scan) implements Request {
+        @Override
+        public long id() {
+            return scan.id();
+        }
+    }
+
+    /** Asks a partition's owner for keys that were used after one epoch and up to another. It needs the admin right. Answered by {@link Reply.Keys}. */
+    record ScanKeys(long id, int partition, long after, long epoch) implements Request {}
+
+    /** Has a partition's owner remember a backup's keys. It needs the admin right. Answered by {@link Reply.Judged}, whose verdict means nothing. */
+    record RestoreKeys(long id, UsedKeys used) implements Request {}
+
     /** Answered by {@link Reply.Streams} with some streams' positions at the scan's epoch, or with none after the last. */
     record ScanStreams(long id, long scan, int first) implements Request {}
 

@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "backup",
-        description = "Copies a live cluster's tables, job and stream offsets to a folder, all at one epoch.")
+        description = "Copies a live cluster's tables, job, stream offsets and idempotency keys to a folder, all at one epoch.")
 public final class BackupCommand extends DataCommand {
     @Parameters(paramLabel = "FOLDER", description = "A new or empty folder. Only its owner may read it.")
     private Path folder = Path.of("");
@@ -41,13 +41,14 @@ public final class BackupCommand extends DataCommand {
         if (current.version() != versionBefore) throw new IOException("a job was being deployed; run this again");
         Files.setPosixFilePermissions(Durably.createFolder(folder), PosixFilePermissions.fromString("rwx------"));
         List<BackupManifest.Offset> streams = BackupStreams.write(snapshot, folder);
+        BackupKeys.write(client, snapshot.epoch(), folder);
         List<BackupManifest.Table> tables = new ArrayList<>();
         Catalog catalog = BackupCatalog.of(snapshot.catalog());
         BackupCatalog.write(catalog, folder);
         for (Catalog.Table table : catalog.tables())
             tables.add(new BackupManifest.Table(
                     table.name(),
-                    TableExport.toFile(snapshot, table.name(), BackupManifest.tableFile(folder, tables.size()))));
+                    TableExport.toFile(snapshot, table.name(), true, BackupManifest.tableFile(folder, tables.size()))));
         BackupOutputs.write(client, snapshot.catalog(), snapshot.epoch(), folder);
         JobSpec job = current.job();
         BackupManifest.writeDurably(folder.resolve(BackupManifest.JAR), job.jar());

@@ -28,7 +28,9 @@ record BackupManifest(
         List<Table> tables,
         List<Catalog.Source> sources,
         List<Offset> streams) {
-    static final int FORMAT = 1;
+    /** Format 1 has neither rows' deadlines nor idempotency keys. */
+    static final int FORMAT = 2;
+
     static final String JAR = "job.jar";
 
     private static final String FILE = "backup.json";
@@ -47,8 +49,8 @@ record BackupManifest(
         try {
             var json = MAPPER.readTree(file);
             int format = json.path("format").asInt(0);
-            if (format != FORMAT)
-                throw new IOException(file + " has format " + format + ", and this version reads " + FORMAT);
+            if (format < 1 || format > FORMAT)
+                throw new IOException(file + " has format " + format + ", and this version reads up to " + FORMAT);
             return MAPPER.readerFor(BackupManifest.class)
                     .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
                     .readValue(json);
@@ -80,6 +82,10 @@ record BackupManifest(
         byte[] jar = Files.readAllBytes(dir.resolve(JAR));
         if (checksum(jar) != jarCrc32c) throw new IOException(dir.resolve(JAR) + " is damaged: its checksum is wrong");
         return new JobSpec(jar, parameters);
+    }
+
+    boolean hasDeadlinesAndKeys() {
+        return format >= 2;
     }
 
     long rows() {

@@ -35,11 +35,11 @@ final class EventFile {
     }
 
     /** @param growing whether its last line may still be being written */
-    Fingerprint read(String file, boolean growing, Spool spool, Remarks remarks) throws IOException {
+    Fingerprint read(String name, String file, boolean growing, Spool spool, Remarks remarks) throws IOException {
         Schema names = asNamedInFile(spool.source());
         EventJson json = options.json(remarks);
         JsonLinesReader.LineFormat events = (text, from, to, batch) -> json.add(text, from, to, names, batch);
-        return options.readAndHash(file, growing, input -> {
+        return options.readAndHash(name, file, growing, input -> {
             String start = input.peek(SNIFFED_BYTES);
             Optional<CsvHeader> header =
                     startsAsJson(start) ? Optional.empty() : CsvHeader.find(start, names, csv.quotes());

@@ -51,8 +51,7 @@ record FileStreams(Tidetable client, Schema source, Path file, Fingerprint conte
     /** Other files may have left those lengths, so only a stream named by that much of this file counts. */
     private Optional<Found> earlierFile(List<Long> lengths) throws IOException {
         NavigableSet<Long> shorter = new TreeSet<>(new TreeSet<>(lengths).subSet(1L, Math.max(1, content.bytes())));
-        // A pipe cannot be read a second time.
-        if (shorter.isEmpty() || !Files.isRegularFile(file)) return Optional.empty();
+        if (shorter.isEmpty()) return Optional.empty();
         List<String> hashes;
         try (var raw = new BufferedInputStream(Files.newInputStream(file));
                 var again = new Fingerprint.Taker(Unzipped.ifZipped(raw), shorter)) {

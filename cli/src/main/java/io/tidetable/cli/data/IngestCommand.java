@@ -49,9 +49,10 @@ public final class IngestCommand extends DataCommand {
         Schema source = client.source(
                 sourceName != null ? sourceName : onlySource(client.map().catalog()));
         Remarks remarks = events.remarks(this::remark);
-        try (Spool spool = new Spool(source)) {
-            Fingerprint content = events.read(file, streamName != null && !finished, spool, remarks);
-            FileStreams.Found found = findStream(client, source, content);
+        try (Spool spool = new Spool(source);
+ Rereadable input = Rereadable.of(file, streamName == null)) {
+            Fingerprint content = events.read(file, input.file(), streamName != null && !finished, spool, remarks);
+            FileStreams.Found found = findStream(client, source, input, content);
             String stream = found.stream();
             long before = found.committed();
             if (found.grown())
@@ -65,9 +66,9 @@ public final class IngestCommand extends DataCommand {
         }
     }
 
-    private FileStreams.Found findStream(Tidetable client, Schema source, Fingerprint content) throws IOException {
+    private FileStreams.Found findStream(Tidetable client, Schema source, Rereadable input, Fingerprint content) throws IOException {
         if (streamName == null && !file.equals(Input.STANDARD))
-            return new FileStreams(client, source, Path.of(file), content).find();
+            return new FileStreams(client, source, Path.of(input.file()), content).find();
         String stream = streamName != null ? streamName : ProducerOptions.newStreamName("stdin");
         return new FileStreams.Found(stream, Futures.await(client.position(source.name(), stream)), false);
     }

@@ -41,23 +41,24 @@ final class InputOptions {
 
     /** A failure names the file. */
     void read(String file, Reading reading) throws IOException {
-        read(file, false, false, reading);
+        read(file, file, false, false, reading);
     }
 
-    Fingerprint readAndHash(String file, boolean growing, Reading reading) throws IOException {
-        return read(file, true, growing, reading);
+    /** @param name what the user calls the file, which may be a copy */
+    Fingerprint readAndHash(String name, String file, boolean growing, Reading reading) throws IOException {
+        return read(name, file, true, growing, reading);
     }
 
-    private Fingerprint read(String file, boolean hashed, boolean growing, Reading reading) throws IOException {
+    private Fingerprint read(String name, String file, boolean hashed, boolean growing, Reading reading) throws IOException {
         try (Input input = new Input(file, encoding, hashed, growing)) {
             reading.read(input);
             return input.fingerprint();
         } catch (RefusedException e) {
-            throw unread(file, String.valueOf(e.getMessage()), e);
+            throw unread(name, String.valueOf(e.getMessage()), e);
         } catch (CharacterCodingException e) {
-            throw unread(file, "its bytes do not fit its encoding", e);
+            throw unread(name, "its bytes do not fit its encoding", e);
         } catch (ZipException e) {
-            throw unread(file, "its gzip data is damaged or cut short", e);
+            throw unread(name, "its gzip data is damaged or cut short", e);
         }
     }
 

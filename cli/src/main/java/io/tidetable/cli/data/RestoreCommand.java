@@ -1,5 +1,10 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.client.Schema;
+import io.tidetable.wire.Deadlines;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
+import java.util.concurrent.atomic.LongAdder;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
@@ -35,12 +40,19 @@ public final class RestoreCommand extends DataCommand {
     @Option(names = "--ignore-unknown", hidden = true)
     boolean ignoreUnknown;
 
+    @Option(
+            names = "--restart-lifetimes",
+            description = "Count expiry from the restore. By default a row expires when it would have, which may be past.")
+    private boolean restartLifetimes;
+
     @Override
     void run(Tidetable client) throws IOException {
         BackupManifest manifest = BackupManifest.read(folder);
         JobSpec job = manifest.job(folder);
         Catalog catalog = BackupCatalog.read(folder, manifest);
         var checksums = BackupStreams.readChecksums(folder);
+        if (manifest.hasDeadlinesAndKeys()) BackupKeys.check(folder);
+        boolean dated = manifest.hasDeadlinesAndKeys() && !restartLifetimes;
         boolean begun = client.withSnapshot(snapshot -> requireEmpty(snapshot, manifest));
         // Kafka must not be read before the rows and offsets are back. Nor may a timer write a row that is yet to be
         // loaded.
@@ -49,11 +61,12 @@ public final class RestoreCommand extends DataCommand {
         List<Spool> spools = new ArrayList<>();
         try {
             for (int i = 0; i < manifest.tables().size(); i++)
-                check(client, manifest.tables().get(i), BackupManifest.tableFile(folder, i), sources, spools);
+                check(client, manifest.tables().get(i), BackupManifest.tableFile(folder, i), dated, sources, spools);
             for (Spool spool : spools) spool.sendRows(client, ownStream(manifest), false);
         } finally {
             for (Spool spool : spools) spool.close();
         }
+        if (manifest.hasDeadlinesAndKeys()) BackupKeys.restore(client, folder);
         BackupStreams.restore(client, manifest.streams(), checksums, sources);
         deploy(client, job);
         report("restored " + manifest.summary(), manifest.summaryJson());
@@ -110,7 +123,7 @@ public final class RestoreCommand extends DataCommand {
     }
 
     private void check(
-            Tidetable client, BackupManifest.Table table, Path file, RestoredSources sources, List<Spool> spools)
+            Tidetable client, BackupManifest.Table table, Path file, boolean dated, RestoredSources sources, List<Spool> spools)
             throws IOException {
         if (table.rows() == 0) return;
         Remarks remarks = new Remarks(this::remark, false);
@@ -120,12 +133,28 @@ public final class RestoreCommand extends DataCommand {
             lines.add(letter, 0, letter.length, batch);
         };
         JsonLinesReader.LineFormat format = table.name().equals(Catalog.DEAD_LETTERS) ? letters : lines::add;
-        Spool spool = new Spool(client.source(Catalog.IMPORT_PREFIX + table.name()));
+        Schema source = client.source(Catalog.IMPORT_PREFIX + table.name());
+        Spool spool = new Spool(dated ? new Schema(source.name(), source.number(), Deadlines.insert(source.fields(), 1)) : source);
         spools.add(spool);
         new InputOptions().read(file.toString(), input -> new JsonLinesReader(format, spool, remarks).read(input));
         if (spool.records() != table.rows())
             throw new IOException(file + " is damaged: it has " + spool.records() + " rows, not " + table.rows()
                     + ". Nothing was sent.");
+        if (dated) remarkOnExpired(table.name(), spool);
+    }
+
+    private void remarkOnExpired(String table, Spool rows) throws IOException {
+        long now = System.currentTimeMillis();
+        LongAdder expired = new LongAdder();
+        rows.forEach(rows.records(), (bytes, from, length) -> {
+            PackedReader row = new PackedReader(bytes, from, from + length);
+            row.skip(row.length());
+            long deadline = Packed.unzigzag(row.varint());
+            if (deadline != Deadlines.NEVER && deadline <= now) expired.increment();
+        });
+        if (expired.sum() > 0)
+            remark(expired + " rows of '" + table + "' have expired since the backup. To have them back, restore into a new"
+                    + " cluster with --restart-lifetimes");
     }
 
     private static IllegalStateException notEmpty(String why) {

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.Deadlines;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.ProducerOptions;
@@ -149,10 +150,12 @@ final class Spool implements AutoCloseable {
             for (ProducerOptions stream : streams)
                 lanes.add(new Lane(
                         client, stream.withOnCommit(mark -> progress.add(mark.to() - mark.from())), batchBytes));
-            forEach(
-                    count,
-                    (bytes, from, length) -> lanes.get(lanes.size() == 1 ? 0 : laneOfKey(bytes, from, lanes.size()))
-                            .add(bytes, from, length));
+            boolean dated = source.find(Deadlines.FIELD.name()) >= 0;
+            forEach(count, (bytes, from, length) -> {
+                Lane lane = lanes.get(lanes.size() == 1 ? 0 : laneOfKey(bytes, from, lanes.size()));
+                if (dated) lane.add(Deadlines.flagged(bytes, from, length), 0, Deadlines.FLAG_BYTES + length);
+                else lane.add(bytes, from, length);
+            });
             lanes.forEach(Lane::send);
             lanes.forEach(Lane::awaitCommitted);
         } finally {

@@ -1,5 +1,7 @@
 package io.tidetable.cli.data;
 
+import java.util.function.Consumer;
+import io.tidetable.client.RowPage;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.TidetableException;
 import io.tidetable.client.json.ExportJson;
@@ -24,6 +26,11 @@ final class TableExport {
 
     /** The file appears only once it is whole and on disk. It is gzipped if its name ends in .gz. Returns the rows written. */
     static long toFile(Snapshot snapshot, String table, Path file) throws IOException {
+        return toFile(snapshot, table, false, file);
+    }
+
+    /** @param deadlines whether the lines say when their rows expire, as in a backup */
+    static long toFile(Snapshot snapshot, String table, boolean deadlines, Path file) throws IOException {
         boolean zip = file.toString().endsWith(".gz");
         if (Files.exists(file) && !Files.isRegularFile(file)) throw new IOException(file + " is not a regular file");
         // Only its owner can read a temporary file, and the rows may be personal.
@@ -31,7 +38,7 @@ final class TableExport {
                 Files.createTempFile(file.toAbsolutePath().resolveSibling("."), file.getFileName() + ".", ".partial");
         try (OutputStream out = Files.newOutputStream(partial)) {
             if (zip) out.write(zipped(new byte[0])); // so that an empty table gives valid gzip too
-            long rows = write(snapshot, table, out, zip ? TableExport::zipped : UnaryOperator.identity());
+            long rows = write(snapshot, table, deadlines, out, zip ? TableExport::zipped : UnaryOperator.identity());
             Durably.replace(file, partial);
             return rows;
         } finally {
@@ -41,23 +48,25 @@ final class TableExport {
 
     static long toStream(Snapshot snapshot, String table, OutputStream out) {
         try {
-            return write(snapshot, table, out, UnaryOperator.identity());
+            return write(snapshot, table, false, out, UnaryOperator.identity());
         } catch (TidetableException e) {
             throw new IllegalStateException(
                     "the export of " + table + " is incomplete; run it again: " + e.getMessage(), e);
         }
     }
 
-    private static long write(Snapshot snapshot, String table, OutputStream out, UnaryOperator<byte[]> finish) {
+    private static long write(Snapshot snapshot, String table, boolean deadlines, OutputStream out, UnaryOperator<byte[]> finish) {
         LongAdder rows = new LongAdder();
         try (Progress progress = Progress.ofRecords(table, Progress.UNKNOWN)) {
-            snapshot.scan(table, THREADS, page -> {
+            Consumer<RowPage> writer = page -> {
                 JsonText text = new JsonText(4 * page.bytes().length);
                 int count = ExportJson.write(text, page, snapshot.epoch());
                 append(out, finish.apply(text.toBytes()));
                 rows.add(count);
                 progress.add(count);
-            });
+            };
+            if (deadlines) snapshot.scanWithDeadlines(table, THREADS, writer);
+            else snapshot.scan(table, THREADS, writer);
         }
         return rows.sum();
     }

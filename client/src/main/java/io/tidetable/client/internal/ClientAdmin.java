@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import io.tidetable.wire.UsedKeys;
 import io.tidetable.client.Admin;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Catalog;
@@ -64,6 +65,22 @@ final class ClientAdmin implements Admin {
                         id, dispatcher.view().topology().cluster(), stream);
             }
         });
+    }
+
+    @Override
+    public CompletableFuture<Reply.Keys> usedKeys(int partition, long after, long epoch) {
+        return askOwner(partition, Reply.Keys.class, id -> new Request.ScanKeys(id, partition, after, epoch));
+    }
+
+    @Override
+    public CompletableFuture<?> restoreKeys(UsedKeys used) {
+        return askOwner(used.partition(), Reply.Judged.class, id -> new Request.RestoreKeys(id, used));
+    }
+
+    private <T extends Reply> CompletableFuture<T> askOwner(int partition, Class<T> answer, LongFunction<Request> request) {
+        return dispatcher.submit(new NodeCall<>(dispatcher, answer, request)
+                .toOwnerOf(partition)
+                .taking(dispatcher.options().timeout().dividedBy(2)));
     }
 
     @Override

@@ -15,6 +15,7 @@ final class NodeCall<T extends Reply> extends Call<T> {
     private @Nullable String node;
     private Links.Lane lane = Links.Lane.POINT;
     private long expectedNanos;
+    private int partition = -1;
     private boolean writes;
     private boolean once;
 
@@ -39,6 +40,13 @@ final class NodeCall<T extends Reply> extends Call<T> {
         return this;
     }
 
+    /** Goes to whichever node owns the partition at each try, on the connection for bulk data. */
+    NodeCall<T> toOwnerOf(int partition) {
+        this.partition = partition;
+        lane = Links.Lane.BULK;
+        return this;
+    }
+
     /** How long the node may rightly take. */
     NodeCall<T> taking(Duration expected) {
         expectedNanos = expected.toNanos();
@@ -52,6 +60,7 @@ final class NodeCall<T extends Reply> extends Call<T> {
 
     @Override
     String route(long now) {
+        if (partition >= 0) return dispatcher.view().topology().owner(partition);
         return node != null ? node : dispatcher.links().choose(dispatcher.view().contacts(), failures(), now);
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import io.tidetable.wire.Deadlines;
 import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowPage;
@@ -103,7 +104,16 @@ final class PinnedSnapshot implements Snapshot {
 
     @Override
     public void scan(String table, IntPredicate partitions, int threads, Consumer<RowPage> pages) {
-        Schema schema = topology.table(table);
+        scan(topology.table(table), partitions, threads, pages);
+    }
+
+    @Override
+    public void scanWithDeadlines(String table, int threads, Consumer<RowPage> pages) {
+        Schema own = topology.table(table);
+        scan(new Schema(own.name(), own.number(), Deadlines.insert(own.fields(), 0)), partition -> true, threads, pages);
+    }
+
+    private void scan(Schema schema, IntPredicate partitions, int threads, Consumer<RowPage> pages) {
         AtomicInteger next = new AtomicInteger();
         AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
         Runnable worker = () -> {
@@ -179,8 +189,10 @@ final class PinnedSnapshot implements Snapshot {
     }
 
     private Reply.Page page(String node, Schema table, int partition, int number) {
-        return Futures.await(
-                ask(node, Reply.Page.class, id -> new Request.Scan(id, scan, table.number(), partition, number)));
+        return Futures.await(ask(node, Reply.Page.class, id -> {
+            var page = new Request.Scan(id, scan, table.number(), partition, number);
+            return table.find(Deadlines.FIELD.name()) < 0 ? page : new Request.ScanDeadlines(page);
+        }));
     }
 
     private List<CompletableFuture<Reply.Done>> pinAll(Duration lease) {

@@ -1,5 +1,7 @@
 package io.tidetable.client.json;
 
+import io.tidetable.wire.Deadlines;
+import io.tidetable.wire.Packed;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
@@ -13,18 +15,19 @@ import tools.jackson.core.JsonToken;
 
 /**
  * The lines of an export: {@code {"key": …, "epoch": …, "row": {…}}}. A key that is not UTF-8 is given as
- * {@code "key_base64"} instead.
+ * {@code "key_base64"} instead. In a backup, a row that expires also has {@code "expires_ms"}.
  */
 public final class ExportJson {
     private static final String KEY = "key";
     private static final String BINARY_KEY = "key_base64";
     private static final String EPOCH = "epoch";
+    private static final String EXPIRES = "expires_ms";
     private static final String ROW = "row";
 
     private final Schema table;
     private final EventJson fields;
 
-    /** Reads lines of this table into batches for its import source. */
+    /** Reads lines of this table into batches for its import source. Deadlines are read only if the batch has a field for them. */
     public ExportJson(Schema table, EventJson fields) {
         this.table = table;
         this.fields = fields;
@@ -33,6 +36,9 @@ public final class ExportJson {
     /** Writes a line for each of the page's rows, and returns their number. */
     public static int write(JsonText out, RowPage page, long epoch) {
         byte[] bytes = page.bytes();
+        Schema given = page.table();
+        boolean dated = hasDeadline(given);
+        Schema own = dated ? new Schema(given.name(), given.number(), given.fields().subList(1, given.fields().size())) : given;
         int rows = 0;
         for (PackedReader in = new PackedReader(bytes, 0, bytes.length); in.hasMore(); rows++) {
             int keyBytes = in.length();
@@ -41,11 +47,14 @@ public final class ExportJson {
             if (Json.isUtf8(bytes, key, keyBytes)) out.name(KEY).string(bytes, key, keyBytes);
             else out.name(BINARY_KEY).base64(Arrays.copyOfRange(bytes, key, key + keyBytes));
             int row = in.skip(in.length());
-            out.name(EPOCH)
-                    .number(epoch)
-                    .name(ROW)
-                    .row(page.table(), bytes, row, in.position())
-                    .raw("}\n");
+            out.name(EPOCH).number(epoch);
+            if (dated) {
+                PackedReader start = new PackedReader(bytes, row, in.position());
+                long deadline = Packed.unzigzag(start.varint());
+                if (deadline != Deadlines.NEVER) out.name(EXPIRES).number(deadline);
+                row = start.position();
+            }
+            out.name(ROW).row(own, bytes, row, in.position()).raw("}\n");
         }
         return rows;
     }
@@ -63,9 +72,19 @@ public final class ExportJson {
             in.skipValue();
             PlainJson.require(in.nextMember());
         }
+        boolean dated = hasDeadline(batch.source());
+        if (in.nameIs(EXPIRES)) {
+            if (dated) in.readValue(1);
+            else in.skipValue();
+            PlainJson.require(in.nextMember());
+        }
         PlainJson.require(in.nameIs(ROW));
-        fields.readFields(in, table, 1);
+        fields.readFields(in, table, dated ? 2 : 1);
         PlainJson.require(!in.nextMember());
+    }
+
+    private static boolean hasDeadline(Schema schema) {
+        return schema.find(Deadlines.FIELD.name()) >= 0;
     }
 
     private static void setKey(RowKey row, EventBatch batch) {
@@ -92,10 +111,14 @@ public final class ExportJson {
                     case ROW -> {
                         if (hasRow) throw RefusedException.invalid("'row' is named twice");
                         Json.expectObject(token, "'row'");
-                        fields.readFields(in, table, 1, batch);
+                        fields.readFields(in, table, hasDeadline(batch.source()) ? 2 : 1, batch);
                         hasRow = true;
                     }
                     case EPOCH -> in.skipChildren();
+                    case EXPIRES -> {
+                        if (hasDeadline(batch.source())) JsonValues.read(in, 1, batch);
+                        else in.skipChildren();
+                    }
                     default ->
                         throw new UnknownNameException("part of a line", name, List.of(KEY, BINARY_KEY, EPOCH, ROW));
                 }

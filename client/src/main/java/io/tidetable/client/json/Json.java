@@ -66,7 +66,8 @@ final class Json {
                         "each record must be a JSON object, not a list; jq -c '.[]' gives each its own line");
             expectObject(in.currentToken(), "each record, on a line of its own,");
             reader.accept(in);
-            expectEnd(in);
+            if (in.nextToken() != null)
+                throw RefusedException.invalid("malformed JSON: more follows the object; lines end with LF or CRLF, not CR alone");
             batch.endEvent();
         } catch (JacksonException e) {
             throw malformed(e);

@@ -51,6 +51,8 @@ class ConversionsTest {
             paid      | "TRUE"                               | true
             paid      | "t"                                  | true
             paid      | 1                                    | true
+            cents     | "−40"                                | -40
+            kind      | " sell "                             | sell
             kind      | "SELL"                               | sell
             ts        | "2023-11-14T22:13:20.5Z"             | 1700000000500
             ts        | "2023-11-14 23:13:20+01"             | 1700000000000

@@ -1,5 +1,6 @@
 package io.tidetable.core.history;
 
+import java.util.function.Consumer;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
@@ -18,8 +19,20 @@ import org.jspecify.annotations.Nullable;
 public final class RequestLedger {
     /** @param storedPosition as in {@link LogEntry#unapplied} */
     public record Answer(long bodyHash, long stamp, long storedPosition, long expires) {
-        /** Earlier releases hashed the whole of a delete too, and a retry may cross the upgrade. */
-        public boolean isFor(byte[] body) {
+        /**
+         * Earlier releases hashed the whole of a delete too, and a retry may cross the upgrade. It may also cross a restore,
+         * which gives the table another number. The id holds the table's name, so trying other numbers cannot match another table.
+         */
+        public boolean isFor(byte[] body, int tables) {
+            if (hasBody(body)) return true;
+            ByteBuffer renumbered = ByteBuffer.wrap(body.clone());
+            // A backup's cluster may have had replaced tables, which this one lacks.
+            for (int table = 0; table < 2 * tables; table++)
+                if (hasBody(renumbered.putInt(0, table).array())) return true;
+            return false;
+        }
+
+        private boolean hasBody(byte[] body) {
             return bodyHash == RequestLedger.bodyHash(body) || bodyHash == Partitioning.hash(body, 0, body.length);
         }
 
@@ -32,8 +45,15 @@ public final class RequestLedger {
         }
     }
 
+    public record Entry(long high, long low, Answer answer) {}
+
     /** The first entries of a page, which never change. */
-    record Slice(long[] entries, int count) {
+    public record Slice(long[] entries, int count) {
+        public void forEach(Consumer<Entry> visitor) {
+            for (int at = 0; at < count * WIDTH; at += WIDTH)
+                visitor.accept(new Entry(entries[at + HIGH], entries[at + LOW], answerAt(entries, at)));
+        }
+
         /** The entries that were applied after that committed epoch. */
         byte[] encode(long since) {
             ByteBuffer out = ByteBuffer.allocate(count * WIDTH * Long.BYTES);
@@ -80,12 +100,15 @@ public final class RequestLedger {
     /** Updates in the ledger's own form. Any thread may make it, and adding it is quick. */
     public record Applied(long[] entries) {
         public static Applied of(List<LogEntry> updates) {
-            LongBuffer out = LongBuffer.allocate(updates.size() * WIDTH);
+            int most = updates.size();
+            for (LogEntry entry : updates) most += RestoredKeys.most(entry);
+            LongBuffer out = LongBuffer.allocate(most * WIDTH);
             for (LogEntry entry : updates) {
                 out.put(entry.requestHigh()).put(entry.requestLow()).put(bodyHash(entry.body()));
                 out.put(entry.stamp()).put(entry.position()).put(entry.expires());
+                if (entry.requestHigh() == RestoredKeys.CARRIER) RestoredKeys.unpack(entry, out);
             }
-            return new Applied(out.array());
+            return new Applied(out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array());
         }
     }
 
@@ -124,11 +147,7 @@ public final class RequestLedger {
         for (Page page : expiresBeforeNewest < leastExpiry ? List.of(newest) : pages) {
             int at = page.expires < leastExpiry ? -1 : page.find(high, low);
             if (at >= 0)
-                return new Answer(
-                        page.entries[at + BODY],
-                        page.entries[at + STAMP],
-                        page.entries[at + POSITION],
-                        page.entries[at + EXPIRES]);
+                return answerAt(page.entries, at);
         }
         return null;
     }
@@ -149,7 +168,11 @@ public final class RequestLedger {
         bytes = pages.stream().mapToLong(Page::bytes).sum();
     }
 
-    List<Slice> slices() {
+    private static Answer answerAt(long[] entries, int at) {
+        return new Answer(entries[at + BODY], entries[at + STAMP], entries[at + POSITION], entries[at + EXPIRES]);
+    }
+
+    public List<Slice> slices() {
         return pages.stream().map(page -> new Slice(page.entries, page.count)).toList();
     }
 

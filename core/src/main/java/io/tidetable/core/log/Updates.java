@@ -1,5 +1,6 @@
 package io.tidetable.core.log;
 
+import org.jspecify.annotations.Nullable;
 import io.tidetable.core.history.Replica;
 import io.tidetable.core.history.Replicas;
 import io.tidetable.core.history.RequestLedger;
@@ -177,7 +178,7 @@ public final class Updates {
         }
         RequestLedger.Answer first = ledger.find(id.high(), id.low(), leastExpiry);
         if (first == null) return false;
-        if (!first.isFor(request.body())) refuseReuse(update);
+        if (!first.isFor(request.body(), state.job().catalog().tables().size())) refuseReuse(update);
         else if (update.conditional) update.caller.reply(Verdicts.judged(request.id(), first, state.committed()));
         else update.caller.saved(request.id(), first.stamp(), first.position(), first.expires() - first.stamp());
         return true;
@@ -232,6 +233,12 @@ public final class Updates {
             logs.add(pending, update.rowKey);
             groupCommit.add(log, pending);
         }
+    }
+
+    /** Null unless this node serves the partition. */
+    public @Nullable RequestLedger ledger(int partition) {
+        Replica replica = replicas.serving(partition);
+        return replica == null ? null : replica.ledger();
     }
 
     /** Whether any update that has reached this node waits for an epoch. */

@@ -36,7 +36,12 @@ public interface Rows {
     byte @Nullable [] read(int table, byte[] key, long epoch, long timeMillis);
 
     /** A table's rows, in the form of {@link Reply.Page}. */
-    Cursor scan(int table, long epoch, long timeMillis);
+    default Cursor scan(int table, long epoch, long timeMillis) {
+        return scan(table, epoch, timeMillis, false);
+    }
+
+    /** @param deadlines whether each row starts with the time at which it expires */
+    Cursor scan(int table, long epoch, long timeMillis, boolean deadlines);
 
     /** About that many bytes of the same, from a key's rank on. It keeps no state, and may throw {@link GoneException}. */
     Slice scanFrom(int table, long epoch, long timeMillis, long rank, int bytes);

@@ -1,5 +1,6 @@
 package io.tidetable.core.serve;
 
+import io.tidetable.core.history.RestoredKeys;
 import io.tidetable.core.epoch.Intake;
 import io.tidetable.core.log.Updates;
 import io.tidetable.core.member.Context;
@@ -38,6 +39,7 @@ public final class FrontDoor {
     private final Updates updates;
     private final Intake intake;
     private final StandbyMap standbys;
+    private final KeyTransfers keys;
 
     public FrontDoor(
             Context context, Reads reads, OwnReads ownReads, Loans loans, Scans scans, Updates updates, Intake intake) {
@@ -50,6 +52,7 @@ public final class FrontDoor {
         outputs = new OutputReads(context, reads);
         this.updates = updates;
         this.intake = intake;
+        keys = new KeyTransfers(context, reads, updates);
         standbys = new StandbyMap(context);
     }
 
@@ -134,7 +137,20 @@ public final class FrontDoor {
             }
             case Request.Scan scan -> {
                 checkPlace(scan.table(), scan.partition(), view);
-                yield () -> scans.page(scan, caller);
+                yield () -> scans.page(scan, false, caller);
+            }
+            case Request.ScanDeadlines(Request.Scan scan) -> {
+                checkPlace(scan.table(), scan.partition(), view);
+                yield () -> scans.page(scan, true, caller);
+            }
+            case Request.ScanKeys scan -> {
+                checkPlace(0, scan.partition(), view);
+                yield () -> keys.list(scan, caller);
+            }
+            case Request.RestoreKeys restore -> {
+                checkPlace(0, restore.used().partition(), view);
+                KeyTransfers.check(restore.used());
+                yield () -> keys.restore(restore, caller);
             }
             case Request.ReadOutput read -> {
                 OutputReads.check(read, view.catalog());
@@ -179,6 +195,7 @@ public final class FrontDoor {
         require(
                 update.born() > Long.MIN_VALUE / 2 && update.born() < Long.MAX_VALUE / 2,
                 "a request id names an impossible epoch");
+        require(update.requestHigh() != RestoredKeys.CARRIER, "this request id is kept for restores");
         RowUpdate change = RowUpdate.CODEC.decode(update.body());
         change.check(view.catalog());
         if (Catalog.isReplaced(view.catalog().tables().get(change.table()).name())) throw new ReplacedTable();

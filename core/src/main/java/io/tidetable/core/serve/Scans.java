@@ -164,11 +164,11 @@ public final class Scans {
                         .toList());
     }
 
-    void page(Request.Scan request, Caller caller) {
+    void page(Request.Scan request, boolean deadlines, Caller caller) {
         withRows(request, request.scan(), request.partition(), caller, (scan, rows) -> {
             if (scan.cursors.size() + scan.reading >= MOST_CURSORS && request.page() == 0)
                 caller.reply(new Reply.Refused(request.id(), Refusal.BUSY, "too many partitions are being scanned"));
-            else page(scan, rows, request, caller);
+            else page(scan, rows, request, deadlines, caller);
         });
     }
 
@@ -199,7 +199,7 @@ public final class Scans {
         else caller.reply(Reads.gone(request.id(), scan.epoch.epoch()));
     }
 
-    private void page(Scan scan, Rows rows, Request.Scan request, Caller caller) {
+    private void page(Scan scan, Rows rows, Request.Scan request, boolean deadlines, Caller caller) {
         CursorId id = new CursorId(request.table(), request.partition());
         Position position = scan.cursors.remove(id);
         if (request.page() != 0 && (position == null || position.page != request.page())) {
@@ -212,7 +212,7 @@ public final class Scans {
         int bytes = context.tuning().chunkBytes();
         Supplier<Page> next = () -> {
             Rows.Cursor cursor = request.page() == 0 || position == null
-                    ? rows.scan(request.table(), scan.epoch.epoch(), scan.epoch.timeMillis())
+                    ? rows.scan(request.table(), scan.epoch.epoch(), scan.epoch.timeMillis(), deadlines)
                     : position.cursor;
             return new Page(cursor, cursor.next(bytes));
         };

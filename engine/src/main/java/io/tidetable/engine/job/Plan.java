@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A job, fitted to a catalog.
  *
- * @param stages by id: dead letters, each table's import, then the job's own. Ids are stored in lineage.
+ * @param stages by id: dead letters, each table's import, the job's own, then each table's restore. Ids are stored in lineage.
  * @param inlets by source number
  */
 public record Plan(
@@ -20,6 +20,11 @@ public record Plan(
         List<Watch> watches,
         Timing timing) {
     public static final int DEAD_LETTER_STAGE = 0;
+
+    /** The stage that takes a table's rows with their deadlines, from a backup. */
+    public Stage restoring(int table) {
+        return stages.get(stages.size() - tables.size() + table);
+    }
 
     public boolean isWatched(int table) {
         for (Watch watch : watches) if (watch.table() == table) return true;

@@ -1,5 +1,6 @@
 package io.tidetable.engine.job;
 
+import io.tidetable.wire.Deadlines;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.wire.Catalog;
 import java.util.ArrayList;
@@ -75,6 +76,10 @@ public final class Planner {
             inlets.set(
                     catalog.sourceIndex(stage.retrySource()),
                     new Plan.Inlet(stage.retrySource(), stage.input(), List.of(new Step.Send(stage.id()))));
+        for (Plan.Stage imports : List.copyOf(stages.subList(1, 1 + tables.size()))) {
+            List<Catalog.Field> fields = catalog.sources().get(catalog.sourceIndex(imports.name())).fields();
+            stages.add(builtIn(stages.size(), imports.table(), new Shape(imports.name(), Deadlines.insert(fields, 1)), 0));
+        }
         for (DeclaredSource source : job.all(DeclaredSource.class))
             inlets.set(
                     catalog.sourceIndex(source.name), new Plan.Inlet(source.name, shape(source), steps(source.flow)));

@@ -25,6 +25,7 @@ final class Folder {
     private final Activity activity;
     private final Watchdog watchdog;
     private final int version;
+    private final int firstRestoringStage;
     private final Sums sums = new Sums();
     private final Editors editors;
     private final FailedUpdates failedUpdates;
@@ -48,6 +49,7 @@ final class Folder {
         this.activity = activity;
         watchdog = program.watchdog;
         version = plan.version();
+        firstRestoringStage = plan.restoring(0).id();
         editors = new Editors(plan, program.store, sums);
         timekeeper = new Timekeeper(program, editors, letters, this::foldRecords);
         failedUpdates = new FailedUpdates(plan, letters);
@@ -213,7 +215,8 @@ final class Folder {
         } else if (stage.fold() == null) {
             RowEditor row = editors.of(task, stage.table());
             row.open(probes.probe(index), record.address(stage.key()), record.length(stage.key()));
-            row.replace(record, 1);
+            if (stage.id() < firstRestoringStage) row.replace(record, 1);
+            else row.restore(record);
             row.commit();
         } else if (stage.round() == round) {
             appender.append(task, stage.table(), record);

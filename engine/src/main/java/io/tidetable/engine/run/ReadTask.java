@@ -1,5 +1,8 @@
 package io.tidetable.engine.run;
 
+import io.tidetable.wire.Deadlines;
+import java.util.Map;
+import java.util.HashMap;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.engine.job.Plan;
@@ -27,6 +30,8 @@ final class ReadTask {
     private final Slots[] events;
     private final Pipe[] pipes;
     private final Buffer copy = new Buffer();
+    private final Map<String, Plan.Stage> restoringBySource = new HashMap<>();
+    private final Map<Integer, Slots> restoredRows = new HashMap<>();
     private boolean inBundle;
 
     ReadTask(Plan plan, int partitions, Shuffle shuffle, DeadLetters letters, Activity activity) {
@@ -35,6 +40,8 @@ final class ReadTask {
         this.shuffle = shuffle;
         this.letters = letters;
         this.activity = activity;
+        for (int table = 0; table < plan.tables().size(); table++)
+            restoringBySource.put(plan.restoring(table).name(), plan.restoring(table));
         events = plan.inlets().stream().map(inlet -> new Slots(inlet.shape())).toArray(Slots[]::new);
         pipes = plan.inlets().stream()
                 .map(inlet -> new Pipe(inlet.shape(), inlet.steps(), plan, shuffle))
@@ -94,6 +101,13 @@ final class ReadTask {
             Rejected bad = Rejected.unpack(batch, from, end);
             String source = bad.input().length == 0 ? "" : Catalog.UNDECODED_PREFIX + sourceName(input);
             post(input, offset, letters.of(bad.cause(), DECODING, source, bad.input(), 0, bad.input().length));
+            return true;
+        }
+        Plan.Stage restoring = restoringBySource.get(sourceName(input));
+        if (restoring != null && Deadlines.isAt(batch, from, end)) {
+            Slots row = restoredRows.computeIfAbsent(restoring.id(), _ -> new Slots(restoring.input()));
+            row.decodeChecked(copy.start() + from + Deadlines.FLAG_BYTES, copy.start() + end);
+            shuffle.send(restoring, row);
             return true;
         }
         if (inBundle || !Bundle.isAt(batch, from, end)) return false;

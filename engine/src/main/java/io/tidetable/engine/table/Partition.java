@@ -80,13 +80,13 @@ public final class Partition implements Rows {
     }
 
     @Override
-    public Cursor scan(int table, long epoch, long timeMillis) {
-        return new ScanCursor(this, table, epoch, timeMillis);
+    public Cursor scan(int table, long epoch, long timeMillis, boolean deadlines) {
+        return new ScanCursor(this, table, epoch, timeMillis, deadlines);
     }
 
     @Override
     public Slice scanFrom(int table, long epoch, long timeMillis, long rank, int bytes) {
-        return new ScanCursor(this, table, epoch, timeMillis).slice(rank, bytes);
+        return new ScanCursor(this, table, epoch, timeMillis, false).slice(rank, bytes);
     }
 
     @Override

@@ -86,6 +86,10 @@ public class RowDraft {
         newForm = layout.form(deadline);
     }
 
+    final long deadline() {
+        return deadline;
+    }
+
     /** The probes of a batch say where its rows are, until one of those moves. */
     void trustProbes() {
         probesStand = true;

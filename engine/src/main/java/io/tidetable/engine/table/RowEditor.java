@@ -1,5 +1,6 @@
 package io.tidetable.engine.table;
 
+import io.tidetable.wire.Deadlines;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.BooleanField;
 import io.tidetable.api.BytesField;
@@ -91,6 +92,15 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
             int slot = record.shape().slot(i);
             note(i, record.shape().isRun(i) ? record.hash(slot) : record.number(slot));
         }
+    }
+
+    /** As {@link #replace}, for a key, the deadline that the row had in its backup, and its fields. */
+    public void restore(Slots record) {
+        long usual = deadline();
+        long kept = record.number(record.shape().slot(1));
+        expireAt(kept == Deadlines.NEVER ? Long.MAX_VALUE : kept);
+        replace(record, 2);
+        expireAt(usual);
     }
 
     /**

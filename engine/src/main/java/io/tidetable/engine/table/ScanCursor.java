@@ -1,5 +1,7 @@
 package io.tidetable.engine.table;
 
+import io.tidetable.wire.Deadlines;
+import io.tidetable.wire.Packed;
 import io.tidetable.core.port.Rows;
 import io.tidetable.engine.memory.Buffer;
 import java.util.Objects;
@@ -10,9 +12,11 @@ final class ScanCursor implements Rows.Cursor {
     private final int table;
     private final long epoch;
     private final long timeMillis;
+    private final boolean deadlines;
     private final TableWalk walk;
 
-    ScanCursor(Partition partition, int table, long epoch, long timeMillis) {
+    ScanCursor(Partition partition, int table, long epoch, long timeMillis, boolean deadlines) {
+        this.deadlines = deadlines;
         this.partition = partition;
         this.table = table;
         this.epoch = epoch;
@@ -27,6 +31,16 @@ final class ScanCursor implements Rows.Cursor {
         scratch.out.addSized(packed.start(), packed.size());
     }
 
+    private static void addWithDeadline(long row, RowLayout layout, Scratch scratch) {
+        long mark = Version.mark(row, Version.form(row));
+        long deadline = Packed.zigzag(mark == Long.MAX_VALUE ? Deadlines.NEVER : mark);
+        scratch.out.addSized(row + Version.HEADER_BYTES, Version.keyLength(Version.form(row)));
+        Buffer packed = layout.pack(row, scratch.packed);
+        scratch.out.addVarint((long) Packed.varintSize(deadline) + packed.size());
+        scratch.out.addVarint(deadline);
+        scratch.out.add(packed.start(), packed.size());
+    }
+
     @Override
     public byte[] next(int bytes) {
         Scratch scratch = Scratch.emptied();
@@ -34,8 +48,9 @@ final class ScanCursor implements Rows.Cursor {
         return Objects.requireNonNull(partition.readAt(epoch, () -> {
             if (!done())
                 walk.step(partition.existing(table), scratch, bytes, row -> {
-                    if (Version.isLive(row, Version.form(row), timeMillis))
-                        addRow(row, partition.store.layout(table), scratch);
+                    if (!Version.isLive(row, Version.form(row), timeMillis)) return;
+                    if (deadlines) addWithDeadline(row, partition.store.layout(table), scratch);
+                    else addRow(row, partition.store.layout(table), scratch);
                 });
             return out.toArray();
         }));

@@ -1,0 +1,105 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.storage.Durably;
+import io.tidetable.client.Futures;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.UsedKeys;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipException;
+
+/**
+ * A backup's idempotency keys. Without them, an update that the backup holds would be applied again when it is retried.
+ *
+ * <pre>
+ * gzip of:  when it was taken: long | partitions: int | for each page, its size: int and {@link UsedKeys} | 0: int
+ * </pre>
+ */
+final class BackupKeys {
+    private static final String FILE = "keys.gz";
+    private static final int REQUESTS_AT_ONCE = 256;
+
+    private interface Visitor {
+        void page(UsedKeys page, long takenMillis, int partitions);
+    }
+
+    private BackupKeys() {}
+
+    static void write(Tidetable client, long epoch, Path dir) throws IOException {
+        int partitions = client.map().owners().size();
+        Path partial = dir.resolve(FILE + ".partial");
+        try (var out = new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(partial))))) {
+            out.writeLong(System.currentTimeMillis());
+            out.writeInt(partitions);
+            Queue<CompletableFuture<Reply.Keys>> asked = new ArrayDeque<>();
+            for (int next = 0; next < partitions || !asked.isEmpty(); ) {
+                while (next < partitions && asked.size() < REQUESTS_AT_ONCE) asked.add(client.admin().usedKeys(next++, 0, epoch));
+                Reply.Keys page = Futures.await(asked.remove());
+                if (page.through() < epoch) asked.add(client.admin().usedKeys(page.used().partition(), page.through(), epoch));
+                if (page.used().keys().isEmpty()) continue;
+                out.writeInt(UsedKeys.CODEC.size(page.used()));
+                out.write(UsedKeys.CODEC.encode(page.used()));
+            }
+            out.writeInt(0);
+        }
+        Durably.replace(dir.resolve(FILE), partial);
+    }
+
+    static void check(Path dir) throws IOException {
+        read(dir, (_, _, _) -> {});
+    }
+
+    /** A key does not name its row, so it goes to each partition that has a share of its old partition's hashes. */
+    static void restore(Tidetable client, Path dir) throws IOException {
+        int now = client.map().owners().size();
+        Queue<CompletableFuture<?>> sent = new ArrayDeque<>();
+        read(dir, (page, takenMillis, before) -> {
+            List<UsedKeys.Key> keys = stillKept(page, Math.max(0, System.currentTimeMillis() - takenMillis));
+            for (int partition : Partitioning.overlapping(page.partition(), before, now)) {
+                for (int from = 0; from < keys.size(); from += UsedKeys.MOST) {
+                    if (sent.size() == REQUESTS_AT_ONCE) Futures.await(sent.remove());
+                    var some = new UsedKeys(partition, keys.subList(from, Math.min(keys.size(), from + UsedKeys.MOST)));
+                    sent.add(client.admin().restoreKeys(some));
+                }
+            }
+        });
+        sent.forEach(Futures::await);
+    }
+
+    private static List<UsedKeys.Key> stillKept(UsedKeys page, long ageMillis) {
+        return page.keys().stream()
+                .filter(key -> key.millisLeft() > ageMillis)
+                .map(key -> new UsedKeys.Key(key.high(), key.low(), key.bodyHash(), key.applied(), key.millisLeft() - ageMillis))
+                .toList();
+    }
+
+    private static void read(Path dir, Visitor visitor) throws IOException {
+        Path file = dir.resolve(FILE);
+        try (var raw = Files.newInputStream(file);
+                var in = new DataInputStream(new BufferedInputStream(new GZIPInputStream(raw)))) {
+            long takenMillis = in.readLong();
+            int partitions = in.readInt();
+            for (int size; (size = in.readInt()) > 0; )
+                visitor.page(UsedKeys.CODEC.decode(in.readNBytes(size)), takenMillis, partitions);
+            // Reading to the end is what compares the checksum.
+            if (in.read() >= 0) throw new ZipException("bytes follow its end");
+        } catch (ZipException | EOFException | MalformedException e) {
+            throw new IOException(file + " is damaged or cut short", e);
+        }
+    }
+}

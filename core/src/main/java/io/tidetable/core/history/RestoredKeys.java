@@ -1,0 +1,67 @@
+package io.tidetable.core.history;
+
+import io.tidetable.wire.Limits;
+import io.tidetable.core.message.LogEntry;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.UsedKeys;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/**
+ * Brings a backup's idempotency keys into a partition's ledger. They travel in an update that changes nothing, so the log,
+ * lineage and checkpoints keep them as they keep any request id. That update deletes a dead letter which does not exist, on
+ * the condition that its record is the list of keys.
+ *
+ * <pre>
+ * each key:  high | low | body hash | epochs left, or their complement if it was not applied
+ * </pre>
+ */
+public final class RestoredKeys {
+    /** The high half of such an update's request id. No client may use it. */
+    public static final long CARRIER = 0x7265_7374_6f72_6564L;
+
+    private static final int KEY_BYTES = 4 * Long.BYTES;
+    private static final int RECORD_FIELD = 3;
+
+    private RestoredKeys() {}
+
+    public static Request.Update carrier(long id, UsedKeys used, long epoch, long intervalMillis) {
+        int bytes = used.keys().size() * KEY_BYTES;
+        byte[] value = new byte[Packed.varintSize(bytes) + bytes];
+        ByteBuffer out = ByteBuffer.wrap(value).position(Packed.putVarint(value, 0, bytes));
+        for (UsedKeys.Key key : used.keys()) {
+            long epochs = Math.ceilDiv(key.millisLeft(), intervalMillis);
+            // The next backup would take an id with just that life for one that a client made for itself.
+            if (epochs == Limits.REQUEST_ID_EPOCHS) epochs++;
+            out.putLong(key.high()).putLong(key.low()).putLong(key.bodyHash()).putLong(key.applied() ? epochs : ~epochs);
+        }
+        byte[] name = (used.partition() + "-restored-keys").getBytes(StandardCharsets.UTF_8);
+        byte[] body = RowUpdate.CODEC.encode(
+                new RowUpdate(0, name, true, List.of(RowUpdate.Edit.condition(RECORD_FIELD, value))));
+        return new Request.Update(id, 0, CARRIER, Partitioning.hash(body, 0, body.length), epoch, body);
+    }
+
+    /** How many keys a logged update carries at most. */
+    static int most(LogEntry entry) {
+        return entry.requestHigh() == CARRIER ? entry.body().length / KEY_BYTES : 0;
+    }
+
+    /** Adds a carrier's keys in the ledger's form. Their answers name its epoch, since the backup's epochs mean nothing here. */
+    static void unpack(LogEntry carrier, LongBuffer out) {
+        byte[] value = RowUpdate.CODEC.decode(carrier.body()).edits().getFirst().value();
+        PackedReader sized = new PackedReader(value, 0, value.length);
+        int bytes = sized.length();
+        long position = Math.max(carrier.position(), ~carrier.position());
+        for (ByteBuffer in = ByteBuffer.wrap(value, sized.position(), bytes); in.hasRemaining(); ) {
+            out.put(in.getLong()).put(in.getLong()).put(in.getLong());
+            long left = in.getLong();
+            out.put(carrier.stamp()).put(left >= 0 ? position : ~position).put(carrier.stamp() + Math.max(left, ~left));
+        }
+    }
+}

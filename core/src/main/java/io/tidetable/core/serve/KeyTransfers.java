@@ -1,0 +1,80 @@
+package io.tidetable.core.serve;
+
+import io.tidetable.core.history.RequestLedger;
+import io.tidetable.core.history.RestoredKeys;
+import io.tidetable.core.log.Updates;
+import io.tidetable.core.member.Context;
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.Workers;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.UsedKeys;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Hands a partition's idempotency keys to a backup, and takes them from a restore, so that a retry may cross both (R7). */
+record KeyTransfers(Context context, Reads reads, Updates updates) {
+    private static final int WAIT_MILLIS = 1000;
+    private static final long MOST_MILLIS_LEFT = 1L << 48;
+
+    /** Any thread. */
+    static void check(UsedKeys used) {
+        if (used.keys().isEmpty() || used.keys().size() > UsedKeys.MOST)
+            throw new MalformedException("a request restores 1 to " + UsedKeys.MOST + " keys");
+        if (used.keys().stream().anyMatch(key -> key.millisLeft() <= 0 || key.millisLeft() > MOST_MILLIS_LEFT))
+            throw new MalformedException("a key has an impossible lifetime");
+    }
+
+    void restore(Request.RestoreKeys request, Caller caller) {
+        var state = context.state();
+        Request.Update carrier = RestoredKeys.carrier(request.id(), request.used(), state.committed(), state.intervalMillis());
+        updates.submit(new Updates.Checked(carrier, RowUpdate.CODEC.decode(carrier.body()), state.partitions(), caller));
+    }
+
+    void list(Request.ScanKeys request, Caller caller) {
+        reads.whenAt(request.epoch(), WAIT_MILLIS, request, caller, () -> {
+            RequestLedger ledger = updates.ledger(request.partition());
+            if (ledger == null) {
+                caller.reply(reads.view().unserved(request.id(), request.partition()));
+                return;
+            }
+            List<RequestLedger.Slice> slices = ledger.slices();
+            long intervalMillis = context.state().intervalMillis();
+            long keyEpochs = Math.ceilDiv(context.tuning().keyLifetime().toMillis(), intervalMillis);
+            context.workers()
+                    .run(Workers.Urgency.BACKGROUND, () -> page(request, slices, keyEpochs, intervalMillis), caller::reply);
+        });
+    }
+
+    /** Leaves out the ids that clients made for themselves, which are most. Those are refused by any other cluster. */
+    private static Reply.Keys page(
+            Request.ScanKeys request, List<RequestLedger.Slice> slices, long keyEpochs, long intervalMillis) {
+        List<RequestLedger.Entry> found = new ArrayList<>();
+        for (RequestLedger.Slice slice : slices)
+            slice.forEach(entry -> {
+                RequestLedger.Answer answer = entry.answer();
+                long life = answer.expires() - answer.stamp();
+                if (answer.stamp() > request.after()
+                        && answer.stamp() <= request.epoch()
+                        && answer.expires() > request.epoch()
+                        && entry.high() != RestoredKeys.CARRIER
+                        && (life != Limits.REQUEST_ID_EPOCHS || life == keyEpochs)) found.add(entry);
+            });
+        found.sort(Comparator.comparingLong(entry -> entry.answer().stamp()));
+        long through = found.size() <= UsedKeys.MOST ? request.epoch() : found.get(UsedKeys.MOST).answer().stamp();
+        List<UsedKeys.Key> keys = found.stream()
+                .takeWhile(entry -> entry.answer().stamp() <= through)
+                .map(entry -> new UsedKeys.Key(
+                        entry.high(),
+                        entry.low(),
+                        entry.answer().bodyHash(),
+                        entry.answer().applied(),
+                        (entry.answer().expires() - request.epoch()) * intervalMillis))
+                .toList();
+        return new Reply.Keys(request.id(), new UsedKeys(request.partition(), keys), through);
+    }
+}

@@ -1,0 +1,18 @@
+package io.tidetable.wire;
+
+import java.util.List;
+
+/** Idempotency keys that one partition remembers (R7), on their way into a backup or out of it. Backups store this form. */
+public record UsedKeys(int partition, List<Key> keys) {
+    public static final Codec<UsedKeys> CODEC = Codec.of(UsedKeys.class);
+
+    /** In one request to restore them. */
+    public static final int MOST = 10_000;
+
+    /**
+     * A request id and its answer.
+     *
+     * @param millisLeft for how much longer it must be remembered
+     */
+    public record Key(long high, long low, long bodyHash, boolean applied, long millisLeft) {}
+}
