@@ -42,6 +42,9 @@ change, and then a partition. The test's real server committed with just those t
 Writing the entry again costs one more sync, in that election only, and two reflective calls. The first entry is on disk for a
 moment. A power cut just then leaves a log that names only the new side, so a regroup would not wait for the old seat.
 
+The reflection stays. In 3.3.0 the only public call that changes seats is `setConfiguration`, which starts a new change on a leader that is ready, and
+that is after the opening entry has been sent. `ServerState` and `ConfigurationManager.addConfiguration` are package-private. `NewLeaderTest` fails if a later Ratis moves them.
+
 ## Kafka
 
 | assumption | read in | verdict |
@@ -59,6 +62,8 @@ moment. A power cut just then leaves a log that names only the new side, so a re
 The first fix asked a broker for the id after each change of metadata, and that broker could lag behind the consumer's. The second
 read the consumer's own id, and `KafkaSourceTest` failed: a consumer that has lost the id fetches from the last leader by name.
 With topics deleted and made again under them, 29 of 140 consumers returned the new topic's records. Now a lost id counts too, and 0 of 190 did.
+
+That reflection stays too. In 4.4.0 neither the consumer, its records nor `ClusterResource` names a topic's id, and the public way, asking a broker, is the first fix.
 
 ## Netty
 

@@ -1,9 +1,9 @@
 package io.tidetable.client;
 
-import io.tidetable.wire.UsedKeys;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.UsedKeys;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 

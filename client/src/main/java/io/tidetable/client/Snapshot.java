@@ -1,7 +1,7 @@
 package io.tidetable.client;
 
-import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Reply;
 import java.util.List;
 import java.util.function.Consumer;

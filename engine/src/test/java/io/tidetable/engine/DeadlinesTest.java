@@ -35,7 +35,8 @@ class DeadlinesTest {
     }
 
     private static void write(Rig rig, String key) {
-        rig.send("events", ScriptedJob.event(key, ScriptedJob.Action.TEXT, 0, "of " + key, "next", false)).commit();
+        rig.send("events", ScriptedJob.event(key, ScriptedJob.Action.TEXT, 0, "of " + key, "next", false))
+                .commit();
     }
 
     private static Iterable<String> keys(Rig rig) {

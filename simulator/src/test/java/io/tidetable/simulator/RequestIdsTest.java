@@ -1,15 +1,15 @@
 package io.tidetable.simulator;
 
-import io.tidetable.wire.UsedKeys;
-import io.tidetable.core.history.RestoredKeys;
-import java.util.List;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.history.RestoredKeys;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.UsedKeys;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -68,12 +68,14 @@ class RequestIdsTest extends AccountScript {
         answerAs("billing", new Request.Update(0, 0, 18, 18, state.committed(), KEYED.body()));
         commitUpTo(state.committed() + 2);
         var listed = (Reply.Keys) answerAs("admin", new Request.ScanKeys(0, partition, 0, state.committed()));
-        assertThat(listed.used().keys()).as("the caller's key, and not the client's id").hasSize(1);
+        assertThat(listed.used().keys())
+                .as("the caller's key, and not the client's id")
+                .hasSize(1);
 
         // The same update under other keys, as another cluster would have saved it.
         UsedKeys.Key used = listed.used().keys().getFirst();
-        var restored = new UsedKeys(partition, List.of(
-                new UsedKeys.Key(20, used.low(), used.bodyHash(), true, used.millisLeft())));
+        var restored = new UsedKeys(
+                partition, List.of(new UsedKeys.Key(20, used.low(), used.bodyHash(), true, used.millisLeft())));
         assertThat(answerAs("admin", new Request.RestoreKeys(0, restored))).isInstanceOf(Reply.Judged.class);
         long restoredBy = state.committed();
         Request.Update retry = new Request.Update(0, 0, 20, 17, Request.Update.CALLER_KEY, KEYED.body());

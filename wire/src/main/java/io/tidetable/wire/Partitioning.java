@@ -1,9 +1,9 @@
 package io.tidetable.wire;
 
-import java.util.stream.IntStream;
 import com.dynatrace.hash4j.hashing.ByteAccess;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.stream.IntStream;
 
 /** Which partition holds a key. Part of the stored format. */
 public final class Partitioning {
@@ -27,7 +27,8 @@ public final class Partitioning {
 
     /** The partitions, of {@code now}, that share hashes with that one of {@code before}. */
     public static int[] overlapping(int partition, int before, int now) {
-        return IntStream.range((int) ((long) partition * now / before), (int) (((partition + 1L) * now + before - 1) / before))
+        return IntStream.range(
+                        (int) ((long) partition * now / before), (int) (((partition + 1L) * now + before - 1) / before))
                 .toArray();
     }
 

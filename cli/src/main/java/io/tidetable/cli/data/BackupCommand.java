@@ -20,7 +20,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "backup",
-        description = "Copies a live cluster's tables, job, stream offsets and idempotency keys to a folder, all at one epoch.")
+        description =
+                "Copies a live cluster's tables, job, stream offsets and idempotency keys to a folder, all at one epoch.")
 public final class BackupCommand extends DataCommand {
     @Parameters(paramLabel = "FOLDER", description = "A new or empty folder. Only its owner may read it.")
     private Path folder = Path.of("");

@@ -1,8 +1,8 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.storage.Durably;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
+import io.tidetable.storage.Durably;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
@@ -43,14 +43,17 @@ final class BackupKeys {
     static void write(Tidetable client, long epoch, Path dir) throws IOException {
         int partitions = client.map().owners().size();
         Path partial = dir.resolve(FILE + ".partial");
-        try (var out = new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(partial))))) {
+        try (var out =
+                new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(partial))))) {
             out.writeLong(System.currentTimeMillis());
             out.writeInt(partitions);
             Queue<CompletableFuture<Reply.Keys>> asked = new ArrayDeque<>();
             for (int next = 0; next < partitions || !asked.isEmpty(); ) {
-                while (next < partitions && asked.size() < REQUESTS_AT_ONCE) asked.add(client.admin().usedKeys(next++, 0, epoch));
+                while (next < partitions && asked.size() < REQUESTS_AT_ONCE)
+                    asked.add(client.admin().usedKeys(next++, 0, epoch));
                 Reply.Keys page = Futures.await(asked.remove());
-                if (page.through() < epoch) asked.add(client.admin().usedKeys(page.used().partition(), page.through(), epoch));
+                if (page.through() < epoch)
+                    asked.add(client.admin().usedKeys(page.used().partition(), page.through(), epoch));
                 if (page.used().keys().isEmpty()) continue;
                 out.writeInt(UsedKeys.CODEC.size(page.used()));
                 out.write(UsedKeys.CODEC.encode(page.used()));
@@ -84,7 +87,8 @@ final class BackupKeys {
     private static List<UsedKeys.Key> stillKept(UsedKeys page, long ageMillis) {
         return page.keys().stream()
                 .filter(key -> key.millisLeft() > ageMillis)
-                .map(key -> new UsedKeys.Key(key.high(), key.low(), key.bodyHash(), key.applied(), key.millisLeft() - ageMillis))
+                .map(key -> new UsedKeys.Key(
+                        key.high(), key.low(), key.bodyHash(), key.applied(), key.millisLeft() - ageMillis))
                 .toList();
     }
 

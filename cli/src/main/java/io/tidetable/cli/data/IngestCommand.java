@@ -50,7 +50,7 @@ public final class IngestCommand extends DataCommand {
                 sourceName != null ? sourceName : onlySource(client.map().catalog()));
         Remarks remarks = events.remarks(this::remark);
         try (Spool spool = new Spool(source);
- Rereadable input = Rereadable.of(file, streamName == null)) {
+                Rereadable input = Rereadable.of(file, streamName == null)) {
             Fingerprint content = events.read(file, input.file(), streamName != null && !finished, spool, remarks);
             FileStreams.Found found = findStream(client, source, input, content);
             String stream = found.stream();
@@ -66,7 +66,8 @@ public final class IngestCommand extends DataCommand {
         }
     }
 
-    private FileStreams.Found findStream(Tidetable client, Schema source, Rereadable input, Fingerprint content) throws IOException {
+    private FileStreams.Found findStream(Tidetable client, Schema source, Rereadable input, Fingerprint content)
+            throws IOException {
         if (streamName == null && !file.equals(Input.STANDARD))
             return new FileStreams(client, source, Path.of(input.file()), content).find();
         String stream = streamName != null ? streamName : ProducerOptions.newStreamName("stdin");

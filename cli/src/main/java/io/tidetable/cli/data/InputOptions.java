@@ -49,7 +49,8 @@ final class InputOptions {
         return read(name, file, true, growing, reading);
     }
 
-    private Fingerprint read(String name, String file, boolean hashed, boolean growing, Reading reading) throws IOException {
+    private Fingerprint read(String name, String file, boolean hashed, boolean growing, Reading reading)
+            throws IOException {
         try (Input input = new Input(file, encoding, hashed, growing)) {
             reading.read(input);
             return input.fingerprint();

@@ -14,7 +14,8 @@ record Rereadable(String file, boolean isCopy) implements AutoCloseable {
     static Rereadable of(String file, boolean namedByContent) throws IOException {
         if (!namedByContent
                 || file.equals(Input.STANDARD)
-                || !Files.readAttributes(Path.of(file), BasicFileAttributes.class).isOther()) return new Rereadable(file, false);
+                || !Files.readAttributes(Path.of(file), BasicFileAttributes.class)
+                        .isOther()) return new Rereadable(file, false);
         Path copy = Files.createTempFile("tidetable-", ".input");
         copy.toFile().deleteOnExit();
         try (InputStream in = Files.newInputStream(Path.of(file));

@@ -1,17 +1,16 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.client.Schema;
-import io.tidetable.wire.Deadlines;
-import io.tidetable.wire.Packed;
-import io.tidetable.wire.PackedReader;
-import java.util.concurrent.atomic.LongAdder;
 import io.tidetable.client.Futures;
+import io.tidetable.client.Schema;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.EventJson;
 import io.tidetable.client.json.ExportJson;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -42,7 +42,8 @@ public final class RestoreCommand extends DataCommand {
 
     @Option(
             names = "--restart-lifetimes",
-            description = "Count expiry from the restore. By default a row expires when it would have, which may be past.")
+            description =
+                    "Count expiry from the restore. By default a row expires when it would have, which may be past.")
     private boolean restartLifetimes;
 
     @Override
@@ -123,7 +124,12 @@ public final class RestoreCommand extends DataCommand {
     }
 
     private void check(
-            Tidetable client, BackupManifest.Table table, Path file, boolean dated, RestoredSources sources, List<Spool> spools)
+            Tidetable client,
+            BackupManifest.Table table,
+            Path file,
+            boolean dated,
+            RestoredSources sources,
+            List<Spool> spools)
             throws IOException {
         if (table.rows() == 0) return;
         Remarks remarks = new Remarks(this::remark, false);
@@ -134,7 +140,8 @@ public final class RestoreCommand extends DataCommand {
         };
         JsonLinesReader.LineFormat format = table.name().equals(Catalog.DEAD_LETTERS) ? letters : lines::add;
         Schema source = client.source(Catalog.IMPORT_PREFIX + table.name());
-        Spool spool = new Spool(dated ? new Schema(source.name(), source.number(), Deadlines.insert(source.fields(), 1)) : source);
+        Spool spool = new Spool(
+                dated ? new Schema(source.name(), source.number(), Deadlines.insert(source.fields(), 1)) : source);
         spools.add(spool);
         new InputOptions().read(file.toString(), input -> new JsonLinesReader(format, spool, remarks).read(input));
         if (spool.records() != table.rows())
@@ -153,7 +160,8 @@ public final class RestoreCommand extends DataCommand {
             if (deadline != Deadlines.NEVER && deadline <= now) expired.increment();
         });
         if (expired.sum() > 0)
-            remark(expired + " rows of '" + table + "' have expired since the backup. To have them back, restore into a new"
+            remark(expired + " rows of '" + table
+                    + "' have expired since the backup. To have them back, restore into a new"
                     + " cluster with --restart-lifetimes");
     }
 

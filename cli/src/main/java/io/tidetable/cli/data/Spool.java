@@ -1,11 +1,11 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.Deadlines;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;

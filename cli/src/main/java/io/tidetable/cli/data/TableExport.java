@@ -1,6 +1,5 @@
 package io.tidetable.cli.data;
 
-import java.util.function.Consumer;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.TidetableException;
@@ -14,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
@@ -55,7 +55,8 @@ final class TableExport {
         }
     }
 
-    private static long write(Snapshot snapshot, String table, boolean deadlines, OutputStream out, UnaryOperator<byte[]> finish) {
+    private static long write(
+            Snapshot snapshot, String table, boolean deadlines, OutputStream out, UnaryOperator<byte[]> finish) {
         LongAdder rows = new LongAdder();
         try (Progress progress = Progress.ofRecords(table, Progress.UNKNOWN)) {
             Consumer<RowPage> writer = page -> {

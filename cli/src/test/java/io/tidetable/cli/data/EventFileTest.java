@@ -176,7 +176,11 @@ class EventFileTest {
         List<String> events = new ArrayList<>();
         try (Spool spool = new Spool(source)) {
             file.read(
-                    "input", Files.write(folder.resolve("input"), content).toString(), growing, spool, file.remarks(said::add));
+                    "input",
+                    Files.write(folder.resolve("input"), content).toString(),
+                    growing,
+                    spool,
+                    file.remarks(said::add));
             spool.forEach(
                     spool.records(),
                     (bytes, from, length) -> events.add(new Row(source, Arrays.copyOfRange(bytes, from, from + length))

@@ -1,6 +1,5 @@
 package io.tidetable.client.internal;
 
-import io.tidetable.wire.UsedKeys;
 import io.tidetable.client.Admin;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Catalog;
@@ -8,6 +7,7 @@ import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.UsedKeys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -77,7 +77,8 @@ final class ClientAdmin implements Admin {
         return askOwner(used.partition(), Reply.Judged.class, id -> new Request.RestoreKeys(id, used));
     }
 
-    private <T extends Reply> CompletableFuture<T> askOwner(int partition, Class<T> answer, LongFunction<Request> request) {
+    private <T extends Reply> CompletableFuture<T> askOwner(
+            int partition, Class<T> answer, LongFunction<Request> request) {
         return dispatcher.submit(new NodeCall<>(dispatcher, answer, request)
                 .toOwnerOf(partition)
                 .taking(dispatcher.options().timeout().dividedBy(2)));

@@ -1,6 +1,5 @@
 package io.tidetable.client.internal;
 
-import io.tidetable.wire.Deadlines;
 import io.tidetable.client.Futures;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowPage;
@@ -8,6 +7,7 @@ import io.tidetable.client.Schema;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -110,7 +110,11 @@ final class PinnedSnapshot implements Snapshot {
     @Override
     public void scanWithDeadlines(String table, int threads, Consumer<RowPage> pages) {
         Schema own = topology.table(table);
-        scan(new Schema(own.name(), own.number(), Deadlines.insert(own.fields(), 0)), partition -> true, threads, pages);
+        scan(
+                new Schema(own.name(), own.number(), Deadlines.insert(own.fields(), 0)),
+                partition -> true,
+                threads,
+                pages);
     }
 
     private void scan(Schema schema, IntPredicate partitions, int threads, Consumer<RowPage> pages) {

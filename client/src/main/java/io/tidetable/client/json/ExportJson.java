@@ -1,13 +1,13 @@
 package io.tidetable.client.json;
 
-import io.tidetable.wire.Deadlines;
-import io.tidetable.wire.Packed;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Schema;
 import io.tidetable.client.UnknownNameException;
+import io.tidetable.wire.Deadlines;
+import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +38,12 @@ public final class ExportJson {
         byte[] bytes = page.bytes();
         Schema given = page.table();
         boolean dated = hasDeadline(given);
-        Schema own = dated ? new Schema(given.name(), given.number(), given.fields().subList(1, given.fields().size())) : given;
+        Schema own = dated
+                ? new Schema(
+                        given.name(),
+                        given.number(),
+                        given.fields().subList(1, given.fields().size()))
+                : given;
         int rows = 0;
         for (PackedReader in = new PackedReader(bytes, 0, bytes.length); in.hasMore(); rows++) {
             int keyBytes = in.length();

@@ -67,7 +67,8 @@ final class Json {
             expectObject(in.currentToken(), "each record, on a line of its own,");
             reader.accept(in);
             if (in.nextToken() != null)
-                throw RefusedException.invalid("malformed JSON: more follows the object; lines end with LF or CRLF, not CR alone");
+                throw RefusedException.invalid(
+                        "malformed JSON: more follows the object; lines end with LF or CRLF, not CR alone");
             batch.endEvent();
         } catch (JacksonException e) {
             throw malformed(e);

@@ -1,6 +1,5 @@
 package io.tidetable.core.history;
 
-import java.util.function.Consumer;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
@@ -10,6 +9,7 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,8 +146,7 @@ public final class RequestLedger {
         if (newest == null) return null;
         for (Page page : expiresBeforeNewest < leastExpiry ? List.of(newest) : pages) {
             int at = page.expires < leastExpiry ? -1 : page.find(high, low);
-            if (at >= 0)
-                return answerAt(page.entries, at);
+            if (at >= 0) return answerAt(page.entries, at);
         }
         return null;
     }

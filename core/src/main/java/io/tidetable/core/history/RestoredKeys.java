@@ -1,7 +1,7 @@
 package io.tidetable.core.history;
 
-import io.tidetable.wire.Limits;
 import io.tidetable.core.message.LogEntry;
+import io.tidetable.wire.Limits;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;
@@ -39,7 +39,10 @@ public final class RestoredKeys {
             long epochs = Math.ceilDiv(key.millisLeft(), intervalMillis);
             // The next backup would take an id with just that life for one that a client made for itself.
             if (epochs == Limits.REQUEST_ID_EPOCHS) epochs++;
-            out.putLong(key.high()).putLong(key.low()).putLong(key.bodyHash()).putLong(key.applied() ? epochs : ~epochs);
+            out.putLong(key.high())
+                    .putLong(key.low())
+                    .putLong(key.bodyHash())
+                    .putLong(key.applied() ? epochs : ~epochs);
         }
         byte[] name = (used.partition() + "-restored-keys").getBytes(StandardCharsets.UTF_8);
         byte[] body = RowUpdate.CODEC.encode(

@@ -1,6 +1,5 @@
 package io.tidetable.core.log;
 
-import org.jspecify.annotations.Nullable;
 import io.tidetable.core.history.Replica;
 import io.tidetable.core.history.Replicas;
 import io.tidetable.core.history.RequestLedger;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Takes point updates: refuses them, recognises retries (R7), or stamps (R6) and logs them. */
 public final class Updates {

@@ -1,7 +1,7 @@
 package io.tidetable.core.serve;
 
-import io.tidetable.core.history.RestoredKeys;
 import io.tidetable.core.epoch.Intake;
+import io.tidetable.core.history.RestoredKeys;
 import io.tidetable.core.log.Updates;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Caller;

@@ -31,8 +31,10 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
 
     void restore(Request.RestoreKeys request, Caller caller) {
         var state = context.state();
-        Request.Update carrier = RestoredKeys.carrier(request.id(), request.used(), state.committed(), state.intervalMillis());
-        updates.submit(new Updates.Checked(carrier, RowUpdate.CODEC.decode(carrier.body()), state.partitions(), caller));
+        Request.Update carrier =
+                RestoredKeys.carrier(request.id(), request.used(), state.committed(), state.intervalMillis());
+        updates.submit(
+                new Updates.Checked(carrier, RowUpdate.CODEC.decode(carrier.body()), state.partitions(), caller));
     }
 
     void list(Request.ScanKeys request, Caller caller) {
@@ -46,7 +48,10 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
             long intervalMillis = context.state().intervalMillis();
             long keyEpochs = Math.ceilDiv(context.tuning().keyLifetime().toMillis(), intervalMillis);
             context.workers()
-                    .run(Workers.Urgency.BACKGROUND, () -> page(request, slices, keyEpochs, intervalMillis), caller::reply);
+                    .run(
+                            Workers.Urgency.BACKGROUND,
+                            () -> page(request, slices, keyEpochs, intervalMillis),
+                            caller::reply);
         });
     }
 
@@ -65,7 +70,9 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
                         && (life != Limits.REQUEST_ID_EPOCHS || life == keyEpochs)) found.add(entry);
             });
         found.sort(Comparator.comparingLong(entry -> entry.answer().stamp()));
-        long through = found.size() <= UsedKeys.MOST ? request.epoch() : found.get(UsedKeys.MOST).answer().stamp();
+        long through = found.size() <= UsedKeys.MOST
+                ? request.epoch()
+                : found.get(UsedKeys.MOST).answer().stamp();
         List<UsedKeys.Key> keys = found.stream()
                 .takeWhile(entry -> entry.answer().stamp() <= through)
                 .map(entry -> new UsedKeys.Key(

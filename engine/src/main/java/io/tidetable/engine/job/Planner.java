@@ -1,8 +1,8 @@
 package io.tidetable.engine.job;
 
-import io.tidetable.wire.Deadlines;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deadlines;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -77,8 +77,10 @@ public final class Planner {
                     catalog.sourceIndex(stage.retrySource()),
                     new Plan.Inlet(stage.retrySource(), stage.input(), List.of(new Step.Send(stage.id()))));
         for (Plan.Stage imports : List.copyOf(stages.subList(1, 1 + tables.size()))) {
-            List<Catalog.Field> fields = catalog.sources().get(catalog.sourceIndex(imports.name())).fields();
-            stages.add(builtIn(stages.size(), imports.table(), new Shape(imports.name(), Deadlines.insert(fields, 1)), 0));
+            List<Catalog.Field> fields =
+                    catalog.sources().get(catalog.sourceIndex(imports.name())).fields();
+            stages.add(
+                    builtIn(stages.size(), imports.table(), new Shape(imports.name(), Deadlines.insert(fields, 1)), 0));
         }
         for (DeclaredSource source : job.all(DeclaredSource.class))
             inlets.set(

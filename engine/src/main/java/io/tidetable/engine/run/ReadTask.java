@@ -1,8 +1,5 @@
 package io.tidetable.engine.run;
 
-import io.tidetable.wire.Deadlines;
-import java.util.Map;
-import java.util.HashMap;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.engine.job.Plan;
@@ -12,10 +9,13 @@ import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Bundle;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Rejected;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** One thread's read tasks: checks each event, and runs it through the steps before the first shuffle. */
 final class ReadTask {

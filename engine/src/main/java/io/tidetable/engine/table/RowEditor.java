@@ -1,6 +1,5 @@
 package io.tidetable.engine.table;
 
-import io.tidetable.wire.Deadlines;
 import io.tidetable.api.BinaryField;
 import io.tidetable.api.BooleanField;
 import io.tidetable.api.BytesField;
@@ -19,6 +18,7 @@ import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.engine.tuple.Sums;
 import io.tidetable.engine.tuple.Transfer;
+import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.RowUpdate;
 import java.util.Objects;

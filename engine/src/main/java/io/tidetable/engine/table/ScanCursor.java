@@ -1,9 +1,9 @@
 package io.tidetable.engine.table;
 
-import io.tidetable.wire.Deadlines;
-import io.tidetable.wire.Packed;
 import io.tidetable.core.port.Rows;
 import io.tidetable.engine.memory.Buffer;
+import io.tidetable.wire.Deadlines;
+import io.tidetable.wire.Packed;
 import java.util.Objects;
 
 /** A table's live rows at one epoch: for each, its key and its packed fields, both behind their lengths. */

@@ -24,7 +24,8 @@ public enum Right {
                     Request.Sync _ -> Optional.empty();
             case Request.RowRead _,
                     Request.Pin _,
-                    Request.Scan _, Request.ScanDeadlines _,
+                    Request.Scan _,
+                    Request.ScanDeadlines _,
                     Request.ScanFrom _,
                     Request.ReadOutput _,
                     Request.ScanStreams _,
@@ -34,7 +35,11 @@ public enum Right {
                     Request.GetStatus _ -> Optional.of(READ);
             case Request.Update _ -> Optional.of(UPDATE);
             case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
-            case Request.Admin _, Request.GetPurge _, Request.RestoreStream _, Request.ScanKeys _, Request.RestoreKeys _ -> Optional.of(ADMIN);
+            case Request.Admin _,
+                    Request.GetPurge _,
+                    Request.RestoreStream _,
+                    Request.ScanKeys _,
+                    Request.RestoreKeys _ -> Optional.of(ADMIN);
             case Request.Watermark _, Request.Leave _ -> Optional.of(INGEST);
         };
     }
