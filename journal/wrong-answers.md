@@ -6,7 +6,7 @@ checked each row there: by the test itself (**test**), or by the row's own steps
 
 | # | fault | test | how | on `403aa4e` | now |
 | --- | --- | --- | --- | --- | --- |
-| 1 | a second `ingest` with other options | `DataCommandsTest.aSecondRunThatSkipsOtherLinesIsRefused` | steps | `ann` missing, `bob` twice | refused, `bob` once |
+| 1 | a second `ingest` with other options | `IngestCommandTest.aSecondRunThatSkipsOtherLinesIsRefused` | steps | `ann` missing, `bob` twice | refused, `bob` once |
 | 2 | another event at a taken offset, after a restart | `StreamsTest.theLatestEventsAndBatches…`, `whatCannotBeCompared…`, `aRestoredStream…` | steps | 200 | 409 |
 | 3 | Kafka loses its tail | `KafkaSourceTest.recordsThatTakeTheOffsetsOfLostOnes…` | authors | fails | passes |
 | 4 | a deploy without parameters | `KafkaSourceTest.aDeployWithoutParameters…` | authors | fails | passes |
@@ -20,7 +20,7 @@ checked each row there: by the test itself (**test**), or by the row's own steps
 | 12 | two accounts, one key | `GatewayOnClusterTest.twoAccountsMayUseOneKey` | steps | the sum is 1 | 2 |
 | 13 | `If-Match` | `DemandsTest` | steps | 200 | 400 |
 | 14 | a cut gzip member | `EventFileTest.aGzipFileThatIsCut…` | steps | exit 0 | refused |
-| 15 | a half-written line | `DataCommandsTest.aFileThatGrowsKeepsItsSkips…` | steps | committed | held back |
+| 15 | a half-written line | `IngestCommandTest.aFileThatGrowsKeepsItsSkips…` | steps | committed | held back |
 | 16 | stray quotes | `EventFileTest.strayQuotes…` | steps | one event | names line 2 |
 | 17 | a sum past 64 bits | `OverflowTest` | steps | wraps and saturates, no dead letter | two dead letters |
 | 18 | a misnamed Kafka field | `KafkaSourceTest.aMisnamedField…` | authors | fails | passes |
@@ -30,10 +30,10 @@ checked each row there: by the test itself (**test**), or by the row's own steps
 | 22 | the ingest right lifts a ban | `GatewayOnClusterTest.builtInSourcesAndStreams…` | steps | 200 for `import:` and `kafka:` | 403 |
 | 23 | a data folder that exists | `DataFolderTest.dataInAnOpenFolder…` | steps | modes 755 and 644 | 700 and 600 |
 | 24 | a secret without TLS | `SecretInClearTest` | test, unchanged | connects, and is not refused | passes |
-| 25 | a dead letter without a source | `DataCommandsTest.lettersThatNoSourceTakes…` | steps, with an imported letter | exit 1, `unknown source ''` | sends the rest, and names it |
+| 25 | a dead letter without a source | `RowCommandsTest.lettersThatNoSourceTakes…` | steps, with an imported letter | exit 1, `unknown source ''` | sends the rest, and names it |
 | 26 | a ban at the memory limit | `LimitsOfThePromisesTest.atTheMemoryLimit…`, `MemoryAccountTest`, `deploy/alerts.test.yml` | steps | 503 at the full node, no metric | 200, pressure 1.05 |
 | 27 | a mistyped topic | `KafkaSourceTest.aDeployIsRefused…` | authors | fails | passes |
-| 28 | a backup with an earlier job's tables | `DataCommandsTest.aRestoreGivesTheTablesAndFields…` | steps | refused | restored whole |
+| 28 | a backup with an earlier job's tables | `BackupCommandTest.aRestoreGivesTheTablesAndFields…` | steps | refused | restored whole |
 
 Row 21 was not run again on a fleet. Row 26 was run with a limit on rows, so the limit on the process rests on its unit test and its authors' trial.
 
@@ -42,10 +42,10 @@ Row 21 was not run again on a fleet. Row 26 was run with a limit on rows, so the
 | gap | verdict | test |
 | --- | --- | --- |
 | Released clients get success for an overlap that cannot be compared; a difference is found only after later events are applied | [Nodes now compare consecutive batches together](uncompared-overlaps.md), and turn back the batch behind a difference. What covers no checksum is still a success for those clients. | `StreamsTest.consecutiveBatches…` |
-| `ingest` of a file that has grown applies its earlier lines again | Fixed, as below. | `DataCommandsTest.aFileThatHasGrown…` |
+| `ingest` of a file that has grown applies its earlier lines again | Fixed, as below. | `IngestCommandTest.aFileThatHasGrown…` |
 | Closing a client drops what its producers hold | It now closes them, so it waits and throws. `abort()` does as before. | `ProducerTest.closingAClient…` |
 | After a planned move, the former owner misses a pool's update | Real. The new owner now takes no update until the former has heard of the move, is passed over, or a lease has gone by. That was not enough: a node is passed over after 700 ms, and its reads stay fresh for up to 975. So an owner that the controller has not heard for `suspect-after` marks such reads stale. | `FormerOwnerTest` |
-| A row written during `restore` is hidden | `restore` looks again once the tables are replaced. Worse, any client that had connected earlier could go on saving rows under a replaced table's number. That is refused, and the client fetches the new tables. | `DataCommandsTest.aRestoreHidesNoRow…` |
+| A row written during `restore` is hidden | `restore` looks again once the tables are replaced. Worse, any client that had connected earlier could go on saving rows under a replaced table's number. That is refused, and the client fetches the new tables. | `BackupCommandTest.aRestoreHidesNoRow…` |
 | Kafka is restored to older leader epochs | No fault could be shown. A running source whose broker is restored waits for a start, and so does one that starts from a later epoch than the broker has. A check of the epoch in the probe of each partition's end was written, changed neither result, and was taken out. | `KafkaSourceTest.aBrokerThatIsRestored…` |
 | The alert rules had never been evaluated | `promtool` now evaluates all of them. That found one fault: damage found at a restart was missed if the count equalled the one before. | `deploy/alerts.test.yml` |
 

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** A one-node cluster that speaks the client protocol, commits every write at once, and misbehaves on request. */
@@ -76,6 +77,15 @@ public final class FakeNode implements AutoCloseable {
                 var _ = threads.submit(() -> serve(socket));
             }
         });
+    }
+
+    public void refuseUpdatesAfterAnUnknownOutcome() {
+        AtomicInteger tries = new AtomicInteger();
+        interceptor = request -> !(request instanceof Request.Update)
+                ? null
+                : tries.getAndIncrement() == 0
+                        ? new Reply.Unknown(request.id(), "an heir is gone")
+                        : new Reply.Refused(request.id(), Refusal.INVALID, "no");
     }
 
     public String address() {

@@ -1,14 +1,11 @@
 package io.tidetable.simulator;
 
-import io.tidetable.core.port.Caller;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Setup;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /** Steps for tests in which it matters which account calls. */
 abstract class AccountScript extends Script {
@@ -24,19 +21,7 @@ abstract class AccountScript extends Script {
     }
 
     List<Reply> askAs(Server server, String account, Request request) {
-        List<Reply> replies = new ArrayList<>();
-        Objects.requireNonNull(server.incarnation()).node().handle(request, new Caller() {
-            @Override
-            public void reply(Reply reply) {
-                replies.add(reply);
-            }
-
-            @Override
-            public String account() {
-                return account;
-            }
-        });
-        return replies;
+        return ask(server, account, request, false);
     }
 
     Reply answerAs(String account, Request request) {

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Where the balancer leaves 100 partitions of five nodes, and whether it then leaves them alone. */
@@ -25,11 +24,6 @@ class BalancingTest extends Script {
 
     BalancingTest() {
         super(Mode.FAULTS, setup(5, 100, 2, true));
-    }
-
-    @AfterEach
-    void end() {
-        trial.close();
     }
 
     @Test

@@ -7,7 +7,6 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.ByteArrayOutputStream;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Each node has more partitions than it writes at a time, and those take minutes at the least pace. */
@@ -16,11 +15,6 @@ class CheckpointPaceTest extends Script {
 
     CheckpointPaceTest() {
         super(Mode.FAULTS, setup(5, 25, 2, false, 1 << 14));
-    }
-
-    @AfterEach
-    void end() {
-        trial.close();
     }
 
     @Test

@@ -10,7 +10,6 @@ import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.time.Duration;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -24,11 +23,6 @@ class ClocksTest extends Script {
         assertThat(answer(leader(), new Request.Deploy(0, LedgerJob.version(2))))
                 .isInstanceOf(Reply.Done.class);
         world.timeline.runFor(2 * SECOND);
-    }
-
-    @AfterEach
-    void end() {
-        trial.close();
     }
 
     @Test

@@ -6,24 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.core.state.Placement;
 import io.tidetable.simulator.world.Server;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Recovery from checkpoints and lineage alone, which a standby would hide. */
-class ColdPathTest extends Script {
+class ColdPathTest extends SettlingScript {
 
     ColdPathTest() {
         super(Mode.FAULTS, withoutStandbys(5, 5, 2));
-    }
-
-    @AfterEach
-    void settles() {
-        try (trial) {
-            trial.settle(Set.of());
-            trial.judge();
-        }
     }
 
     @Test

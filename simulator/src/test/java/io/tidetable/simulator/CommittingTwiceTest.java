@@ -13,7 +13,6 @@ import io.tidetable.wire.RowUpdate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,11 +30,6 @@ class CommittingTwiceTest extends Script {
         Server taker = leader();
         world.timeline.every(100 * MILLI, () -> ask(taker, move(offset++)));
         world.timeline.runFor(5 * SECOND);
-    }
-
-    @AfterEach
-    void end() {
-        trial.close();
     }
 
     @Test

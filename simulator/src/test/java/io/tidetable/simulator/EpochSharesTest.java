@@ -11,18 +11,12 @@ import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** What epochs take of streams that have a backlog on one node. */
 class EpochSharesTest extends Script {
     private static final List<String> STREAMS = List.of("first", "second");
     private static final int BATCHES = 100;
-
-    @AfterEach
-    void end() {
-        trial.close();
-    }
 
     @Test
     void afterALongOutageTheFirstEpochTakesALittleOfEachStreamAndTheRestSoonFollows() {

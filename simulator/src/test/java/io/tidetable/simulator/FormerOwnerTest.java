@@ -9,7 +9,6 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,11 +30,6 @@ class FormerOwnerTest extends AccountScript {
         world.timeline.runFor(2 * SECOND);
         former = owner(partition(ACCOUNT));
         assertThat(former).isNotEqualTo(leader());
-    }
-
-    @AfterEach
-    void end() {
-        trial.close();
     }
 
     @Test

@@ -10,7 +10,6 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** P4 for a pool: one connection updates a row, and another reads it at a standby that has not heard that it left the trio. */
@@ -19,11 +18,6 @@ class FormerStandbyTest extends AccountScript {
 
     FormerStandbyTest() {
         super(setup(8, 16, 2, false));
-    }
-
-    @AfterEach
-    void end() {
-        trial.close();
     }
 
     @Test

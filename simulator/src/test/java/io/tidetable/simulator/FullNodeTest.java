@@ -8,18 +8,12 @@ import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import java.util.Comparator;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** One node at its memory limit stops all input, so it must not stay there while others have room. */
 class FullNodeTest extends Script {
     FullNodeTest() {
         super(Mode.FAULTS, setup(7, 140, 2, true));
-    }
-
-    @AfterEach
-    void end() {
-        trial.close();
     }
 
     @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.world.Server;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** One node owns all partitions by its weight alone, and so is nobody's heir. Its recovery is as long as the largest share. */
@@ -12,11 +11,6 @@ class LargeOwnerTest extends Script {
 
     LargeOwnerTest() {
         super(Mode.FAULTS, withoutStandbys(5, 4, 2));
-    }
-
-    @AfterEach
-    void end() {
-        trial.close();
     }
 
     @Test

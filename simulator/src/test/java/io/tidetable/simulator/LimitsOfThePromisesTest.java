@@ -12,7 +12,6 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
@@ -26,11 +25,6 @@ class LimitsOfThePromisesTest {
         Case(Mode mode, Setup setup) {
             super(mode, setup);
             serve();
-        }
-
-        @AfterEach
-        void end() {
-            trial.close();
         }
 
         long commitMove(long offset) {

@@ -12,7 +12,6 @@ import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,11 +45,6 @@ class OutsideInputTest extends Script {
         world.servers.forEach(server -> server.sources = new OneStream(server.name));
         world.servers.forEach(Server::start);
         within(20, () -> world.servers.stream().allMatch(Server::ready));
-    }
-
-    @AfterEach
-    void end() {
-        trial.close();
     }
 
     @Test

@@ -19,16 +19,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whom the controller blames, how soon, and what that costs, under load and with the default limit of silence. */
-class PassingOverTest extends Script {
+class PassingOverTest extends SettlingScript {
     private final List<Decision> decisions = new ArrayList<>();
     private List<Member> members;
     private Server node;
@@ -49,14 +47,6 @@ class PassingOverTest extends Script {
                 decisions.addAll(Proposal.CODEC.decode(record).decisions());
             }
         });
-    }
-
-    @AfterEach
-    void settles() {
-        try (trial) {
-            trial.settle(Set.of());
-            trial.judge();
-        }
     }
 
     @Test

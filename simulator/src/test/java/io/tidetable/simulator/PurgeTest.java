@@ -19,13 +19,11 @@ import io.tidetable.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Erasures under load. The {@link Eraser} searches each disk that is said to be done. */
-class PurgeTest extends Script {
+class PurgeTest extends SettlingScript {
     private final Eraser eraser = new Eraser(trial.clients, state);
 
     @BeforeEach
@@ -33,14 +31,6 @@ class PurgeTest extends Script {
         work();
         world.timeline.runFor(5 * SECOND);
         assertThat(eraser.holders()).isNotEmpty();
-    }
-
-    @AfterEach
-    void end() {
-        try (trial) {
-            trial.settle(Set.of());
-            trial.judge();
-        }
     }
 
     @Test

@@ -7,15 +7,13 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.Member;
 import io.tidetable.simulator.world.Server;
 import java.util.List;
-import java.util.Set;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A power cut of all, after which one machine is slower than the rest. */
-class RestartOfAllTest extends Script {
+class RestartOfAllTest extends SettlingScript {
     private final Server slow;
 
     RestartOfAllTest() {
@@ -27,14 +25,6 @@ class RestartOfAllTest extends Script {
     void cutThePower() {
         work();
         world.servers.forEach(Server::cutPower);
-    }
-
-    @AfterEach
-    void settles() {
-        try (trial) {
-            trial.settle(Set.of());
-            trial.judge();
-        }
     }
 
     @Test

@@ -22,13 +22,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Faults that seeds and reviews have found, each as the shortest script that shows it. Every one must settle and keep every promise. */
-class ScenariosTest extends Script {
+class ScenariosTest extends SettlingScript {
     @Test
     void aControllerThatTakesTheLeadAgainIsToldOfNewSegmentsAgain() {
         work();
@@ -273,14 +271,6 @@ class ScenariosTest extends Script {
         world.servers.forEach(server -> server.handicaps.diskSlowdown = 1);
         hung.cutPower();
         hung.start();
-    }
-
-    @AfterEach
-    void settles() {
-        try (trial) {
-            trial.settle(Set.of());
-            trial.judge();
-        }
     }
 
     private List<List<String>> trios() {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 
 /** A cluster with fixed limits, and the steps that scripted tests share. */
 abstract class Script {
@@ -48,6 +49,11 @@ abstract class Script {
         state = trial.epochs.state();
     }
 
+    @AfterEach
+    void closeTrial() {
+        trial.close();
+    }
+
     void start() {
         world.servers.forEach(Server::start);
         trial.awaitWhole();
@@ -66,6 +72,10 @@ abstract class Script {
 
     /** @param hangsUp whether the node is told that the connection has closed */
     List<Reply> ask(Server server, Request request, boolean hangsUp) {
+        return ask(server, "", request, hangsUp);
+    }
+
+    List<Reply> ask(Server server, String account, Request request, boolean hangsUp) {
         List<Reply> replies = new ArrayList<>();
         Objects.requireNonNull(server.incarnation()).node().handle(request, new Caller() {
             @Override
@@ -85,7 +95,7 @@ abstract class Script {
 
             @Override
             public String account() {
-                return "";
+                return account;
             }
         });
         return replies;

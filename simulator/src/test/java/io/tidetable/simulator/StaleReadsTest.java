@@ -16,7 +16,6 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.List;
 import java.util.Objects;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,11 +54,6 @@ class StaleReadsTest extends Script {
                     lastHeartbeat = heartbeat;
             }
         });
-    }
-
-    @AfterEach
-    void end() {
-        trial.close();
     }
 
     @Test

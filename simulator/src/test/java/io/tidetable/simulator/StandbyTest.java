@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
@@ -31,11 +30,6 @@ class StandbyTest {
             super(mode, setup(7, 7, 2, false));
             serve();
             partition = partition(ACCOUNT);
-        }
-
-        @AfterEach
-        void end() {
-            trial.close();
         }
 
         Placement placement() {

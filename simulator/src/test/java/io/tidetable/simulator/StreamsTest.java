@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,11 +27,6 @@ class StreamsTest extends Script {
     @BeforeEach
     void begin() {
         serve();
-    }
-
-    @AfterEach
-    void end() {
-        trial.close();
     }
 
     @Test

@@ -13,14 +13,12 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that are slow, full, drained or retired, under load. Every script must settle and keep every promise. */
-class UnfitNodesTest extends Script {
+class UnfitNodesTest extends SettlingScript {
     private Server node;
 
     UnfitNodesTest() {
@@ -32,14 +30,6 @@ class UnfitNodesTest extends Script {
         work();
         world.timeline.runFor(2 * SECOND);
         node = follower();
-    }
-
-    @AfterEach
-    void settles() {
-        try (trial) {
-            trial.settle(Set.of());
-            trial.judge();
-        }
     }
 
     @Test

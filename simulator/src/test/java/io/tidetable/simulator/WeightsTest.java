@@ -5,18 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.world.Server;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Eighteen partitions on nine nodes. The balancer keeps the highest load per weight low, and so rounds small shares down. */
 class WeightsTest extends Script {
     WeightsTest() {
         super(Mode.FAULTS, setup(9, 18, 2, true));
-    }
-
-    @AfterEach
-    void end() {
-        trial.close();
     }
 
     @Test

@@ -16,18 +16,33 @@ public final class PortBlocks {
     /** Below the ports that systems hand to outgoing connections, one of which could take a stopped node's. */
     private static final int RANDOM_FROM = 20_000;
 
-    private static final int RANDOM_TO = 32_000;
+    /** A stopped node's ports look free. So each process keeps to one range, and goes round it before it uses a block again. */
+    private static final int RANGES = 8;
+
+    private static final int RANGE_PORTS = 1500;
     private static final int TRIES = 100;
+
+    /** Processes that start clusters side by side, as tests do, can each be given a number of their own. */
+    private static final int RANGE = Math.floorMod(
+            Integer.getInteger(
+                    "tidetable.port-range", ThreadLocalRandom.current().nextInt(RANGES)),
+            RANGES);
+
+    private static int nextOffset = ThreadLocalRandom.current().nextInt(RANGE_PORTS / Address.PORTS) * Address.PORTS;
 
     private PortBlocks() {}
 
-    /** A random base port with that many nodes' ports free after it. */
-    public static int findFree(int nodes) throws IOException {
+    /** A base port with that many nodes' ports free after it. */
+    public static synchronized int findFree(int nodes) throws IOException {
+        int ports = nodes * Address.PORTS;
         for (int i = 0; i < TRIES; i++) {
-            int base = ThreadLocalRandom.current().nextInt(RANDOM_FROM, RANDOM_TO) / Address.PORTS * Address.PORTS;
+            if (nextOffset + ports > RANGE_PORTS) nextOffset = 0;
+            int base = RANDOM_FROM + RANGE * RANGE_PORTS + nextOffset;
+            // A cluster may grow by a node.
+            nextOffset += ports + Address.PORTS;
             if (firstBusy(base, nodes).isEmpty()) return base;
         }
-        throw new IOException("found no " + nodes * Address.PORTS + " free ports in a row");
+        throw new IOException("found no " + ports + " free ports in a row");
     }
 
     /** The usual base port, if the ports after it are free. */

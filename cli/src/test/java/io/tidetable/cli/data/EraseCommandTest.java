@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.cluster.ClusterFolder;
-import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.cli.cluster.LocalNode;
 import io.tidetable.client.Credentials;
 import io.tidetable.client.EventBatch;
@@ -25,11 +24,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -37,27 +33,10 @@ import tools.jackson.databind.json.JsonMapper;
  * Erasures on five node processes, judged by searching every file. Lineage leaves out the start that neighbouring strings
  * share, so each key starts with a character that no other has, and the rest of it is sought.
  */
-@Timeout(180)
-class EraseCommandTest {
-    @TempDir
-    static Path folder;
-
-    private static LocalCluster cluster;
-
+class EraseCommandTest extends LedgerCluster {
     @BeforeAll
-    static void start() throws IOException {
-        Path jar = LedgerJob.writeJar(folder.resolve("ledger.jar"));
-        cluster = LocalCluster.start(
-                folder.resolve("cluster"),
-                LocalCluster.Options.DEFAULTS
-                        .with("partitions", 16)
-                        .with("job", jar)
-                        .with("param", "extended=1"));
-    }
-
-    @AfterAll
-    static void stop() throws IOException {
-        cluster.close();
+    static void addViewers() {
+        run("job", "deploy", "--param", "extended=1").json();
     }
 
     @Test
@@ -66,14 +45,12 @@ class EraseCommandTest {
         // The refunds fail, and become dead letters. Of the last two, only the first names the key.
         String payments =
                 "user,amount_cents,note\n%s,5,\n%s,-1,\nbob,-2,for %s\nbob,-3,for ann\n".formatted(key, key, key);
-        Run.on(cluster, "ingest", Files.writeString(folder.resolve("payments.csv"), payments))
-                .json();
-        Run.on(cluster, "update", "viewers", key, "--set", "banned=spam").json();
+        run("ingest", file(payments)).json();
+        run("update", "viewers", key, "--set", "banned=spam").json();
         // Another erasure puts the rows into checkpoints, and the update that follows puts the key into a journal.
-        Run.on(cluster, "erase", "totals", "nobody").json();
-        Run.on(cluster, "ingest", Files.writeString(folder.resolve("more.csv"), "user\n" + key + "\n"))
-                .json();
-        Run.on(cluster, "update", "totals", key, "--add", "sum=1").json();
+        run("erase", "totals", "nobody").json();
+        run("ingest", file("user\n" + key + "\n")).json();
+        run("update", "totals", key, "--add", "sum=1").json();
         List<Path> before = filesWith("forget-me");
         for (String kind : List.of("journal-", "lineage-", "checkpoint-"))
             assertThat(before).anyMatch(file -> file.getFileName().toString().startsWith(kind));
@@ -83,24 +60,21 @@ class EraseCommandTest {
                 .orElseThrow();
 
         long sent = underLoad(() -> {
-            JsonNode begun =
-                    Run.on(cluster, "erase", "totals,viewers", key, "--no-wait").json();
+            JsonNode begun = run("erase", "totals,viewers", key, "--no-wait").json();
             victim.kill();
             cluster.launch(victim.id());
             assertThat(begun.get("rows").asInt()).isEqualTo(2);
             assertThat(begun.get("dead_letters").asInt()).isEqualTo(2);
-            JsonNode ended =
-                    Run.on(cluster, "erase", "--resume", begun.get("erasure")).json();
+            JsonNode ended = run("erase", "--resume", begun.get("erasure")).json();
             assertThat(ended.get("gone").asBoolean()).isTrue();
             assertThat(filesWith("forget-me")).isEmpty();
             return null;
         });
 
         cluster.revive();
-        assertThat(Run.on(cluster, "dead-letters", "list").json().findValuesAsString("note"))
+        assertThat(run("dead-letters", "list").json().findValuesAsString("note"))
                 .containsExactly("for ann");
-        JsonNode rows =
-                Run.on(cluster, "get", "totals", key, "steady", "--sync").json();
+        JsonNode rows = run("get", "totals", key, "steady", "--sync").json();
         assertThat(rows.at("/rows/0").isNull()).isTrue();
         assertThat(rows.at("/rows/1/sum").asLong()).isEqualTo(sent);
     }
@@ -108,12 +82,7 @@ class EraseCommandTest {
     @Test
     void overHttpItNeedsAnAdminAndNamesTheTablesThatKeepTheKey() throws Exception {
         for (String table : List.of("totals", "viewers"))
-            Run.on(
-                            cluster,
-                            "import",
-                            table,
-                            Files.writeString(folder.resolve(table), "{\"key\": \"=twice\", \"row\": {}}\n"))
-                    .json();
+            run("import", table, file("{\"key\": \"=twice\", \"row\": {}}\n")).json();
         String body = "{\"keys\": [{\"table\": \"totals\", \"key\": \"=twice\"}]}";
         assertThat(http("/v1/erasures", body, false).statusCode()).isIn(401, 403);
         assertThat(http("/v1/erasures", body.replace("totals", "total"), true).statusCode())
@@ -125,13 +94,10 @@ class EraseCommandTest {
         assertThat(begun.statusCode()).isEqualTo(202);
         assertThat(begun.body()).contains("\"rows\":1,\"dead_letters\":0,\"kept_in\":[\"viewers\"]");
         JsonNode number = JsonMapper.shared().readTree(begun.body()).get("erasure");
-        Run.on(cluster, "erase", "--resume", number).json();
+        run("erase", "--resume", number).json();
         assertThat(http("/v1/erasures/" + number, "", true).body())
                 .contains("\"gone\":true,\"partitions_left\":0,\"nodes_left\":[]");
-        assertThat(Run.on(cluster, "get", "viewers", "=twice")
-                        .json()
-                        .at("/rows/0")
-                        .isNull())
+        assertThat(run("get", "viewers", "=twice").json().at("/rows/0").isNull())
                 .isFalse();
     }
 

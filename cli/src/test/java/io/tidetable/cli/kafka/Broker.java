@@ -1,10 +1,9 @@
 package io.tidetable.cli.kafka;
 
+import io.tidetable.cli.cluster.PortBlocks;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,14 +31,10 @@ final class Broker implements AutoCloseable {
     Broker(Path folder) throws Exception {
         this.folder = Files.createDirectories(folder);
         settings = folder.resolve("server.properties");
-        int controllerPort;
-        try (var one = freePort();
-                var two = freePort();
-                var three = freePort()) {
-            port = one.getLocalPort();
-            securedPort = two.getLocalPort();
-            controllerPort = three.getLocalPort();
-        }
+        // While the broker is down, an outgoing connection could take a port that the system had chosen.
+        port = PortBlocks.findFree(1);
+        securedPort = port + 1;
+        int controllerPort = port + 2;
         Files.writeString(
                 settings, """
                 process.roles=broker,controller
@@ -65,10 +60,6 @@ final class Broker implements AutoCloseable {
         if (format.waitFor() != 0) throw new IOException(Files.readString(folder.resolve("log")));
         start();
         admin = Admin.create(Map.of("bootstrap.servers", address(), "enable.metrics.push", false));
-    }
-
-    private static ServerSocket freePort() throws IOException {
-        return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     }
 
     private Process java(String... mainAndArguments) throws IOException {

@@ -3,13 +3,11 @@ package io.tidetable.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.gateway.TestGateway;
-import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -169,12 +167,7 @@ class HttpCallsTest {
 
     @Test
     void aRefusalAfterATryThatMayHaveArrivedIsUnknown() {
-        AtomicInteger tries = new AtomicInteger();
-        gateway.node.interceptor = request -> !(request instanceof Request.Update)
-                ? null
-                : tries.getAndIncrement() == 0
-                        ? new Reply.Unknown(request.id(), "an heir is gone")
-                        : new Reply.Refused(request.id(), Refusal.INVALID, "no");
+        gateway.node.refuseUpdatesAfterAnUnknownOutcome();
 
         var reply = gateway.post(ROW + "a", ADD_ONE, KEY, "k");
 

@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.gateway.TestGateway;
-import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -117,12 +115,7 @@ class RespCommandsTest {
 
     @Test
     void anUnknownOutcomeHasItsOwnPrefixAndKeepsTheConnection() throws IOException {
-        AtomicInteger tries = new AtomicInteger();
-        gateway.node.interceptor = request -> !(request instanceof Request.Update)
-                ? null
-                : tries.getAndIncrement() == 0
-                        ? new Reply.Unknown(request.id(), "an heir is gone")
-                        : new Reply.Refused(request.id(), Refusal.INVALID, "no");
+        gateway.node.refuseUpdatesAfterAnUnknownOutcome();
 
         assertThat(talk("TT.UPDATE viewers:a 1 DELETE\r\nPING\r\n"))
                 .startsWith("-UNKNOWN ")

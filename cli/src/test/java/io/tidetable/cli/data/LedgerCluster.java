@@ -1,0 +1,56 @@
+package io.tidetable.cli.data;
+
+import static java.nio.charset.StandardCharsets.*;
+
+import io.tidetable.cli.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Five node processes that run {@link LedgerJob}, for all tests of one class. Each test has users of its own. */
+@Timeout(180)
+abstract class LedgerCluster {
+    @TempDir
+    static Path folder;
+
+    static LocalCluster cluster;
+    static Path jar;
+
+    @BeforeAll
+    static void start() throws IOException {
+        jar = LedgerJob.writeJar(folder.resolve("ledger.jar"));
+        cluster = LocalCluster.start(
+                folder.resolve("first"),
+                LocalCluster.Options.DEFAULTS.with("partitions", 16).with("job", jar));
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+    }
+
+    static JsonNode row(String user) {
+        return run("get", "totals", user, "--sync").json().at("/rows/0");
+    }
+
+    static String payment(String user, int cents) {
+        return "{\"user\": \"%s\", \"amount_cents\": %d}\n".formatted(user, cents);
+    }
+
+    static Path file(String content) throws IOException {
+        return file(content.getBytes(UTF_8));
+    }
+
+    static Path file(byte[] content) throws IOException {
+        return Files.write(Files.createTempFile(folder, "input", ""), content);
+    }
+
+    static Run run(Object... arguments) {
+        return Run.on(cluster, arguments);
+    }
+}
