@@ -19,10 +19,10 @@ final class EpochRole implements Role {
     /** @param changed asks for all roles to be reconciled */
     EpochRole(Context context, Lease lease, ReplicaRole rows, UpdateRole log, Runnable changed) {
         state = context.state();
-        intake = new Intake(context, lease, rows.programs, () -> log.updates.anyPending() || log.logs.lacksAnyTail());
+        intake = new Intake(context, lease, rows.programs, () -> log.updates.anyPending() || !log.logs.allOpen());
         sources = new SourcePlanner(context);
         runner = new Runner(
-                context, rows.programs, rows.replicas, log.updates, log.logs::canRunEpoch, rows.keeper, changed);
+                context, rows.programs, rows.replicas, log.updates, log.logs::allOpen, rows.keeper, changed);
     }
 
     @Override
@@ -35,6 +35,7 @@ final class EpochRole implements Role {
     @Override
     public void beat() {
         intake.review();
+        runner.advance();
     }
 
     void receive(Peer from, ToRunner message) {

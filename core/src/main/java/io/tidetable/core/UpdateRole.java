@@ -42,7 +42,10 @@ final class UpdateRole implements Role {
         switch (message) {
             case ToLog.ToCopy toCopy -> copies.receive(from, generation, toCopy);
             case ToLog.Synced synced -> groupCommit.synced(from, synced);
-            case ToLog.Fenced fenced -> logs.fenced(from, fenced);
+            case ToLog.Fenced fenced -> {
+                logs.fenced(from, fenced);
+                updates.reconcile();
+            }
             case ToLog.Started started -> logs.started(from, started);
         }
     }

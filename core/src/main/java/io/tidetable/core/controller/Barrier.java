@@ -28,7 +28,7 @@ import java.util.concurrent.TimeUnit;
  * gathering or open -> waiting, when a decision raises the generation
  * </pre>
  *
- * After a loss, an epoch opens as soon as every partition has its trio, and so runs while new terms start their segments. It commits
+ * An epoch may open as soon as every partition has its trio, and so runs while new terms start their segments. It commits
  * only once they are all active (R8).
  */
 final class Barrier {
@@ -98,16 +98,11 @@ final class Barrier {
     /** Call only while no proposal is in flight, so that an epoch opens on the state that it will commit to. */
     void advance() {
         long now = context.now();
-        if (phase == Phase.WAITING && now >= dueNanos && mayTick()) {
+        if (phase == Phase.WAITING && now >= dueNanos && state.layout().staffed()) {
             gather(now);
         } else if (phase == Phase.GATHERING && gathered(now)) {
             open(now);
         }
-    }
-
-    /** Updates that wait for a segment miss an epoch that opens before it is active, so that must be one which makes no read fresh. */
-    private boolean mayTick() {
-        return state.layout().settled() || (state.layout().staffed() && freshness.recovering());
     }
 
     /**

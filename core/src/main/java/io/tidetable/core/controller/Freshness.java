@@ -156,7 +156,7 @@ final class Freshness {
     }
 
     private void advance() {
-        if (recovering || !sharesAddUp() || tickNanos < resentNanos) return;
+        if (!sharesAddUp() || tickNanos < resentNanos) return;
         long earliest =
                 inputs.values().stream().mapToLong(input -> input.sentNanos).reduce(tickNanos, Math::min);
         freshNanos = Math.max(freshNanos, earliest);
@@ -169,11 +169,6 @@ final class Freshness {
 
     private boolean allOfDeal(long deal) {
         return inputs.values().stream().allMatch(input -> input.deal == deal);
-    }
-
-    /** Whether partitions are still being taken over after a loss. No epoch that begins meanwhile counts as fresh. */
-    boolean recovering() {
-        return recovering;
     }
 
     /** The epoch that the two times speak of. */

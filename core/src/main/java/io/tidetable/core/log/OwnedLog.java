@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * FENCING     it asks the last active trio for the tail; skipped if it holds that tail already
  * LOADING     it waits for the replica, which holds the request ids, and for the {@link Leavers} to stop answering reads
- * STARTING    it copies the tail to the new trio
+ * STARTING    it copies the tail to the new trio, and takes updates behind it
  * ACTIVATING  it waits for the control log to switch to the new segment
- * ACTIVE      it takes updates
+ * ACTIVE      it acknowledges updates
  * </pre>
  */
 final class OwnedLog {
@@ -76,6 +76,10 @@ final class OwnedLog {
         phase = Phase.LOADING;
         started = 0;
         whole.clear();
+    }
+
+    boolean takesUpdates() {
+        return phase.compareTo(Phase.STARTING) >= 0;
     }
 
     ToLog.Takeover takeover() {

@@ -1,5 +1,6 @@
 package io.tidetable.core.log;
 
+import io.tidetable.core.state.Trio;
 import io.tidetable.core.history.Replicas;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.LogEntry;
@@ -55,7 +56,7 @@ public final class OwnedLogs {
                 if (activates(logs[partition], placement)) activated.set(partition);
                 if (loses(partition, placement)) lost.set(partition);
             }
-            pending.save(activated);
+            pending.forEach(activated, this::activated);
             pending.abandon(lost);
         }
         pending.commit(state.committed());
@@ -78,6 +79,12 @@ public final class OwnedLogs {
         log.asked.clear();
         inactive.remove(log);
         return true;
+    }
+
+    /** The tail is on all three disks by now. An update that came after it may still be on its way. */
+    private void activated(PendingUpdate update) {
+        if (!update.awaitsActivation(state.placement(update.partition).active().term())) update.save();
+        else if (++update.copies == Trio.SIZE) update.save();
     }
 
     /** Follows a new term, and says whether the updates that this node holds for the partition are void in it. */
@@ -201,16 +208,10 @@ public final class OwnedLogs {
         return log != null && log.phase == OwnedLog.Phase.FENCING;
     }
 
-    /** Whether that is so of any partition. */
-    public boolean lacksAnyTail() {
-        for (OwnedLog log : inactive) if (log.phase == OwnedLog.Phase.FENCING) return true;
-        return false;
-    }
-
-    /** R6: whether this node has the rows and the acknowledged updates of all its partitions, which an epoch starts from. */
-    public boolean canRunEpoch() {
-        for (OwnedLog log : inactive) if (replicas.serving(log.partition) == null) return false;
-        return !lacksAnyTail();
+    /** R6, P6: whether every log takes updates. Until then an epoch would lack some that have reached this node or the owner before it. */
+    public boolean allOpen() {
+        for (OwnedLog log : inactive) if (!log.takesUpdates()) return false;
+        return true;
     }
 
     /** The stamp of the account's last uncommitted update of the row, or 0. */

@@ -13,8 +13,11 @@ final class PendingUpdate {
     /** Copied from the entry, so that a pass over all updates touches one object for each. */
     final int partition;
 
-    /** The members of its trio that have synced its append. */
+    /** The members of its trio that have synced its append, less one while its segment is not active. */
     int copies;
+
+    /** The term in which it was appended, if that was not active yet; else 0. */
+    private long earlyTerm;
 
     private @Nullable Waiter waiters;
     private boolean saved;
@@ -22,6 +25,16 @@ final class PendingUpdate {
     PendingUpdate(LogEntry entry) {
         this.entry = entry;
         partition = entry.partition();
+    }
+
+    /** R8: a segment that never becomes active is lost to the next owner, so three syncs are not enough. */
+    void appendEarly(long term) {
+        earlyTerm = term;
+        copies--;
+    }
+
+    boolean awaitsActivation(long term) {
+        return earlyTerm == term;
     }
 
     /** Answers once the update is on three disks. */

@@ -1,5 +1,6 @@
 package io.tidetable.core.log;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -70,10 +71,10 @@ final class PendingUpdates {
     }
 
     /** Call once these partitions' tails are on their new trios. */
-    void save(BitSet activated) {
+    void forEach(BitSet partitions, Consumer<PendingUpdate> action) {
         for (Stamped stamped : stamps)
             stamped.forEach(update -> {
-                if (activated.get(update.partition)) update.save();
+                if (partitions.get(update.partition)) action.accept(update);
             });
     }
 

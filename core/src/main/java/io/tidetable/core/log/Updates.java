@@ -145,7 +145,7 @@ public final class Updates {
         Replica replica = replicas.serving(update.partition);
         if (!lease.held()) refuse(update, Refusal.UNAVAILABLE, "this node is cut off from the control majority");
         else if (log == null) refuse(update, Refusal.NOT_OWNER, "another node owns partition " + update.partition);
-        else if (log.phase != OwnedLog.Phase.ACTIVE || replica == null) return false;
+        else if (!log.takesUpdates() || replica == null) return false;
         else if (!answerRetry(update, replica.ledger())) append(update, log);
         return true;
     }
@@ -229,6 +229,7 @@ public final class Updates {
                     expires,
                     update.caller.account(),
                     request.body()));
+            if (log.phase != OwnedLog.Phase.ACTIVE) pending.appendEarly(log.term);
             await(update, pending);
             logs.add(pending, update.rowKey);
             groupCommit.add(log, pending);
