@@ -125,6 +125,8 @@ final class Controller {
         ToMember.Decided decided = inFlight;
         inFlight = null;
         state.members().forEach(member -> context.send(member.peer(), decided));
+        // Following a failover's record takes this node a tenth of a second, which the others can spend on the same.
+        context.ports().links().flush();
         roster.follow();
         freshness.follow();
         admissions.review();

@@ -11,6 +11,9 @@ public interface Links {
      */
     void send(Peer to, Lane lane, Envelope message);
 
+    /** Has the prompt lane's messages leave now, and not after the protocol thread's waiting tasks. It changes only how long they take. */
+    default void flush() {}
+
     /** One try at whoever listens at the address, this node included. It may be lost, repeated or overtaken. */
     void hail(String address, Envelope message);
 

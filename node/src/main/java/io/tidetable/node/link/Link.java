@@ -70,10 +70,12 @@ final class Link implements Redialler.Owner, Segments.Listener {
     private void pumpSoon() {
         if (!opened) opened = true;
         if (!pumpDue.get() && pumpDue.compareAndSet(false, true))
-            Transport.submit(loop, () -> {
-                pumpDue.set(false);
-                pump();
-            });
+            Transport.submit(loop, this::pumpIfDue);
+    }
+
+    /** On its loop. */
+    void pumpIfDue() {
+        if (pumpDue.getAndSet(false)) pump();
     }
 
     long stalledNanos() {

@@ -67,6 +67,14 @@ public final class TcpLinks implements Links, AutoCloseable {
     }
 
     @Override
+    public void flush() {
+        for (Target target : targets.values()) {
+            Link link = target.lanes.get(Lane.PROMPT);
+            if (link != null) link.pumpIfDue();
+        }
+    }
+
+    @Override
     public void hail(String address, Envelope message) {
         if (address.equals(self.address())) host.execute(() -> receiver.accept(self, message));
         else hails.computeIfAbsent(address, this::hailLine).send(message);
