@@ -21,8 +21,8 @@ final class EpochRole implements Role {
         state = context.state();
         intake = new Intake(context, lease, rows.programs, () -> log.updates.anyPending() || !log.logs.allOpen());
         sources = new SourcePlanner(context);
-        runner = new Runner(
-                context, rows.programs, rows.replicas, log.updates, log.logs::allOpen, rows.keeper, changed);
+        runner =
+                new Runner(context, rows.programs, rows.replicas, log.updates, log.logs::allOpen, rows.keeper, changed);
     }
 
     @Override

@@ -152,7 +152,13 @@ final class Barrier {
     }
 
     private void open(long now) {
-        readClocks();
+        if (reports.size() > state.participants().size() / 2) {
+            readClocks();
+        } else if (state.committed() == 0) {
+            // Many have joined since the tick. With no time yet to go on from, the epoch would be dated 1970.
+            phase = Phase.WAITING;
+            return;
+        }
         leftOut = state.participants().stream()
                 .map(Member::peer)
                 .filter(peer -> !reports.containsKey(peer))
@@ -197,7 +203,6 @@ final class Barrier {
 
     /** The lower median of a majority's clocks, so that a few that are wrong count for nothing. */
     private void readClocks() {
-        if (reports.size() <= state.participants().size() / 2) return;
         long[] clocks = reports.values().stream()
                 .mapToLong(ToController.Report::wallMillis)
                 .sorted()

@@ -1,6 +1,5 @@
 package io.tidetable.core.log;
 
-import io.tidetable.core.state.Trio;
 import io.tidetable.core.history.Replicas;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.LogEntry;
@@ -13,6 +12,7 @@ import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Layout;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Placement;
+import io.tidetable.core.state.Trio;
 import io.tidetable.wire.RowUpdate;
 import java.util.ArrayList;
 import java.util.BitSet;

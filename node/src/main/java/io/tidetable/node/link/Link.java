@@ -69,8 +69,7 @@ final class Link implements Redialler.Owner, Segments.Listener {
     /** Pumps after the tasks that the loop already has, so that one write carries all that they send. */
     private void pumpSoon() {
         if (!opened) opened = true;
-        if (!pumpDue.get() && pumpDue.compareAndSet(false, true))
-            Transport.submit(loop, this::pumpIfDue);
+        if (!pumpDue.get() && pumpDue.compareAndSet(false, true)) Transport.submit(loop, this::pumpIfDue);
     }
 
     /** On its loop. */
