@@ -10,12 +10,18 @@ final class HeartbeatRole implements Role {
 
     private final Context context;
     private final Supplier<ToController.Heartbeat> heartbeats;
+    private final long longestGapNanos;
     private long beats;
+    private long sentNanos;
     private long greetedTakeover;
 
     HeartbeatRole(Context context, Supplier<ToController.Heartbeat> heartbeats) {
         this.context = context;
         this.heartbeats = heartbeats;
+        long beat = Roles.BEAT.toNanos();
+        longestGapNanos = Math.clamp(context.tuning().suspectAfter().toNanos() / 3, beat, 3 * beat);
+        sentNanos = context.now() - longestGapNanos;
+        context.host().after(beat, this::fillGap);
     }
 
     /** A new controller gives no partition a new owner until it has heard from every member. */
@@ -23,13 +29,30 @@ final class HeartbeatRole implements Role {
     public void reconcile() {
         if (greetedTakeover == context.state().takeovers()) return;
         greetedTakeover = context.state().takeovers();
-        context.tellController(heartbeats.get());
+        context.tellController(next());
     }
 
     @Override
     public void beat() {
-        if (beats++ % beatsPerHeartbeat() == 0) context.tellController(heartbeats.get());
+        beats++;
+        if (!sparing()) context.tellController(next());
         prepareOneLink();
+    }
+
+    /** Call beside a message to the controller, so that a heartbeat can share its packet. */
+    void accompany() {
+        if (sparing()) context.tellController(new ToController.Alongside(next()));
+    }
+
+    private void fillGap() {
+        if (sparing() && context.now() - sentNanos >= longestGapNanos) context.tellController(next());
+        long leftNanos = sentNanos + longestGapNanos - context.now();
+        context.host().after(leftNanos > 0 ? leftNanos : longestGapNanos, this::fillGap);
+    }
+
+    private ToController.Heartbeat next() {
+        sentNanos = context.now();
+        return heartbeats.get();
     }
 
     /** Any member may become the controller, an heir, a relay or a hot row's owner, and then has no time for everybody's handshakes. */
@@ -41,12 +64,15 @@ final class HeartbeatRole implements Role {
                 .ifPresent(member -> context.ports().links().prepare(member.peer()));
     }
 
-    /** Heartbeats and their leases are most of what a large cluster's controller handles. Every lease rests on the voters'. */
-    private int beatsPerHeartbeat() {
-        boolean voter =
-                context.ports().controlLog().voters().contains(context.self().name());
-        return voter || context.state().members().size() <= SMALL_CLUSTER
-                ? 1
-                : Math.clamp(context.tuning().suspectAfter().dividedBy(Roles.BEAT) / 3, 1, 3);
+    /**
+     * Heartbeats and their leases would be most of a large cluster's controller's packets, so there they go with an epoch's
+     * messages, and alone only to fill a gap. Not the voters', on which every lease rests.
+     */
+    private boolean sparing() {
+        return context.state().members().size() > SMALL_CLUSTER
+                && !context.ports()
+                        .controlLog()
+                        .voters()
+                        .contains(context.self().name());
     }
 }

@@ -35,6 +35,7 @@ final class Roles {
     private final UpdateRole log;
     private final EpochRole epochs;
     private final UpkeepRole upkeep;
+    private final HeartbeatRole heartbeats;
     private final FrontDoor frontDoor;
 
     /** In the order of their making, so each comes after all that it was given. */
@@ -50,7 +51,9 @@ final class Roles {
         log = new UpdateRole(context, lease, rows);
         epochs = new EpochRole(context, lease, rows, log, this::reconcile);
         upkeep = new UpkeepRole(context, rows, log);
-        roles = List.of(rows, reading, log, epochs, upkeep, new HeartbeatRole(context, this::heartbeat));
+        heartbeats = new HeartbeatRole(context, this::heartbeat);
+        epochs.runner.onPrepared(heartbeats::accompany);
+        roles = List.of(rows, reading, log, epochs, upkeep, heartbeats);
         var ownReads = new OwnReads(context, lease, reading.reads, log.logs, log.copies);
         frontDoor = new FrontDoor(
                 context, reading.reads, ownReads, reading.loans, reading.scans, log.updates, epochs.intake);
@@ -90,6 +93,7 @@ final class Roles {
     void receive(Peer from, Envelope envelope) {
         switch (envelope.message()) {
             case ToRunner message -> {
+                if (message instanceof ToRunner.Tick) heartbeats.accompany();
                 if (message instanceof ToRunner.Opening opening)
                     reading.scans.epochOpened(opening.epoch().epoch());
                 if (envelope.generation() == context.state().generation()) epochs.receive(from, message);

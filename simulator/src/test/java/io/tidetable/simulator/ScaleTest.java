@@ -35,6 +35,9 @@ class ScaleTest {
             assertThat(scale.packetsPerUpdate(ninety, scale.withUpdates())).isLessThan(4.9);
         }
         assertPackets(ninety, 150);
+        assertThat(ninety.byKind().get("Heartbeat").messages())
+                .as("heartbeats that go alone")
+                .isLessThan(1.3);
 
         Traffic thirty = traffic(30, 1_024, BUSY_STREAMS);
         double growth = 89.0 / 29;

@@ -199,6 +199,7 @@ final class Barrier {
                 new ToRunner.Open(state.version(), epoch, manifest.attempts()),
                 state.layout().owners());
         state.layout().owners().forEach(owner -> context.send(owner, message));
+        leases.renewOwed();
     }
 
     /** The lower median of a majority's clocks, so that a few that are wrong count for nothing. */

@@ -159,6 +159,15 @@ final class Controller {
         step();
     }
 
+    /** Returns whether the heartbeat calls for a decision at once. */
+    private boolean heard(Peer from, ToController.Heartbeat heartbeat) {
+        roster.heard(from, heartbeat);
+        leases.alive(from.name());
+        admissions.retire(heartbeat.retiring());
+        if (heartbeat.vitals().diskFull()) admissions.review();
+        return heartbeat.vitals().diskFull();
+    }
+
     void receive(Peer from, ToController message) {
         if (!installed) return;
         if (message instanceof ToController.Join join) {
@@ -170,12 +179,13 @@ final class Controller {
             case ToController.Join _ -> {}
             case ToController.WantState _ -> context.send(from, image());
             case ToController.Heartbeat heartbeat -> {
-                roster.heard(from, heartbeat);
-                leases.alive(from.name());
+                boolean urgent = heard(from, heartbeat);
                 leases.renew(from);
-                admissions.retire(heartbeat.retiring());
-                if (!heartbeat.vitals().diskFull()) return;
-                admissions.review();
+                if (!urgent) return;
+            }
+            case ToController.Alongside(ToController.Heartbeat heartbeat) -> {
+                leases.owe(from);
+                if (!heard(from, heartbeat)) return;
             }
             case ToController.Report report -> barrier.reported(from, report);
             case ToController.Lag lag -> barrier.lagged(from, lag);

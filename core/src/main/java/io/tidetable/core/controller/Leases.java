@@ -4,7 +4,9 @@ import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** P7: grants each member the right to take writes, for as long as the controller hears a majority of the voters. */
 final class Leases {
@@ -13,6 +15,7 @@ final class Leases {
     private final Freshness freshness;
     private final OwnPauses pauses;
     private final Map<String, Long> signOfLife = new HashMap<>();
+    private final Set<Peer> owed = new LinkedHashSet<>();
 
     Leases(LeaderContext context, Roster roster, Freshness freshness, OwnPauses pauses) {
         this.context = context;
@@ -30,8 +33,21 @@ final class Leases {
         grant(member, majorityHeardNanos());
     }
 
+    /** The member's heartbeat is to be answered with the next message that goes to all. */
+    void owe(Peer member) {
+        owed.add(member);
+    }
+
+    void renewOwed() {
+        if (owed.isEmpty()) return;
+        long majority = majorityHeardNanos();
+        owed.stream().filter(context.state()::isMember).forEach(member -> grant(member, majority));
+        owed.clear();
+    }
+
     /** Call when the horizon has moved, since a lease carries it. */
     void renewAll() {
+        owed.clear();
         long majority = majorityHeardNanos();
         context.state().members().forEach(member -> grant(member.peer(), majority));
     }

@@ -86,6 +86,7 @@ public final class Runner {
     private final Runnable released;
     private final Staging staging = new Staging();
     private final BlockSender sender;
+    private Runnable onPrepared = () -> {};
     private long generation;
     private ToRunner.@Nullable Open opened;
     private long openedNanos;
@@ -118,6 +119,11 @@ public final class Runner {
         this.released = released;
         sender = new BlockSender(context);
         generation = state.generation();
+    }
+
+    /** Has the listener run just before the controller is told that an epoch is prepared. */
+    public void onPrepared(Runnable listener) {
+        onPrepared = listener;
     }
 
     public void open(ToRunner.Open open) {
@@ -266,6 +272,7 @@ public final class Runner {
                 pieces,
                 () -> current.early.whenSynced(() -> {
                     if (current.aborting) return;
+                    onPrepared.run();
                     context.tellController(prepared);
                     replicas.prepared();
                 }));

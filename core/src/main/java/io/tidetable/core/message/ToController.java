@@ -40,6 +40,9 @@ public sealed interface ToController extends Message {
             List<String> notices)
             implements ToController {}
 
+    /** A heartbeat that goes with an epoch's message. Its lease can wait for the barrier's answer to that message. */
+    record Alongside(Heartbeat heartbeat) implements ToController {}
+
     /**
      * How much a node keeps others waiting, by its own measure.
      *
