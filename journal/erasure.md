@@ -35,6 +35,8 @@ Only the first was built. The others fell on reasoning, so they have no figures.
 - A recycled file keeps its old tail (`purge-keeps-a-recycled-tail`, seed 85), and so does a journal file (`purge-keeps-the-journal`, seed 8).
 - A piece or an append that arrives after the purge would be written before it is dropped. 1,200 seeds did not produce one, so `PurgeTest` repeats old messages.
   My first form of that guard answered a late append without the fence, so a deposed owner could have acknowledged a lost update. I saw it on rereading, before any run.
+- Expiry does not move a partition's head, so an idle partition's base kept expired rows, and an output's old records, through any number of erasures. The client now changes every partition first, if any table expires.
+  A base cannot simply be written again at the same epoch, since its parts would have the names of the first one's.
 - The request ledger kept a hash of the erasure's own delete, key included, and the new base would have kept that for as long as the partition was idle. A plain delete is now hashed by its table alone.
 
 ## The pace

@@ -57,7 +57,7 @@ public final class EraseCommand extends DataCommand {
         progress.nodes().forEach(json.putArray("nodes_left")::add);
         report(
                 progress.gone()
-                        ? "erasure " + number + " is done: it is gone from every node's files"
+                        ? "erasure " + number + " is done: what it deleted is gone from every node's files"
                         : waits(number, progress),
                 json);
     }

@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import java.util.stream.IntStream;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
@@ -115,6 +116,7 @@ final class Eraser {
     private long deleteAndPurge(Session session, List<RowKey> rows) {
         try {
             forEach(rows, row -> session.updateAsync(Update.of(row).delete()));
+            forEach(touches(), row -> session.updateAsync(Update.of(row).delete()));
             long epoch = session.sync();
             ask(Reply.Done.class, id -> new Request.Purge(id, epoch));
             return epoch;
@@ -122,6 +124,18 @@ final class Eraser {
             if (e instanceof RefusedException refused && refused.reason() == Refusal.FORBIDDEN) throw e;
             throw new OutcomeUnknownException("the erasure was cut short, so run it again: " + e.getMessage(), null);
         }
+    }
+
+    /**
+     * A purge keeps the base of a partition that nothing has changed, and expiry is no change. So that base could keep an expired
+     * row, or an output's old records, for ever. A delete is a change, even of a dead letter that does not exist.
+     */
+    private List<RowKey> touches() {
+        Reply.ClusterMap map = client.map();
+        if (map.catalog().tables().stream().allMatch(table -> table.expiryMillis() == 0)) return List.of();
+        return IntStream.range(0, map.owners().size())
+                .mapToObj(partition -> RowKey.of(Catalog.DEAD_LETTERS, partition + "-erasure"))
+                .toList();
     }
 
     private static <T> List<T> forEach(List<RowKey> rows, Function<RowKey, CompletableFuture<T>> call) {
