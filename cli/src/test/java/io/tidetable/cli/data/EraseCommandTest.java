@@ -2,6 +2,7 @@ package io.tidetable.cli.data;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tidetable.cli.cluster.ClusterFolder;
 import io.tidetable.cli.cluster.LocalNode;
@@ -17,6 +18,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -35,8 +37,8 @@ import tools.jackson.databind.json.JsonMapper;
  */
 class EraseCommandTest extends LedgerCluster {
     @BeforeAll
-    static void addViewers() {
-        run("job", "deploy", "--param", "extended=1").json();
+    static void addTables() {
+        run("job", "deploy", "--param", "extended=1", "--param", "expiring=1").json();
     }
 
     @Test
@@ -77,6 +79,21 @@ class EraseCommandTest extends LedgerCluster {
         JsonNode rows = run("get", "totals", key, "steady", "--sync").json();
         assertThat(rows.at("/rows/0").isNull()).isTrue();
         assertThat(rows.at("/rows/1/sum").asLong()).isEqualTo(sent);
+    }
+
+    @Test
+    void anExpiredRowLeavesTheBaseOfAPartitionThatNothingChanges() throws IOException {
+        run("update", "recent", "bob", "--set", "note=%short-lived").json();
+        run("erase", "totals", "nobody").json();
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> run("get", "recent", "bob", "--sync")
+                        .json()
+                        .at("/rows/0")
+                        .isNull());
+
+        run("erase", "totals", "nobody").json();
+
+        assertThat(filesWith("short-lived")).isEmpty();
     }
 
     @Test

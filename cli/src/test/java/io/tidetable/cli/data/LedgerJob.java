@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 
@@ -27,6 +28,8 @@ public final class LedgerJob implements Job {
             totals.integer("visits");
             job.table("viewers").string("banned");
         }
+        if (job.intParameter("expiring", 0) == 1)
+            job.table("recent").expireAfter(Duration.ofSeconds(4)).string("note");
         payments.keyBy(user).fold("add_up", totals, (payment, row, context) -> {
             if (payment.get(amount) < 0 && !refunds) throw new IllegalArgumentException("no refunds");
             row.add(sum, payment.get(amount));

@@ -1,6 +1,5 @@
 package io.tidetable.client.internal;
 
-import java.util.stream.IntStream;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
@@ -16,6 +15,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Deletes rows and the dead letters that name their keys, and then has the cluster purge its history. Each step may be repeated. */
@@ -46,25 +47,39 @@ final class Eraser {
         Futures.await(client.refresh());
         Set<RowKey> rows = new LinkedHashSet<>(heldFor(named));
         rows.addAll(named);
-        rows.forEach(row -> client.table(row.table()));
+        for (RowKey row : rows) {
+            if (Outputs.isLog(client.table(row.table()).name()))
+                throw RefusedException.invalid(
+                        "an output's records cannot be erased; they leave when their time has passed");
+        }
 
         Session session = client.session();
         session.sync();
         List<RowKey> found = existing(session, inEveryTable(rows));
-        var mentions = new KeyMentions(rows.stream().map(RowKey::key).toList());
-        List<RowKey> letters = client.withSnapshot(snapshot -> deadLetters(snapshot, mentions));
-        long epoch = deleteAndPurge(
-                session,
-                Stream.concat(letters.stream(), rows.stream()).distinct().toList());
-
         List<RowKey> kept = found.stream().filter(row -> !rows.contains(row)).toList();
-        return new Erasure(
-                epoch,
-                found.size() - kept.size(),
-                letters.size(),
-                Stream.concat(kept.stream().map(RowKey::table), outputs())
-                        .distinct()
-                        .toList());
+        List<String> keptIn = Stream.concat(kept.stream().map(RowKey::table), outputs())
+                .distinct()
+                .toList();
+        try {
+            delete(session, List.copyOf(rows));
+            // Until that has committed, a timer or a waiting record can make a dead letter, or one of the other rows
+            // again.
+            session.sync();
+            var mentions = new KeyMentions(rows.stream().map(RowKey::key).toList());
+            List<RowKey> letters = client.withSnapshot(snapshot -> deadLetters(snapshot, mentions));
+            delete(
+                    session,
+                    Stream.of(letters, rows, touches())
+                            .flatMap(Collection::stream)
+                            .toList());
+            long epoch = session.sync();
+            ask(Reply.Done.class, id -> new Request.Purge(id, epoch));
+            return new Erasure(epoch, found.size() - kept.size(), letters.size(), keptIn);
+        } catch (RefusedException | OutcomeUnknownException e) {
+            // A refusal would say that nothing has changed. That is sure only if the account may not update at all.
+            if (e instanceof RefusedException refused && refused.reason() == Refusal.FORBIDDEN) throw e;
+            throw new OutcomeUnknownException("the erasure was cut short, so run it again: " + e.getMessage(), null);
+        }
     }
 
     Erasure.Progress progress(long number) {
@@ -84,7 +99,7 @@ final class Eraser {
                 .toList();
     }
 
-    /** The records that wait to be folded into those rows. They are deleted first, or one could make its row again. */
+    /** The records that wait to be folded into those rows. */
     private List<RowKey> heldFor(List<RowKey> rows) {
         return client.map().catalog().tables().stream()
                 .flatMap(table -> rows.stream()
@@ -112,18 +127,8 @@ final class Eraser {
         return List.copyOf(found);
     }
 
-    /** A refusal would say that nothing has changed. That is sure only if the account may not update at all. */
-    private long deleteAndPurge(Session session, List<RowKey> rows) {
-        try {
-            forEach(rows, row -> session.updateAsync(Update.of(row).delete()));
-            forEach(touches(), row -> session.updateAsync(Update.of(row).delete()));
-            long epoch = session.sync();
-            ask(Reply.Done.class, id -> new Request.Purge(id, epoch));
-            return epoch;
-        } catch (RefusedException | OutcomeUnknownException e) {
-            if (e instanceof RefusedException refused && refused.reason() == Refusal.FORBIDDEN) throw e;
-            throw new OutcomeUnknownException("the erasure was cut short, so run it again: " + e.getMessage(), null);
-        }
+    private static void delete(Session session, List<RowKey> rows) {
+        forEach(rows, row -> session.updateAsync(Update.of(row).delete()));
     }
 
     /**
