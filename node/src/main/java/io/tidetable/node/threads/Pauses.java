@@ -13,18 +13,10 @@ final class Pauses {
     /** Timers are this late on any busy machine. */
     private static final long LEAST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private static final Path SCHEDULER = Path.of("/proc/thread-self/schedstat");
-
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-
     private final LongSupplier runnableNanos;
     private long runnableBefore;
     private long sumNanos;
     private long delayedNanos;
-
-    Pauses() {
-        this(Pauses::runnableNanos);
-    }
 
     /** @param runnableNanos for how long in all the thread has run, or waited for a core */
     Pauses(LongSupplier runnableNanos) {
@@ -52,13 +44,4 @@ final class Pauses {
         return sumNanos;
     }
 
-    /** Only Linux tells of the waiting. */
-    private static long runnableNanos() {
-        long ran = THREADS.getCurrentThreadCpuTime();
-        try {
-            return ran + Long.parseLong(Files.readString(SCHEDULER).split(" ", -1)[1]);
-        } catch (IOException unknown) {
-            return ran;
-        }
-    }
 }

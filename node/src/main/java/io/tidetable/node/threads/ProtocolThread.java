@@ -34,7 +34,8 @@ public final class ProtocolThread implements Host, AutoCloseable {
     private final EventLoop loop = group.next();
     private final CompletableFuture<Ending> ending = new CompletableFuture<>();
     private final SecureRandom random = new SecureRandom();
-    private final Pauses pauses = new Pauses();
+    private final RunnableTime runnableTime = new RunnableTime();
+    private final Pauses pauses = new Pauses(runnableTime);
     private long probeDueNanos = nanos();
     private long stallBeganNanos;
     private long stallEndedNanos = nanos() - AFTERMATH_NANOS;
@@ -136,6 +137,7 @@ public final class ProtocolThread implements Host, AutoCloseable {
     public void close() {
         restart("closed");
         Transport.stop(group);
+        runnableTime.close();
     }
 
     private void noteStall(long now) {
