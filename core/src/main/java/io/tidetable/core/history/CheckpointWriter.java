@@ -23,7 +23,7 @@ final class CheckpointWriter {
         this.checkpoint = checkpoint;
         this.since = since;
         rows = replica.rows.checkpoint(since, replica.pinned);
-        requests = replica.ledger.slices().iterator();
+        requests = replica.ledger().slices().iterator();
     }
 
     /** Empty if the replica has been closed. */

@@ -34,7 +34,7 @@ final class Lifecycle {
     /** Gives the replica that the partition is to have from now on, and plans its load or its next fold. */
     @Nullable
     Replica next(int partition, @Nullable Replica current) {
-        Duty duty = Duty.of(context, partition);
+        Duty duty = current == null ? Duty.of(context, partition) : current.duty(context);
         Replica replica = current;
         if (replica == null && duty == Duty.NONE) return null;
         if (replica == null) replica = new Replica(context.ports().engine().create(partition));
@@ -84,7 +84,6 @@ final class Lifecycle {
 
     private void serve(Replica replica) {
         folds.forget(replica);
-        replica.fileRequestIds();
         long checkpointed = state.checkpoints(replica.partition()).newest();
         replica.debt.follow(checkpointed);
         // A checkpoint that was written but never recorded saves the replay, but frees nothing until another is.
@@ -109,7 +108,7 @@ final class Lifecycle {
 
     /** Between decisions. Returns false if the replica needs {@link #next}. */
     boolean step(Replica replica) {
-        Duty duty = Duty.of(context, replica.partition());
+        Duty duty = replica.duty(context);
         return duty != Duty.NONE && follow(replica, duty) && !replica.spoiled && duty != Duty.OWNER;
     }
 }

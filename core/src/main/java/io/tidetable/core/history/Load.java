@@ -163,7 +163,7 @@ final class Load {
 
     private void run(Supplier<LoadTasks.Outcome> task) {
         applying++;
-        boolean owned = Duty.of(context, replica.partition()) == Duty.OWNER;
+        boolean owned = replica.duty(context) == Duty.OWNER;
         context.workers().run(owned ? Workers.Urgency.RECOVERY : Workers.Urgency.BACKGROUND, task, this::applied);
     }
 

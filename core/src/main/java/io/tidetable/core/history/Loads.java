@@ -114,7 +114,7 @@ final class Loads {
         load.start(result -> {
             running--;
             heldBytes -= load.heldBytes();
-            boolean owned = Duty.of(context, replica.partition()) == Duty.OWNER;
+            boolean owned = replica.duty(context) == Duty.OWNER;
             report.add(load.cost(), owned);
             if (running == 0 && awaited.isEmpty()) report.end(context.now());
             loaded(replica, result, owned);
@@ -125,7 +125,7 @@ final class Loads {
 
     /** Workers that no other load needs help with a partition that epochs wait for. */
     private int width(Replica replica) {
-        if (Duty.of(context, replica.partition()) != Duty.OWNER) return 1;
+        if (replica.duty(context) != Duty.OWNER) return 1;
         return Math.ceilDiv(context.workers().count(), running + awaited.size() + 1);
     }
 

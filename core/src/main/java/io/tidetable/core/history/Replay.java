@@ -32,8 +32,7 @@ record Replay(Catalog catalog, Map<Integer, Program> programs, Host host) {
     Folded fold(Replica replica, List<Piece> parts, boolean keepVersions) {
         long start = host.nanos();
         long epoch = parts.getLast().id().to();
-        replica.fileRequestIds();
-        replica.ledger.expire(parts.getLast().id().from());
+        replica.ledger().expire(parts.getLast().id().from());
         List<byte[]> inputs = new ArrayList<>();
         long bytes = 0;
         for (Piece part : parts) {

@@ -1,6 +1,8 @@
 package io.tidetable.core.history;
 
+import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Rows;
+import io.tidetable.core.state.Placement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ public final class Replica {
 
     static final long NO_EPOCH = Long.MAX_VALUE;
 
+    private final int partition;
     final Rows rows;
     final RequestLedger ledger = new RequestLedger();
     final ReplayDebt debt = new ReplayDebt();
@@ -33,7 +36,10 @@ public final class Replica {
     /** The epoch that a standby is folding, has folded beyond its head or is taking back; else none. */
     long unsettledEpoch = NO_EPOCH;
 
-    /** The request ids of a standby's head. The next fold adds them to the ledger, which spares the protocol thread. */
+    /**
+     * The request ids of its head, which are not in the ledger yet. A standby's next fold adds them, and so does an owner's
+     * next look at the ledger. Adding those of all partitions at the commit would keep updates waiting on every node at once.
+     */
     RequestLedger.@Nullable Applied unfiled;
 
     /** Whether it has ever been level with its partition, and so may have readers. */
@@ -67,20 +73,35 @@ public final class Replica {
     /** The epoch that the next delta may start from, or 0 if only a base can follow. */
     long deltaFrom;
 
+    private @Nullable Placement dutyIn;
+    private Duty duty = Duty.NONE;
+
     Replica(Rows rows) {
         this.rows = rows;
+        partition = rows.partition();
     }
 
     public int partition() {
-        return rows.partition();
+        return partition;
     }
 
     public Rows rows() {
         return rows;
     }
 
+    /** For whoever is its writer, which is the protocol thread while it serves. */
     public RequestLedger ledger() {
+        fileRequestIds();
         return ledger;
+    }
+
+    /** Remembered for as long as the placement stands, since each epoch asks several times for every standby. */
+    @SuppressWarnings("ReferenceEquality")
+    Duty duty(Context context) {
+        Placement placement = context.state().placement(partition);
+        if (placement != dutyIn) duty = Duty.of(context, partition);
+        dutyIn = placement;
+        return duty;
     }
 
     public long head() {
@@ -113,8 +134,7 @@ public final class Replica {
         readableThrough = Math.max(readableThrough, clean);
     }
 
-    /** For whoever is its writer. */
-    void fileRequestIds() {
+    private void fileRequestIds() {
         if (unfiled != null) ledger.add(unfiled);
         unfiled = null;
     }
@@ -122,7 +142,8 @@ public final class Replica {
     /** Call when an epoch that changed this partition has committed. */
     public void committed(long epoch, RequestLedger.Applied updates, long busyNanos, long lineageBytes, long now) {
         head = epoch;
-        ledger.add(updates);
+        fileRequestIds();
+        if (updates.entries().length > 0) unfiled = updates;
         debt.add(busyNanos, lineageBytes, now);
     }
 }

@@ -116,8 +116,7 @@ public final class Replicas {
     }
 
     private void loaded(Replica replica) {
-        if (replica.diverged && !replica.readable && Duty.of(context, replica.partition()) == Duty.OWNER)
-            LOG.error(problem(replica));
+        if (replica.diverged && !replica.readable && replica.duty(context) == Duty.OWNER) LOG.error(problem(replica));
         stepped(List.of(replica));
     }
 
@@ -147,7 +146,7 @@ public final class Replicas {
         if (!room.isShort()) return;
         List<Replica> dropped = room.toDrop(unserved.stream()
                 .filter(replica -> replica.head > 0 || replica.loading)
-                .filter(replica -> !replica.spoiled && Duty.of(context, replica.partition()) == Duty.STANDBY)
+                .filter(replica -> !replica.spoiled && replica.duty(context) == Duty.STANDBY)
                 .toList());
         dropped.forEach(replica -> replica.spoiled = true);
         if (dropped.isEmpty()) return;
@@ -229,8 +228,7 @@ public final class Replicas {
     public List<Integer> warm() {
         long lately = state.recent(3).getFirst().epoch();
         return standbys.stream()
-                .filter(r -> state.placement(r.partition()).hasSuccessor() && !r.spoiled)
-                .filter(r -> Duty.of(context, r.partition()) == Duty.SUCCESSOR && r.readableThrough() >= lately)
+                .filter(r -> r.duty(context) == Duty.SUCCESSOR && !r.spoiled && r.readableThrough() >= lately)
                 .map(Replica::partition)
                 .toList();
     }

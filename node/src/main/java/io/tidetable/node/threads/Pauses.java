@@ -1,10 +1,5 @@
 package io.tidetable.node.threads;
 
-import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -43,5 +38,4 @@ final class Pauses {
     long sumNanos() {
         return sumNanos;
     }
-
 }
