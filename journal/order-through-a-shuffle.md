@@ -19,5 +19,11 @@ The read task does not know its place, since it runs before the manifest exists.
 Lineage holds each round's input after sorting, so nothing stored changed. `StoredFormatTest` keeps the first release's checksums, by giving it events
 in an order for which the two rules agree. A job with no later ordered stage has no paths, and its later rounds lost the header and the sort that they had.
 
+| one thread, 200,000 events an epoch on 800 partitions, through two ordered stages that only count | ns an event, in three runs on a busy machine |
+| --- | --- |
+| by sending partition, as before | 295, 306, 337 |
+| paths, sorted as objects | 391, 391, 403 |
+| paths whose starts are sorted as longs | 319, 348, 379 |
+
 The first try at the simulator's check sent every transfer through an ordered stage. Three scripted scenarios failed, rightly: they send all events to one
 target, which that made a hot key. The stage now takes only the events that the model follows.

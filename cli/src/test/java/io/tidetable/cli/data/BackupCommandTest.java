@@ -18,7 +18,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Backups, and restores into other clusters. */
 class BackupCommandTest extends LedgerCluster {
@@ -88,7 +90,8 @@ class BackupCommandTest extends LedgerCluster {
         try (var first = LocalCluster.start(folder.resolve("fourth"), options.with("job", jar))) {
             Run.on(first, "job", "deploy", jar, "--param", "extended=1").json();
             Run.on(first, "update", "viewers", "ann", "--set", "banned=why").json();
-            Run.on(first, "update", "totals", "ann", "--set", "visits=3").json();
+            Run.on(first, "update", "totals", "ann", "--add", "visits=3", "--id", "once")
+                    .json();
             Run.on(first, "job", "deploy", jar, "--param", "extended=0").json();
             Run.on(first, "backup", backup).json();
         }
@@ -96,6 +99,11 @@ class BackupCommandTest extends LedgerCluster {
         try (var second = LocalCluster.start(folder.resolve("fifth"), options)) {
             Run.on(second, "restore", backup).json();
 
+            Run.on(second, "update", "totals", "ann", "--add", "visits=3", "--id", "once")
+                    .json();
+            assertThat(Run.on(second, "update", "totals", "ann", "--add", "visits=4", "--id", "once")
+                            .error())
+                    .contains("used for another update");
             assertThat(Run.on(second, "get", "viewers", "ann", "--sync").json().at("/rows/0"))
                     .hasToString("{\"banned\":\"why\"}");
             assertThat(rows(second)).singleElement().asString().contains("\"visits\":3");
@@ -112,6 +120,15 @@ class BackupCommandTest extends LedgerCluster {
         assertThat(after.tables()).isEqualTo(before.tables());
         assertThat(after.sources()).containsExactlyInAnyOrderElementsOf(before.sources());
         assertThat(BackupManifest.read(again).rows()).isEqualTo(2);
+        int viewers = before.tableIndex("viewers");
+        assertThat(deadline(again, viewers)).isPositive().isEqualTo(deadline(backup, viewers));
+    }
+
+    /** Of the table's only row. */
+    private static long deadline(Path backup, int table) throws IOException {
+        try (var line = new GZIPInputStream(Files.newInputStream(BackupManifest.tableFile(backup, table)))) {
+            return JsonMapper.shared().readTree(line).path("expires_ms").asLong(0);
+        }
     }
 
     @Test

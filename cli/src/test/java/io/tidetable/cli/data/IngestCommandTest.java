@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,21 @@ class IngestCommandTest extends LedgerCluster {
         assertThat(run("ingest", file(first + "grown,7\n".repeat(30_000))).error())
                 .contains("holds other events");
         assertThat(row("grown").get("sum").asInt()).isEqualTo(1_200_001);
+    }
+
+    @Test
+    void soDoesAPipeThatHasGrown() throws Exception {
+        String first = payment("piped", 1) + payment("piped", 2);
+        run("ingest", file(first)).json();
+        Path pipe = folder.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        var writing = new FutureTask<>(() -> Files.writeString(pipe, first + payment("piped", 4)));
+        Thread.ofPlatform().daemon().start(writing);
+
+        assertThat(run("ingest", pipe).err()).contains("goes on with that stream");
+        writing.get();
+        assertThat(row("piped").get("sum").asInt()).isEqualTo(7);
     }
 
     @Test

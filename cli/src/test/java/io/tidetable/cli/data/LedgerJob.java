@@ -26,7 +26,7 @@ public final class LedgerJob implements Job {
         totals.floats("vector", 2);
         if (job.intParameter("extended", 0) == 1) {
             totals.integer("visits");
-            job.table("viewers").string("banned");
+            job.table("viewers").expireAfter(Duration.ofDays(1)).string("banned");
         }
         if (job.intParameter("expiring", 0) == 1)
             job.table("recent").expireAfter(Duration.ofSeconds(4)).string("note");

@@ -4,8 +4,6 @@ import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Bytes;
 import io.tidetable.engine.memory.Memory;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Keeps the streams' order through shuffles (R4), for one thread. Each ordered record carries a rank, and a later round
@@ -20,14 +18,11 @@ import java.util.List;
  */
 final class StreamOrder {
     /** In place of a read task, for what a partition sends before its first ordered record and after its last. */
-    private static final int BEFORE_ALL = -1, AFTER_ALL = Integer.MAX_VALUE;
-
-    /** A record in a block, with the first two numbers of its rank. */
-    private record Arrival(long major, byte[] block, int header) {}
+    static final int BEFORE_ALL = -1, AFTER_ALL = Integer.MAX_VALUE;
 
     final boolean needed;
 
-    private final List<Arrival> arrivals = new ArrayList<>();
+    private final RankSort arrivals = new RankSort();
 
     /** The ranks of the ordered records in the gathered input. */
     private final Buffer ranks = new Buffer();
@@ -52,17 +47,21 @@ final class StreamOrder {
             for (int at = runs.from(run); at < runs.end(run); at += headerBytes + Bytes.getInt(block, at)) {
                 if (round == 0) {
                     addInt(ranks, runs.block(run));
-                    addInt(ranks, number(block, at, 0));
+                    addInt(ranks, RankSort.number(block, at, 0));
                     input.add(block, at + headerBytes, Bytes.getInt(block, at));
                 } else {
-                    arrivals.add(new Arrival((long) number(block, at, 0) << 32 | number(block, at, 1), block, at));
+                    arrivals.add(runs.block(run), block, at);
                 }
             }
         }
-        arrivals.sort(this::compare);
-        for (Arrival next : arrivals) {
-            ranks.add(next.block, next.header + Integer.BYTES, rankBytes);
-            input.add(next.block, next.header + headerBytes, Bytes.getInt(next.block, next.header));
+        if (round == 0) return;
+        arrivals.sort(inbox, rankBytes / Integer.BYTES);
+        for (int i = 0; i < arrivals.size(); i++) {
+            byte[] block = inbox.block(arrivals.block(i));
+            int header = arrivals.header(i);
+            for (int number = 0; number < rankBytes / Integer.BYTES; number++)
+                addInt(ranks, RankSort.number(block, header, number));
+            input.add(block, header + headerBytes, Bytes.getInt(block, header));
         }
         arrivals.clear();
     }
@@ -106,19 +105,8 @@ final class StreamOrder {
         for (int added = Integer.BYTES; added < rankBytes; added += Integer.BYTES) addInt(out, sender);
     }
 
-    private int compare(Arrival a, Arrival b) {
-        int order = Long.compare(a.major, b.major);
-        for (int i = 2; order == 0 && i < rankBytes / Integer.BYTES; i++)
-            order = Integer.compare(number(a.block, a.header, i), number(b.block, b.header, i));
-        return order;
-    }
-
     private static int rankBytes(int round) {
         return (round + 2) * Integer.BYTES;
-    }
-
-    private static int number(byte[] block, int header, int index) {
-        return Bytes.getInt(block, header + (1 + index) * Integer.BYTES);
     }
 
     private static void addInt(Buffer out, int value) {
