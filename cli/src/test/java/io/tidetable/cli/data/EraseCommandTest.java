@@ -106,6 +106,8 @@ class EraseCommandTest extends LedgerCluster {
                 .isEqualTo(400);
         assertThat(http("/v1/erasures/999999999", "", true).statusCode()).isEqualTo(400);
 
+        assertThat(run("erase", "--resume", 0).error()).contains("no erasure 0");
+
         HttpResponse<String> begun = http("/v1/erasures", body, true);
 
         assertThat(begun.statusCode()).isEqualTo(202);

@@ -148,6 +148,7 @@ public final class Client implements Tidetable {
 
     @Override
     public Erasure.Progress erasure(long number) {
+        if (number < 1) throw RefusedException.invalid("there has been no erasure " + number);
         return new Eraser(this, dispatcher).progress(number);
     }
 
