@@ -43,6 +43,38 @@ class FullNodeTest extends Script {
         assertThat(owned(heir)).isLessThan(inherited);
     }
 
+    /** The nodes with room have come back too late to keep their places, so they are nobody's heirs. */
+    @Test
+    void whenAllOwnersAreFullEmptyNodesGetPartitionsAlthoughAnotherIsPassedOver() {
+        serve();
+        List<Server> followers = world.servers.stream()
+                .filter(server -> !server.equals(leader()))
+                .toList();
+        Server absent = followers.getFirst();
+        for (int pause = 0; pause < 20; pause++) {
+            absent.setPaused(true);
+            world.timeline.runFor(100 * MILLI);
+            absent.setPaused(false);
+            world.timeline.runFor(400 * MILLI);
+        }
+        assertThat(state.passedOver(absent.name)).isTrue();
+        List<Server> restarted = followers.subList(1, 3);
+        for (Server server : restarted) {
+            server.kill();
+            world.timeline.runFor(5 * SECOND);
+        }
+        restarted.forEach(Server::start);
+        world.timeline.every(
+                10 * MILLI,
+                () -> world.servers.forEach(server -> server.handicaps.memoryPressure = owned(server) / 30.0));
+        world.timeline.runFor(SECOND);
+
+        List<Reply> replies = ask(leader(), move(0));
+        within(20, () -> !replies.isEmpty());
+        assertThat(replies).singleElement().isInstanceOf(Reply.Committed.class);
+        assertThat(state.passedOver(absent.name)).isTrue();
+    }
+
     @Test
     void whenAllAreFullNothingMoves() {
         serve();

@@ -81,9 +81,11 @@ final class Balancer {
             boolean forLoad = context.tuning().balance()
                     && !returning
                     && state.sidelined().stream().noneMatch(state::passedOver);
+            // All input waits for a full node. It can hand on only to heirs, so nodes with room need places first.
+            Set<String> relieved = context.tuning().balance() ? Set.copyOf(full) : Set.of();
             if (room || state.members().stream().map(Member::name).anyMatch(state::stopping))
-                moveHeirs(fit, forLoad, moves);
-            nameSuccessors(fit, context.tuning().balance() ? Set.copyOf(full) : Set.of(), room && forLoad, moves);
+                moveHeirs(fit, forLoad || !relieved.isEmpty(), moves);
+            nameSuccessors(fit, relieved, room && forLoad, moves);
         }
         moves.values().forEach(this::note);
         return List.copyOf(moves.values());

@@ -52,6 +52,7 @@ record HeirMoves(ClusterState state, Placer placer, List<Member> fit, boolean fo
         leaveStoppingNodes(moves);
         int repairing = (int) IntStream.range(0, state.partitions())
                 .filter(p -> !state.placement(p).fullyCopied())
+                .filter(p -> state.standIns(p).isEmpty() || state.needsRepair(p))
                 .count();
         int budget = mostAtOnce(state) - repairing - moves.size();
         Comparator<Member> neediest = Comparator.comparingDouble(member -> surplus(member.name(), share));
@@ -74,13 +75,14 @@ record HeirMoves(ClusterState state, Placer placer, List<Member> fit, boolean fo
                 budget--;
             }
         }
-        if (standbys && forLoad && repairing == 0 && moves.isEmpty()) spreadStandbys(moves, budget);
+        if (standbys && forLoad && moves.isEmpty()) spreadStandbys(moves, budget);
     }
 
     /** Heirs that only change places copy nothing. It comes last, since every other move changes the counts. */
     private void spreadStandbys(Map<Integer, Decision> moves, int budget) {
         if (IntStream.range(0, state.partitions())
-                .anyMatch(p -> state.placement(p).hasSuccessor())) return;
+                .mapToObj(state::placement)
+                .anyMatch(p -> p.hasSuccessor() || !p.fullyCopied())) return;
         for (int partition = 0; partition < state.partitions() && moves.size() < budget; partition++) {
             List<String> before = state.placement(partition).assigned().names();
             placer.count(before, -1);

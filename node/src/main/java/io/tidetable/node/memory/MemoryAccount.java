@@ -29,7 +29,7 @@ public final class MemoryAccount implements AutoCloseable {
 
     public MemoryAccount(MemoryLimits limits, MeterRegistry meters) {
         this.limits = limits;
-        jvm.aimHeapAt(limits.heapBytes(use.mostHeap()));
+        jvm.aimHeapAt(limits.usualHeapBytes(use.mostHeap()));
         every(PERIOD, this::measure);
         every(GIVE_BACK_PERIOD, this::giveBack);
         gauge(meters, "pressure.ratio", "How full memory is; input is pushed back on at 1", this::pressure);

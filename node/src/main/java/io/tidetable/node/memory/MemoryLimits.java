@@ -35,6 +35,11 @@ public record MemoryLimits(long processBytes, long rowBytes) {
         return Math.min(mostHeap, processBytes / 2);
     }
 
+    /** What the collector aims at. It overshoots that under overload, and keeps what it has taken for minutes. */
+    long usualHeapBytes(long mostHeap) {
+        return Math.min(mostHeap, processBytes / 4);
+    }
+
     long countedBytes(Use use) {
         return Math.max(use.rows, use.offHeap) + Math.max(use.heap, heapBytes(use.mostHeap));
     }
