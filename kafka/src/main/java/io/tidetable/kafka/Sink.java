@@ -1,5 +1,7 @@
 package io.tidetable.kafka;
 
+import java.util.concurrent.CompletableFuture;
+import io.tidetable.client.Futures;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.OutputCursor;
@@ -21,6 +23,18 @@ final class Sink implements AutoCloseable {
 
     /** Kafka forgets a group's offset a week after its last commit, so a quiet sink commits it again. */
     private static final Duration RENEWAL = Duration.ofMinutes(10);
+
+    /** A page on its way. The next is fetched while the last is written. */
+    private final class Read {
+        final long askedNanos = System.nanoTime();
+        final OutputCursor cursor;
+        final CompletableFuture<OutputPage> page;
+
+        Read(Tidetable cluster, OutputCursor cursor) {
+            this.cursor = cursor;
+            page = cluster.readOutputAsync(settings.output(), cursor, OutputPage.MOST_RECORDS, WAIT);
+        }
+    }
 
     private final SinkSettings settings;
     private final ClientOptions clientOptions;
@@ -80,27 +94,27 @@ final class Sink implements AutoCloseable {
     private void write(Tidetable cluster, SinkWriter writer) throws InterruptedException {
         backlog.moved(writer.progress());
         long writtenNanos = System.nanoTime() - RENEWAL.toNanos();
-        while (!closed) {
-            OutputPage page = read(cluster, writer.progress().cursor());
-            long readNanos = System.nanoTime();
-            if (!page.records().isEmpty()
-                    || page.missed().isPresent()
-                    || readNanos - writtenNanos >= RENEWAL.toNanos()) {
+        for (Read read = new Read(cluster, writer.progress().cursor()); !closed; ) {
+            OutputPage page = await(cluster, read);
+            long askedNanos = read.askedNanos;
+            read = new Read(cluster, page.next());
+            boolean due = askedNanos - writtenNanos >= RENEWAL.toNanos();
+            if (due || !page.records().isEmpty() || page.missed().isPresent()) {
                 page.missed().ifPresent(gap -> LOG.error("{} has missed {}, which are no longer kept", settings, gap));
                 writer.write(page);
-                writtenNanos = readNanos;
+                writtenNanos = askedNanos;
             }
             backlog.moved(writer.progress());
-            if (page.backlog() == 0) backlog.caughtUpWith(readNanos);
+            if (page.backlog() == 0) backlog.caughtUpWith(askedNanos);
             trouble = null;
         }
     }
 
     /** Keeps its writer meanwhile. With a new one for each try, a node that is cut off would keep fencing its successor. */
-    private OutputPage read(Tidetable cluster, OutputCursor cursor) throws InterruptedException {
-        while (true) {
+    private OutputPage await(Tidetable cluster, Read first) throws InterruptedException {
+        for (Read read = first; ; read = new Read(cluster, first.cursor)) {
             try {
-                return cluster.readOutput(settings.output(), cursor, OutputPage.MOST_RECORDS, WAIT);
+                return Futures.await(read.page);
             } catch (RefusedException e) {
                 pause("cannot read the output", e);
             }

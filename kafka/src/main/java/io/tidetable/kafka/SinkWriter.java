@@ -63,7 +63,7 @@ final class SinkWriter implements AutoCloseable {
         return progress;
     }
 
-    /** @param page what follows the {@link #progress} */
+    /** @param page what follows the {@link #progress}, or the empty pages after it */
     void write(OutputPage page) {
         long missed = page.missed().map(gap -> gap.records().orElseThrow()).orElse(0L);
         var next = new Progress(page.next(), progress.missedRecords + missed);

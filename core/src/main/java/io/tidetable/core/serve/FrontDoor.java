@@ -92,6 +92,9 @@ public final class FrontDoor {
                 RowUpdate.checkKey(view.catalog(), read.table(), read.key());
                 if (own) ownReads.readAnyCopy(read, account, caller);
                 else reads.readAnyCopy(read, caller);
+            } else if (request instanceof Request.ReadOutput read) {
+                OutputReads.check(read, view.catalog());
+                outputs.read(read, caller);
             } else if (request instanceof Request.Update update) {
                 submit(check(
                         update,
@@ -152,10 +155,6 @@ public final class FrontDoor {
                 KeyTransfers.check(restore.used());
                 yield () -> keys.restore(restore, caller);
             }
-            case Request.ReadOutput read -> {
-                OutputReads.check(read, view.catalog());
-                yield () -> outputs.read(read, caller);
-            }
             case Request.RestoreStream restore -> restoring(restore, view, caller);
             case Request.ScanChecksums page -> () -> scans.scanChecksums(page, caller);
             case Request.Pin pin -> () -> scans.pin(pin, caller);
@@ -173,7 +172,7 @@ public final class FrontDoor {
             case Request.GetEpoch get -> () -> caller.reply(epoch(get));
             case Request.GetStandbys get -> () -> caller.reply(standbys.answer(get.id()));
             case Request.GetMap get -> () -> caller.reply(map(get.id()));
-            case Request.Hello _, Request.GetUsage _, Request.RowRead _, Request.Update _, Request.ForController _ ->
+            case Request.Hello _, Request.GetUsage _, Request.RowRead _, Request.ReadOutput _, Request.Update _, Request.ForController _ ->
                 throw new MalformedException("unexpected " + request.getClass().getSimpleName());
         };
     }

@@ -35,21 +35,25 @@ final class OutputReads {
             throw new MalformedException("an epoch, an offset or a count is negative");
     }
 
+    /**
+     * On the caller's thread, as a point read is: a worker is free only between epochs, so a reader would get one slice
+     * in each, and never catch up. One that has waited for a commit does take a worker, to spare the protocol thread.
+     */
     void read(Request.ReadOutput request, Caller caller) {
         View view = reads.view();
         int partition = Outputs.partitionOf(request.shard(), view.served().length);
         View.Served served = view.served()[partition];
-        if (served == null) {
-            caller.reply(view.unserved(request.id(), partition));
+        long needed = served == null ? 0 : Math.max(request.epoch(), served.from());
+        if (needed <= view.newest().epoch()) {
+            caller.reply(answer(request, partition));
             return;
         }
-        // Ahead of checkpoints, which could keep a sink waiting for as long as they last.
-        Runnable answer =
-                () -> context.workers().run(Workers.Urgency.STANDBY, () -> answer(request, partition), caller::reply);
-        reads.whenAt(Math.max(request.epoch(), served.from()), request.waitMillis(), request, caller, answer);
+        Runnable later =
+                () -> context.workers().run(Workers.Urgency.INPUT, () -> answer(request, partition), caller::reply);
+        context.host().execute(() -> reads.whenAt(needed, request.waitMillis(), request, caller, later));
     }
 
-    /** On a worker. It takes the view only now, since an epoch that was chosen before the wait for one may have been freed. */
+    /** Any thread. It takes the view only now, since an epoch that was chosen before a wait may have been freed. */
     private Reply answer(Request.ReadOutput request, int partition) {
         View view = reads.view();
         View.Served served = view.served()[partition];
