@@ -172,7 +172,12 @@ public final class FrontDoor {
             case Request.GetEpoch get -> () -> caller.reply(epoch(get));
             case Request.GetStandbys get -> () -> caller.reply(standbys.answer(get.id()));
             case Request.GetMap get -> () -> caller.reply(map(get.id()));
-            case Request.Hello _, Request.GetUsage _, Request.RowRead _, Request.ReadOutput _, Request.Update _, Request.ForController _ ->
+            case Request.Hello _,
+                    Request.GetUsage _,
+                    Request.RowRead _,
+                    Request.ReadOutput _,
+                    Request.Update _,
+                    Request.ForController _ ->
                 throw new MalformedException("unexpected " + request.getClass().getSimpleName());
         };
     }
