@@ -98,7 +98,7 @@ final class NodeSettings {
                         name("domain", domain.orElse(name)),
                         shared.memoryLimits(),
                         shared.founding.founding(),
-                        shared.tuning.tuning()));
+                        shared.tuning.tuning(shared.memoryLimits())));
     }
 
     private Address advertised(Address bound) {

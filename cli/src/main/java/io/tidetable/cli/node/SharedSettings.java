@@ -114,7 +114,7 @@ public final class SharedSettings {
     /** @throws IllegalArgumentException with the cause, if a node would not start with these */
     public void check() throws IOException {
         founding.founding();
-        tuning.tuning();
+        tuning.tuning(memoryLimits());
     }
 
     ServerConfig.Threads threads() {

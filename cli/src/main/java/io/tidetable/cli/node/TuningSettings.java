@@ -1,5 +1,7 @@
 package io.tidetable.cli.node;
 
+import java.util.Optional;
+import io.tidetable.node.memory.MemoryLimits;
 import io.tidetable.core.Tuning;
 import java.time.Duration;
 import picocli.CommandLine.Option;
@@ -47,21 +49,21 @@ final class TuningSettings {
             paramLabel = "SIZE",
             converter = Units.Size.class,
             description = "Input that one node offers to one epoch.")
-    long epochBytes = DEFAULTS.epochBytes();
+    Optional<Long> epochBytes = Optional.empty();
 
     @Option(
             names = "--backlog-size",
             paramLabel = "SIZE",
             converter = Units.Size.class,
             description = "Uncommitted input that one node holds before it pushes back.")
-    long backlogBytes = DEFAULTS.backlogBytes();
+    Optional<Long> backlogBytes = Optional.empty();
 
     @Option(
             names = "--pending-update-size",
             paramLabel = "SIZE",
             converter = Units.Size.class,
             description = "Uncommitted updates that one node holds before it refuses more.")
-    long pendingUpdateBytes = DEFAULTS.pendingUpdateBytes();
+    Optional<Long> pendingUpdateBytes = Optional.empty();
 
     @Option(
             names = "--key-lifetime",
@@ -134,7 +136,7 @@ final class TuningSettings {
             description = "Whether partitions move away from loaded and slow nodes.")
     boolean balance = DEFAULTS.balance();
 
-    Tuning tuning() {
+    Tuning tuning(MemoryLimits memory) {
         if (heirSpread < 2) throw new IllegalArgumentException("heir-spread must be at least 2");
         if (commitsPerInterval != 1 && commitsPerInterval != 2)
             throw new IllegalArgumentException("commits-per-interval must be 1 or 2");
@@ -144,9 +146,9 @@ final class TuningSettings {
                 updateLinger,
                 commitsPerInterval,
                 rangeBytes,
-                epochBytes,
-                backlogBytes,
-                pendingUpdateBytes,
+                epochBytes.orElse(memory.scaled(DEFAULTS.epochBytes())),
+                backlogBytes.orElse(memory.scaled(DEFAULTS.backlogBytes())),
+                pendingUpdateBytes.orElse(memory.scaled(DEFAULTS.pendingUpdateBytes())),
                 keyLifetime,
                 readableEpochs,
                 replayDebt,

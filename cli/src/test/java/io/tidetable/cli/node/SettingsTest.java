@@ -59,6 +59,7 @@ class SettingsTest {
         assertThat(tuning.suspectAfter()).isEqualTo(Duration.ofSeconds(90));
         assertThat(tuning.bulkBytesPerSecond()).isEqualTo(2 << 20);
         assertThat(tuning.balance()).isFalse();
+        assertThat(tuning.backlogBytes()).isEqualTo(Tuning.DEFAULTS.backlogBytes() * 2 / 3);
         assertThat(tuning.stallAfter()).isEqualTo(Tuning.DEFAULTS.stallAfter());
     }
 

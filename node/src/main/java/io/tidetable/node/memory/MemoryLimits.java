@@ -9,6 +9,9 @@ package io.tidetable.node.memory;
 public record MemoryLimits(long processBytes, long rowBytes) {
     public static final long LEAST_PROCESS_BYTES = 1L << 30;
 
+    /** From this limit on, the heap's part holds all queues at their usual sizes. */
+    private static final long ROOMY_PROCESS_BYTES = 3L << 30;
+
     /** The rest is left to the input that is under way, and to updates. */
     private static final double SHARE_FOR_INPUT = 0.85;
 
@@ -30,6 +33,11 @@ public record MemoryLimits(long processBytes, long rowBytes) {
         if (rowBytes <= 0) throw new IllegalArgumentException("row-memory-limit must be above 0");
     }
 
+    /** The default size of a queue on the heap. Full ones must fit the heap's part, which nothing else enforces. */
+    public long scaled(long usualBytes) {
+        return (long) (usualBytes * Math.min(1, (double) processBytes / ROOMY_PROCESS_BYTES));
+    }
+
     /** The heap's part of the limit. It counts as taken, since the collector fills it whenever that suits it. */
     long heapBytes(long mostHeap) {
         return Math.min(mostHeap, processBytes / 2);
@@ -37,7 +45,7 @@ public record MemoryLimits(long processBytes, long rowBytes) {
 
     /** What the collector aims at. It overshoots that under overload, and keeps what it has taken for minutes. */
     long usualHeapBytes(long mostHeap) {
-        return Math.min(mostHeap, processBytes / 4);
+        return Math.min(mostHeap, processBytes / 3);
     }
 
     long countedBytes(Use use) {
