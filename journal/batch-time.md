@@ -20,5 +20,7 @@ Left open: with no expiring table, clocks that are wrong at the very moment of a
 but batch time stays ahead, at half speed, until the clocks have caught up.
 
 The outside check then showed that the price was higher than "a command after a long stop". A few outages in a row left batch time 80 to 170 s behind, and the
-cluster unhealthy for half an hour unless an operator came. A lag of under ten minutes is now a note, which does not count against health. The lag itself remains.
-A new controller that ran throughout could measure the gap on its own monotonic clock, which would leave only restarts of all. That is not built.
+cluster unhealthy for half an hour unless an operator came. A lag of under ten minutes is now a note, which does not count against health.
+
+Most of that lag was needless: a new controller started from the last commit, as if no time had passed. Each report now says for how long its member has known of that commit, by its monotonic clock,
+and a new controller starts that much later, but never ahead of the calendar clocks. The reports, and not the controller's own clock, since it may itself have just started. What remains is the time for which no member ran, so the note stays.

@@ -17,3 +17,31 @@ Epochs also stopped while input was held, and only an epoch frees deleted rows, 
 
 The alternatives were reasoned out, not built side by side. The old meaning of the setting is `row-memory-limit`, which drills need to fill a node quickly.
 A recovery is not refused at the limit: that would turn a full node into an outage.
+
+## A node that stayed at its limit
+
+In [the outside check](independent-check.md), a node sat at its limit for 55 s after a failover, and no event committed. We first looked for a leak: pinned versions, the rows of an old incarnation, Netty's pools.
+The logs showed something plainer. Two nodes had inherited from four failures in a row, and one had just loaded 29 more partitions of 30 MB. The stall began when a third node was passed over for pausing, and ended when it came back, 60 s later.
+Nothing is levelled while a node is passed over, and the balancer knew nothing of memory.
+
+To reproduce it, seven nodes held 256 partitions with `row-memory-limit` at 210 MiB, which is about 62 of them. One was made to pause until it was passed over, and two were killed, and were back 15 s later.
+
+| the balancer | seconds with input stopped |
+| --- | --- |
+| as it was | 73 |
+| a full node hands partitions to heirs that own less, whatever else goes on | 60. It mended the simulator's case, and not this one: the returning nodes were nobody's heirs. |
+| and heirs move too, and partitions with a stand-in do not count as repairs under way | 36, of which 15 passed before any node had room, and most of the rest in the repair |
+
+Moves go only from a node that owns more to one that owns less, so a cluster that is full throughout moves nothing.
+
+## A small limit under overload
+
+With a limit of 1,536 MiB, two minutes of overload took the nodes to between 1,495 and 1,793 MiB resident, mapped files included. The collector takes what it needs up to `-Xmx`, whatever it is told to aim at,
+and the queues on the heap had the same sizes under any limit.
+
+| change | most resident |
+| --- | --- |
+| aim at a quarter of the limit, in place of half | 1,601 MiB, and the collector ran all the time |
+| aim at a third, and shrink the queues in proportion below 3 GiB | 1,464 MiB, in one run of a minute |
+
+Only `-Xmx` is a hard bound, and a running JVM cannot lower it. At it a node exits, where one that overshoots a limit below its machine's size lives on.

@@ -38,4 +38,24 @@ Released clients send no watermarks, so the figure in their batches and the node
 An HTTP post to a node that is paused or cut off is seen by no member. While that node is a member, its missing report keeps reads stale. Once it is expelled, the only safe
 mark would be "stale until it returns", which would make every dead machine an outage. The manual says that such a post does not count.
 
-A producer whose machine vanishes looks like one that is held up, so it costs five seconds of stale reads. A shorter limit would let a producer in a long garbage collection go unmarked.
+A producer whose machine vanishes costs five seconds of stale reads. A shorter limit would let a producer in a long garbage collection go unmarked.
+
+## The swamped client
+
+Old unmarked reads came back once in an outside check, and the cause could only be inferred. `scenario overload` on a slow virtual machine then showed it. For 16 s no event committed, the load's client did not even answer for `status`,
+and after five seconds reads turned fresh, lacking events of up to 26 s. With 403aa4e it was 62 s. The client encoded each producer's whole window at once, again for each node that it turned to, into memory that was touched for the first time.
+
+| change | why |
+| --- | --- |
+| A request is encoded only when its socket has room, and not at all if its batch has since gone to another node. | This is the option that was turned down above. It is no mark, but it keeps the loop free to send them. No stall and no old read was seen in a dozen overloads since. |
+| A silent producer that was behind counts for two minutes, while TCP shows that its machine is there. | It is known to hold old events, until its own timeout fails them. Counting every silent producer so would let one in a debugger make all reads stale, and Redis reads fail. |
+| A node's own pause is not a producer's silence. | A node that woke after five seconds gave up all its producers before it had read their answers. |
+| A watermark that is refused as busy is sent again. | The producer sent no more to that node. |
+| A `send` that waits for room counts from an interval after its call. | From the call itself, a small window would make a healthy cluster stale: its sender always waits for the next commit. |
+
+Producers of one client share a socket to each node. If that socket is the bottleneck and the cluster keeps up, one producer's window can hold up the others for seconds. That is marked as lag, but it is not fair.
+
+## The first read after a start
+
+It was stale only after a first write. A new cluster ran no epoch until then, and that epoch took 0.5 to 1.4 s in cold code, where the next took 0.15. Three starts of three showed it on a busy machine.
+A controller now runs its first epoch at once, input or not, and `cluster start` waits for fresh reads as before. None of three showed it then.

@@ -1,9 +1,9 @@
 package io.tidetable.cli.node;
 
-import java.util.Optional;
-import io.tidetable.node.memory.MemoryLimits;
 import io.tidetable.core.Tuning;
+import io.tidetable.node.memory.MemoryLimits;
 import java.time.Duration;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** The protocol's limits and timings, as settings. */
