@@ -135,3 +135,15 @@ Idle in its second minute, with 4,096 partitions, a node used 4.8% of a core, on
 | system | load | seconds | held | read p99, p99.9 | update p99 | readable p99.9 | worst 10 s: read, update p99 | stale reads | cores used | generator |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | last release | standard, 0.5x | 40 | **no** | 7.4, 12.2 | 21.4 | 807 | 8.1, 24.6 | 0 | 4.7 | 34% |
+
+## Files, before standbys and bulk input
+
+`bench/data-rates files`, on a machine that was less busy than for the table in docs/data.md.
+
+| job | size | `ingest`, million events/s | `export`, MB/s | `import`, MB/s |
+| --- | --- | --- | --- | --- |
+| Tidewater | 10 | 1.58 | 651 | 295 |
+| trending | 10 | 1.78 | 633 | 232 |
+| Tidewater | 1 | 0.78, 1.12, 1.00 | 125, 138, 161 | 110, 100, 110 |
+| trending | 1 | 0.82, 1.15, 1.24 | 159, 150, 137 | 99, 98, 108 |
+| Tidewater, with TLS | 1 | 0.61, 0.99, 0.99 | 137, 129, 142 | 108, 98, 96 |
