@@ -293,6 +293,34 @@ class ProducerTest {
     }
 
     @Test
+    void producersThatShareAFullSocketTakeTurns() throws Exception {
+        var reading = new CompletableFuture<Void>();
+        var streams = new LinkedBlockingQueue<String>();
+        cluster.script = got -> {
+            streams.add(got.produce().stream());
+            reading.join();
+        };
+        Tidetable client = cluster.connect();
+        Producer large = client.producer(options.withStream("large", 0).withPendingBytes(128 << 20));
+        int node = cluster.nextWatermark().node();
+        Producer small;
+        do small = client.producer(options.withStream("small", 0));
+        while (cluster.nextWatermark().node() != node);
+        EventBatch batch = large.newBatch();
+        while (batch.sizeBytes() < 1 << 20) batch.setString(0, "x".repeat(16)).endEvent();
+        for (int i = 0; i < 64; i++) {
+            var unused = large.send(batch);
+        }
+        var unused = send(small);
+        reading.complete(null);
+
+        int ahead = 0;
+        while (streams.take().equals("large")) ahead++;
+        assertThat(ahead).isLessThan(60);
+        client.abort();
+    }
+
+    @Test
     void aProducerThatIsTurnedAwayAgainAndAgainTriesWithOneBatch() throws Exception {
         Producer producer = cluster.connect().producer(options);
         var unused = List.of(send(producer), send(producer), send(producer));

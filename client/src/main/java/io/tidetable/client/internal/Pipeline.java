@@ -13,6 +13,7 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Pipeline implements WatermarkSender.Stream {
     private static final long TICK_MILLIS = 50;
     private static final int GAP_RETRIES = 4;
+    /** The most that waits for room in a socket. Producers share that, so with more one would hold up the others. */
+    private static final int TURN_BYTES = 1 << 20;
+
     private static final AtomicInteger NEXT_TURN =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
@@ -42,6 +46,7 @@ final class Pipeline implements WatermarkSender.Stream {
     private int turn;
     private @Nullable String node;
     private long sentBytes;
+    private long queuedBytes;
     private long windowBytes;
     private long allowedBytes;
     private long sentTo;
@@ -150,7 +155,9 @@ final class Pipeline implements WatermarkSender.Stream {
             node = dispatcher.links().choose(dispatcher.view().members(), turn, now);
             watermarks.turnTo(node);
         }
-        while (!unsent.isEmpty() && (sent.isEmpty() || sentBytes < Math.min(windowBytes, allowedBytes))) {
+        while (!unsent.isEmpty()
+                && queuedBytes < TURN_BYTES
+                && (sent.isEmpty() || sentBytes < Math.min(windowBytes, allowedBytes))) {
             Slot slot = unsent.removeFirst();
             if (slot.batch.to() <= sentTo) resends.increment();
             sentTo = Math.max(sentTo, slot.batch.to());
@@ -214,6 +221,7 @@ final class Pipeline implements WatermarkSender.Stream {
         while (first != null && first.current != null) {
             Slot slot = sent.removeLast();
             sentBytes -= slot.batch.events().length;
+            Objects.requireNonNull(slot.current).dequeue();
             slot.current = null;
             unsent.addFirst(slot);
         }
@@ -309,12 +317,24 @@ final class Pipeline implements WatermarkSender.Stream {
     private final class Try implements Exchange {
         private final Slot slot;
 
+        private boolean queued = true;
+
         Try(Slot slot) {
             this.slot = slot;
+            queuedBytes += slot.batch.events().length;
+        }
+
+        /** It no longer waits for the socket, or no longer matters. */
+        void dequeue() {
+            if (!queued) return;
+            queued = false;
+            if (queuedBytes >= TURN_BYTES) dispatcher.loop().execute(Pipeline.this::pump);
+            queuedBytes -= slot.batch.events().length;
         }
 
         @Override
         public Request request(long id) {
+            dequeue();
             long queuedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - slot.givenNanos);
             return slot.batch.request(
                     id,
@@ -324,6 +344,7 @@ final class Pipeline implements WatermarkSender.Stream {
 
         @Override
         public void onReply(Reply reply) {
+            dequeue();
             if (reply instanceof Reply.Committed committed) onCommitted(slot, committed);
             else if (reply instanceof Reply.Uncompared uncompared) onUncompared(slot, uncompared);
             else if (reply instanceof Reply.Refused refused)
@@ -337,6 +358,7 @@ final class Pipeline implements WatermarkSender.Stream {
 
         @Override
         public void onLost(boolean written, String why) {
+            dequeue();
             if (!written) slot.openTries--;
             if (slot.current == this) moveOn(why);
         }
