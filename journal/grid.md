@@ -41,8 +41,22 @@ The controller's bytes grow with nodes times streams, since every member follows
   and 8 s went by without an epoch. A failover, which lays the grid out anew, would have met the same. Nodes now connect that lane ahead of need, and a dial that must lose is refused before TLS. The next two cold starts had no stall.
 - **The first model of packets** had TCP acknowledge every write, which gave the controller 1,137 packets and 300 nodes an epoch of 500 ms. On a busy lane the answer carries the acknowledgement.
 
+## Heartbeats that share the epoch's packets
+
+With Tidewater's million events in an epoch, 300 simulated nodes took 260 ms, and the controller's machine was busy with packets for 70% of the time. Heartbeats, their leases and the acknowledgements of those were over a third of them.
+
+Among more than ten nodes, a member that is no voter now sends a heartbeat with its answer to the tick, and with *prepared*. Their leases go with the opening and the commit. A heartbeat goes alone only after a third of `suspect-after` without one,
+which is mostly once an interval, while no epoch runs. The longest gap grew from 200 to 233 ms.
+
+| simulated, 20 streams | the controller's packets an epoch | ms from tick to commit |
+| --- | --- | --- |
+| 82 nodes | 646, then 546 | 67, then 66 |
+| 300 nodes | 2,342, then 1,723 | 260, then 172 |
+
+Sending the lone heartbeat on the node's own beat would have spread it better, but then either the gap is 300 ms, or as many go alone as before.
+
 ## What is left
 
-The controller still talks to every node: eleven messages each in an epoch, five of them heartbeats and their leases. With tunnels that cost 75 µs a packet at each end, it is most of an epoch at 300 nodes, and cannot keep up at 1,000.
+The controller still talks to every node: a tick, a report, an opening, two notices of progress and a commit in each epoch. With tunnels that cost 75 µs a packet at each end, it is most of an epoch at 300 nodes, and cannot keep up at 1,000.
 Sending ticks, openings and commits along the grid would mend that, but a dead relay must not hold back the decision that expels it. That was not built.
 Folding `Ran` into `Prepared` saves one of the eleven. It was tried and not kept: it moved the simulator's dice so that the rolling restart showed one stale read, and there was no time to find out why.

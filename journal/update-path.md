@@ -35,4 +35,4 @@ since a worker has had the core in between.
 | Two fixed followers for each owner's log | On five nodes it halves the rounds' messages, which is a ninth of the thread. But each death, drain and return would start new terms for all partitions of two more owners. We guessed that a narrow spread of heirs would do as much on a fleet. [It does not](heir-spread.md): among 90 nodes an update took 5.2 packets in place of 5.7. |
 | Rounds of 10 ms | It would save a third of a core, and use up all the slack that updates have under 20 ms. |
 
-So the target is missed. With rounds of 6 ms their floor alone is about 0.4 cores.
+So the target is missed. With rounds of 6 ms their floor alone is about 0.4 cores. [A later try](one-append-a-round.md) did not reach it either.
