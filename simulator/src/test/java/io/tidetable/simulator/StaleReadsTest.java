@@ -105,6 +105,22 @@ class StaleReadsTest extends Script {
     }
 
     @Test
+    void inputThatIsBeingRoutedWhenAPauseBeginsStillGetsIntoItsEpoch() {
+        untilSent(ToRunner.Tick.class, () -> {});
+        world.timeline.runFor(10 * MILLI);
+        taker.handicaps.workSlowdown = 40;
+        ask(taker, move(0));
+        untilSent(ToRunner.Tick.class, () -> {});
+        world.timeline.runFor(MILLI);
+        taker.handicaps.workSlowdown = 1;
+        taker.setPaused(true);
+        world.timeline.runFor(300 * MILLI);
+        taker.setPaused(false);
+        world.timeline.runFor(180 * MILLI);
+        assertThat(read().found()).isTrue();
+    }
+
+    @Test
     void eventsThatAProducerSaysItHoldsCountUntilTheyAreCommitted() {
         var producer = new MarkingProducer();
         assertThat(staleShare(producer::answer)).isZero();

@@ -103,14 +103,23 @@ final class Reporter {
         startedByTick = tasks.nextNumber();
         reportIfRouted();
         if (this.tick == null) return;
-        context.host().after(ROUTING_GRACE.toNanos(), () -> {
+        afterRoutingFor(ROUTING_GRACE.toNanos(), () -> {
             // Under overload, epochs that took no input would only keep the workers from routing it.
             if (tick.equals(this.tick)
                     && tasks.started().stream().anyMatch(attempt -> attempt.sent != null && !attempt.bulk))
                 report(tick);
         });
-        context.host().after(state.intervalNanos() / 2, () -> {
+        afterRoutingFor(state.intervalNanos() / 2, () -> {
             if (tick.equals(this.tick)) report(tick);
+        });
+    }
+
+    /** Workers stand still with their process. A report on waking would leave their input behind, and reads stale for an epoch. */
+    private void afterRoutingFor(long nanos, Runnable task) {
+        long pausedBefore = context.host().pausedNanos();
+        context.host().after(nanos, () -> {
+            if (context.host().pausedNanos() == pausedBefore) task.run();
+            else context.host().after(ROUTING_GRACE.toNanos(), task);
         });
     }
 
