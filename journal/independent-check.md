@@ -328,7 +328,7 @@ At 0.3 and 0.4 all reads were stale, though at 0.4 they still took about what wa
 | --- | --- |
 | **Outages left the cluster unhealthy until an operator ran `accept-clock`.** Each new controller starts batch time from the last commit. | A lag of under ten minutes is [now a note](batch-time.md). That changes only what status calls it: A ended 195 s behind. |
 | **Reads that lacked 75 s of events were not marked stale**, for 2 s, some 15 s after C's long pause. No stream committed in the 2 s before. | The cause is inferred, not shown: producers sent a whole window to node after node, which swamped the client's thread until all its watermarks had been silent for 5 s. They now try with one batch. It was not seen in the one run of C since. The first guess was a `send` that waited for room, but 64 MiB last for minutes at that rate. |
-| **Under D, nodes reach their memory limit after failovers**, in both runs of `b3c022c7`. Once a node stayed there from its load until the power cut, 55 s later, and no event committed. Its pressure was 0.7 at rest, with 2.2 GB of rows and standbys in 8 GB. | Open. What held the memory is not known. |
+| **Under D, nodes reach their memory limit after failovers**, in both runs of `b3c022c7`. Once a node stayed there from its load until the power cut, 55 s later, and no event committed. Its pressure was 0.7 at rest, with 2.2 GB of rows and standbys in 8 GB. | [Mended](memory-limit.md#a-node-that-stayed-at-its-limit): the node had inherited too many partitions, and nothing was levelled while another was passed over. |
 | With a gigabyte of rows a node, a power cut of all costs 55 to 71 s. In all three runs a node was passed over for stalled links while all were loading, so others loaded up to 72 partitions in place of 37. | Open. |
 | With that state, a failover took 11 to 17 s when partitions lacked standbys and had to be loaded. | Open. |
 

@@ -50,6 +50,27 @@ The first ten seconds took only 1.4 to 1.7 million a second in all three runs. I
 **Read p99 under overload is not mended.** The cores are full, and workers that have waited are relieved by others of a higher priority. A target of three quarters of an interval would leave room,
 but a load whose epochs take longer than that could then never catch up after a hiccup.
 
+### Why reads are slow under overload
+
+These runs had five nodes on six cores of a virtual machine, whose speed changed by half from one run to the next.
+
+- Much of it was the load generator. With its 20 senders free to run on the readers' core, p99 was 266 to 504 ms. With them kept off it, 40 to 75. With 8 reading clients in place of 64, 12 to 38.
+- The host was not the cause: a real-time thread on the servers' cores woke within 0.2 ms at p99. But the client loops waited for a core for 37% of the time, and ran for 12%.
+- Fifteen nice workers on three free cores each got so little that they took it for starvation, and went to normal priority. They now do so only when normal threads have the cores. The loops' time in waits of over 5 ms fell from 17% to 10%.
+
+The rest was switched from outside on one overloaded cluster, in turns of seven seconds. Each figure is the median of 18 one-second p99s.
+
+| | read p99 | update p99 | events a second |
+| --- | --- | --- | --- |
+| as it is | 19.8 ms | 72 ms | 4.4 million |
+| slices of 0.3 ms for the client loops and the protocol | 18.2 | 69 | 4.3 |
+| all nice workers in the idle class | 14.1 | 26 | 4.0 |
+| both | 9.2 | 28 | 4.2 |
+| both, and the compiler at nice 10 | 12.2 | 38 | 3.7 |
+
+So `experiments/yield-under-overload` has a node that stays behind call no spare workers and no relief. In two runs its ten-second p99s were 15 to 54 ms, against 15 to 105 in one without it, with the same median. That does not pay for one more mechanism.
+It did not have the short slices, and it still left the idle class on crowded cores. Both together are the next thing to try.
+
 ## Bulk input
 
 It gets what is left of an epoch of 0.6 intervals: the lesser of two epochs' estimates, and at most twice what it last took, since a bulk byte may cost far more than a live one.
@@ -75,7 +96,15 @@ Beside half of Tidewater, where this machine's epochs took some 230 ms alone, li
 | import | 24 MB/s | 0 | 259, 448 ms |
 | scans | 46 MB/s | 7.1% | 335, 675 ms |
 
-Scans still lengthen epochs by about 100 ms although their pages wait. The cause was not found; the old row versions that a pinned epoch keeps are a guess.
+Scans still lengthen epochs by about 100 ms although their pages wait. A profile later showed why. While an epoch is pinned, old versions cannot be freed by the page: each is looked up in the index, and moved or unlinked. That was 22% of the workers' time
+where the owners' folds were 24%, and all of it came after the tick.
+
+| option | so |
+| --- | --- |
+| Keep the pages until the scan ends | Memory would grow with the events, and not with the rows. |
+| A second index, of pinned versions | No unlinking, but a second path in every write and scan. |
+| Standbys pin nothing | It halves the cost, but an export would not outlive a failover. |
+| **Do it after the commit, and load its rows in batches** | The part after the tick fell from 0.9 of the folds' time to 0.35, though the whole is no cheaper. |
 
 ## Slack
 
@@ -95,7 +124,7 @@ What is left is arithmetic: a pause of 300 ms fits only beside an epoch of under
 | 500 ms | 223 ms | 1.4% | 1,188 ms | 5.4 | 119 |
 | 250 ms | 121 ms | 0 | 782 ms | 5.3 | 134 |
 
-The two runs were half an hour apart. The mark follows the interval, so at 250 ms it called 14% of reads stale. A switch that commits twice and keeps the one-second mark was not built.
+The two runs were half an hour apart. The mark follows the interval, so at 250 ms it called 14% of reads stale. [A switch](committing-twice.md) now commits twice and keeps the one-second mark.
 
 Routing later or twice before the tick gained little. With the three taking turns by epoch in one run, the median time from tick to open was 12.1 ms for one pass at 0.8 of the interval,
 9.8 for one at 0.9, and 9.2 for passes at 0.75 and 0.94. The epochs took 234, 233 and 233 ms. Two passes mean half as many blocks again, so the one at 0.8 stays.

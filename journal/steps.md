@@ -25,4 +25,4 @@ Standbys fold during the part of the interval that steps would have used, and ta
 
 We made epochs cheaper and left steps out. The runs that miss 1x use over seven of the eight cores, and their updates are slow too. Steps would move that work and add to it, so they would not have held those runs.
 
-They would help a cluster with idle cores and long epochs, which is where the `pauses` scenario misses: a pause of 300 ms fits only beside an epoch of under 175. A switch that commits twice an interval and keeps the one-second mark is the cheaper way there, and is the next thing to build. The target of 120 ms stays missed until then.
+They would help a cluster with idle cores and long epochs, which is where the `pauses` scenario misses: a pause of 300 ms fits only beside an epoch of under 175. [A switch that commits twice an interval](committing-twice.md) and keeps the one-second mark is the cheaper way there.

@@ -9,9 +9,9 @@ import java.time.Duration;
  * @param stallAfter how long a link or disk may make no progress, before its node is passed over;
  *     repairs give way to a recovery for four times as long
  * @param updateLinger the time between two group commits of a busy stream of updates
- * @param commitsPerInterval 1 or 2. With 2, epochs are half as long and reads turn stale no sooner, so a node may pause
- *     for over an interval unnoticed. It is off because jobs are promised batches of one interval, and it costs a tenth more
- *     disk. Turn it on where hiccups make reads stale. See journal/committing-twice.md.
+ * @param commitsPerInterval 1 or 2. With 2, epochs are half as long and reads turn stale no sooner, so they stay fresh
+ *     through a longer pause. It is off because jobs are promised batches of one interval, and it costs a seventh more
+ *     processor time and a third more disk. Turn it on where hiccups make reads stale. See journal/committing-twice.md.
  * @param rangeBytes input gathered for one read task
  * @param epochBytes input that one node offers to one epoch
  * @param backlogBytes uncommitted input that one node holds before it pushes back
