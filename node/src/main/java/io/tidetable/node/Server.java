@@ -59,6 +59,7 @@ public final class Server {
     /** Serves until {@link #stop}, or throws the reason why it cannot. */
     @SuppressWarnings("try") // the lock and the watcher only need to be open
     public void run() throws IOException {
+        config.threads().workerPriority().applyToCompiler();
         SecretsFolder secrets = config.secrets().checked();
         Optional<Tls> tls = config.isSecured() ? Optional.of(Tls.load(secrets)) : Optional.empty();
         if (tls.isPresent()) secrets.checkCertifies(config.advertised().host());

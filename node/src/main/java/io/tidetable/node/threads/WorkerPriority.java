@@ -42,9 +42,26 @@ public enum WorkerPriority {
         }
     }
 
+    /**
+     * Has the optimising compiler yield as low workers do. After a start or a failover it has seconds of work, none of which
+     * is as urgent as the requests and the recovery that it would take the cores from.
+     */
+    public void applyToCompiler() {
+        if (this == NORMAL || !LINUX || Boolean.getBoolean("c2off")) return;
+        try {
+            for (int thread : OptimisingCompiler.threads()) renice(thread);
+        } catch (Throwable e) {
+            throw new InternalError(e);
+        }
+    }
+
+    private static int renice(int thread) throws Throwable {
+        return (int) libc("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
+                .invokeExact(PRIO_PROCESS, thread, NICE);
+    }
+
     private void lower() throws Throwable {
-        int result = (int) libc("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
-                .invokeExact(PRIO_PROCESS, THIS_THREAD, NICE);
+        int result = renice(THIS_THREAD);
         if (this == IDLE) {
             try (Arena arena = Arena.ofConfined()) {
                 result |= (int) libc("sched_setscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS))
