@@ -79,7 +79,7 @@ public final class Station implements AutoCloseable {
     }
 
     private void begin(int advertisedPort) {
-        host = new ProtocolThread(_ -> {}, () -> 0);
+        host = new ProtocolThread(_ -> {}, _ -> 0);
         self = new Peer("station", host.randomLong() | 1, "127.0.0.1:" + advertisedPort);
         links = new TcpLinks(
                 self,

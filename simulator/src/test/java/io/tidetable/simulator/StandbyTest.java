@@ -198,6 +198,23 @@ class StandbyTest {
         }
 
         @Test
+        void itIsNotBuiltWhereItWouldHaveToGoAgain() {
+            long written = commitMove(0);
+            within(10, () -> state.checkpoints(partition).newest() == written);
+            standby().handicaps.memoryPressure = 0.95;
+            world.timeline.runFor(SECOND / 2);
+
+            standby().handicaps.memoryPressure = 0.7;
+            standby().handicaps.pressurePerByte = 0.1;
+            world.timeline.runFor(2 * SECOND);
+            assertDropped();
+
+            standby().handicaps.pressurePerByte = 0;
+            world.timeline.runFor(2 * SECOND);
+            assertLevel();
+        }
+
+        @Test
         void aDrainedOwnerSwapsWithItAndNeitherLoads() {
             commitMove(0);
             Server former = owner(partition);

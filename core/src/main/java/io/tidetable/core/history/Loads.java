@@ -1,12 +1,12 @@
 package io.tidetable.core.history;
 
+import io.tidetable.core.port.PieceId;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.state.ClusterState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -30,7 +30,7 @@ final class Loads {
     private final ClusterState state;
     private final Keeper keeper;
     private final Programs programs;
-    private final BooleanSupplier roomForStandby;
+    private final StandbyRoom standbyRoom;
     private final Consumer<Replica> ended;
     private final Deque<Replica> awaited = new ArrayDeque<>();
     private final Deque<Replica> standbys = new ArrayDeque<>();
@@ -39,13 +39,12 @@ final class Loads {
     private int running;
     private boolean buildingStandby;
 
-    /** @param roomForStandby whether the node has time and memory to spare */
-    Loads(Context context, Keeper keeper, Programs programs, BooleanSupplier roomForStandby, Consumer<Replica> ended) {
+    Loads(Context context, Keeper keeper, Programs programs, StandbyRoom standbyRoom, Consumer<Replica> ended) {
         this.context = context;
         this.state = context.state();
         this.keeper = keeper;
         this.programs = programs;
-        this.roomForStandby = roomForStandby;
+        this.standbyRoom = standbyRoom;
         this.ended = ended;
     }
 
@@ -80,7 +79,8 @@ final class Loads {
                 * (CHUNKS_AHEAD + CHUNKS_PER_WORKER * context.workers().count());
         if (heldBytes > room / 2) return;
         while (heldBytes < room && !awaited.isEmpty()) start(awaited.removeFirst(), _ -> {});
-        if (running > 0 || buildingStandby || standbys.isEmpty() || !roomForStandby.getAsBoolean()) return;
+        if (running > 0 || buildingStandby || standbys.isEmpty() || !standbyRoom.mayBuild()) return;
+        if (!standbyRoom.wouldKeep(lackingBytes(standbys.getFirst()))) return;
         buildingStandby = true;
         start(
                 standbys.removeFirst(),
@@ -88,6 +88,16 @@ final class Loads {
                     buildingStandby = false;
                     start();
                 }));
+    }
+
+    /** About what its load will add to memory: its base checkpoint, unless it has rows already. */
+    private long lackingBytes(Replica replica) {
+        if (replica.head > 0) return 0;
+        long base = state.checkpoints(replica.partition()).base();
+        return keeper.own(replica.partition()).stream()
+                .filter(copy -> copy.id().kind() == PieceId.Kind.CHECKPOINT && copy.id().to() == base)
+                .mapToLong(copy -> copy.held().bytes())
+                .sum();
     }
 
     private boolean needless(Replica replica) {

@@ -55,7 +55,7 @@ public final class Replicas {
         this.state = context.state();
         this.changed = changed;
         room = new StandbyRoom(context, lease);
-        loads = new Loads(context, keeper, programs, room::mayBuild, this::loaded);
+        loads = new Loads(context, keeper, programs, room, this::loaded);
         folds = new Folds(context, programs, this::stepped);
         lifecycle = new Lifecycle(context, loads, folds, departed::add);
         replicas = new Replica[state.partitions()];

@@ -19,6 +19,11 @@ record StandbyRoom(Context context, Lease lease) {
         return CheckpointPace.calm(context, lease) && used() < BUILD_BELOW;
     }
 
+    /** One that is larger than the gap between the levels would be built and dropped by turns. */
+    boolean wouldKeep(long bytes) {
+        return context.host().memoryPressureWith(bytes) < KEEP_BELOW;
+    }
+
     boolean isShort() {
         return used() >= KEEP_BELOW;
     }

@@ -33,7 +33,12 @@ public interface Host {
     }
 
     /** How full this process's memory is, as a share of the level at which input is pushed back on. Any thread. */
-    double memoryPressure();
+    default double memoryPressure() {
+        return memoryPressureWith(0);
+    }
+
+    /** What that would be with so many more bytes of rows. */
+    double memoryPressureWith(long rowBytes);
 
     /** The sum of the times for which this thread stood still with its process or machine. Waiting for a core is no pause. */
     default long pausedNanos() {

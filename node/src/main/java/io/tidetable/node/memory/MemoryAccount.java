@@ -48,6 +48,11 @@ public final class MemoryAccount implements AutoCloseable {
         return limits.pressure(use);
     }
 
+    /** What it would be with so many more bytes of rows. Any thread. */
+    public double pressureWith(long rowBytes) {
+        return limits.pressure(use.withRows(rowBytes));
+    }
+
     private void measure() {
         use = engine.map(rows -> jvm.use(rows.memoryBytes(), rows.spareBytes())).orElseGet(() -> jvm.use(0, 0));
     }

@@ -24,7 +24,11 @@ public record MemoryLimits(long processBytes, long rowBytes) {
      * @param liveHeap what outlasts collections: request ids, streams, and input and pieces that wait
      * @param offHeap all that is resident outside the heap and not free for rows. It includes the rows.
      */
-    public record Use(long rows, long offHeap, long heap, long liveHeap, long mostHeap) {}
+    public record Use(long rows, long offHeap, long heap, long liveHeap, long mostHeap) {
+        Use withRows(long more) {
+            return new Use(rows + more, offHeap + more, heap, liveHeap, mostHeap);
+        }
+    }
 
     public MemoryLimits {
         if (processBytes < LEAST_PROCESS_BYTES)

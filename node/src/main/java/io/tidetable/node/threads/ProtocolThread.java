@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.DoubleSupplier;
+import java.util.function.LongToDoubleFunction;
 import java.util.function.LongConsumer;
 
 /** An incarnation's protocol thread. It is an event loop, so the prompt lane's messages need no hand-over. */
@@ -29,7 +29,7 @@ public final class ProtocolThread implements Host, AutoCloseable {
     private static final long AFTERMATH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final LongConsumer longTasks;
-    private final DoubleSupplier memoryPressure;
+    private final LongToDoubleFunction memoryPressure;
     private final EventLoopGroup group = Transport.loops("protocol", 1);
     private final EventLoop loop = group.next();
     private final CompletableFuture<Ending> ending = new CompletableFuture<>();
@@ -41,7 +41,7 @@ public final class ProtocolThread implements Host, AutoCloseable {
     private long stallEndedNanos = nanos() - AFTERMATH_NANOS;
 
     /** @param longTasks told the nanoseconds of each task that kept updates waiting for over a millisecond */
-    public ProtocolThread(LongConsumer longTasks, DoubleSupplier memoryPressure) {
+    public ProtocolThread(LongConsumer longTasks, LongToDoubleFunction memoryPressure) {
         this.memoryPressure = memoryPressure;
         this.longTasks = longTasks;
         execute(this::probe);
@@ -109,8 +109,8 @@ public final class ProtocolThread implements Host, AutoCloseable {
     }
 
     @Override
-    public double memoryPressure() {
-        return memoryPressure.getAsDouble();
+    public double memoryPressureWith(long rowBytes) {
+        return memoryPressure.applyAsDouble(rowBytes);
     }
 
     @Override

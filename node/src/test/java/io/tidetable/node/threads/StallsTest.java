@@ -11,7 +11,7 @@ class StallsTest {
     @Test
     @Timeout(30)
     void theProtocolThreadReportsATimerThatWasHeldUp() {
-        try (ProtocolThread host = new ProtocolThread(_ -> {}, () -> 0)) {
+        try (ProtocolThread host = new ProtocolThread(_ -> {}, _ -> 0)) {
             CompletableFuture<Long> stalled = new CompletableFuture<>();
             host.execute(() -> {
                 host.after(0, () -> stalled.complete(host.stalledNanos()));
@@ -24,7 +24,7 @@ class StallsTest {
     @Test
     @Timeout(30)
     void aStallShowsBeforeAnyTimerHasRun() {
-        try (ProtocolThread host = new ProtocolThread(_ -> {}, () -> 0)) {
+        try (ProtocolThread host = new ProtocolThread(_ -> {}, _ -> 0)) {
             CompletableFuture<Long> stalled = new CompletableFuture<>();
             host.execute(() -> {
                 holdUp(100);

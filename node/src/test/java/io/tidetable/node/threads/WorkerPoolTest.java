@@ -25,7 +25,7 @@ class WorkerPoolTest {
     private static final int NICENESS = 16;
     private static final int POLICY = 38;
 
-    private final ProtocolThread host = new ProtocolThread(_ -> {}, () -> 0);
+    private final ProtocolThread host = new ProtocolThread(_ -> {}, _ -> 0);
     private final WorkerPool pool = new WorkerPool(host, 1, 1, WorkerPriority.LOW, _ -> () -> 0);
     private final CompletableFuture<Void> release = new CompletableFuture<>();
 

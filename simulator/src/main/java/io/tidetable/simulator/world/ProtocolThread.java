@@ -61,8 +61,8 @@ final class ProtocolThread implements Host {
     }
 
     @Override
-    public double memoryPressure() {
-        return server.handicaps.memoryPressure;
+    public double memoryPressureWith(long rowBytes) {
+        return server.handicaps.memoryPressure + rowBytes * server.handicaps.pressurePerByte;
     }
 
     @Override

@@ -57,6 +57,9 @@ public final class Server {
 
         public long wallStepMillis;
         public double memoryPressure;
+
+        /** What each further byte of rows would add to that. */
+        public double pressurePerByte;
         /** What its host reports as its longest recent stall. */
         public long stalledNanos;
         /** Added to all that it sends in one lane, so that the other lanes overtake it. */
