@@ -1,8 +1,8 @@
 package io.tidetable.core.history;
 
-import io.tidetable.core.port.PieceId;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
+import io.tidetable.core.port.PieceId;
 import io.tidetable.core.state.ClusterState;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -95,7 +95,8 @@ final class Loads {
         if (replica.head > 0) return 0;
         long base = state.checkpoints(replica.partition()).base();
         return keeper.own(replica.partition()).stream()
-                .filter(copy -> copy.id().kind() == PieceId.Kind.CHECKPOINT && copy.id().to() == base)
+                .filter(copy ->
+                        copy.id().kind() == PieceId.Kind.CHECKPOINT && copy.id().to() == base)
                 .mapToLong(copy -> copy.held().bytes())
                 .sum();
     }

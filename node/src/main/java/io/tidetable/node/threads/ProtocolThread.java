@@ -12,8 +12,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongToDoubleFunction;
 import java.util.function.LongConsumer;
+import java.util.function.LongToDoubleFunction;
 
 /** An incarnation's protocol thread. It is an event loop, so the prompt lane's messages need no hand-over. */
 public final class ProtocolThread implements Host, AutoCloseable {

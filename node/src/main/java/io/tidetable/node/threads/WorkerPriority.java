@@ -47,7 +47,7 @@ public enum WorkerPriority {
      * is as urgent as the requests and the recovery that it would take the cores from.
      */
     public void applyToCompiler() {
-        if (this == NORMAL || !LINUX || Boolean.getBoolean("c2off")) return;
+        if (this == NORMAL || !LINUX) return;
         try {
             for (int thread : OptimisingCompiler.threads()) renice(thread);
         } catch (Throwable e) {
