@@ -88,3 +88,41 @@ and no pause that the service level allows changes that. Only fewer, busier conn
 ## TLS
 
 It adds about a fifth to the cluster's processor time, half of that on the client loops (7 µs a request), and 2 to 3 ms to read p99.
+
+## One steady worker a node, and spares that yield
+
+Five nodes on eight cores had two steady workers each, since their share of six was rounded up. So no core stayed free of workers, which the section above had found to matter.
+Their spares ran at nice 10, and were called whenever a checkpoint had waited out a long epoch. They then starved the other nodes' idle workers, which called for relief in turn.
+On five full cores, a trace showed half of the workers' time at nice 10 or at normal priority, with timers 40% later than without relief, and epochs no shorter.
+
+These are single runs of 1x on a quiet Turin, 30 or 40 s each, in two sittings. The test for a starved worker was off in all but the first; it ships on.
+
+| steady workers, spares | cores | an epoch's run, ms | update p99 of a usual second | safepoints: sum, longest |
+| --- | --- | --- | --- | --- |
+| two, nice 10 | 7.3 | 304, and 5 of 31 seconds had stale reads | 22 | 206, 35 |
+| two, idle | 6.7 | 248 | 18 | 129, 10 |
+| two, idle; second sitting | 6.4 | 249 | 20 | 127, 16 |
+| one, nice 10 | 6.6 | 267 | 19 | 83, 9 |
+| **one, idle** | 6.2 | 244 | 18 | 53, 6 |
+| one, idle, a larger heap and lower compile thresholds | 6.4 | 255, and 3 of 41 seconds stale | 17 | 44, 9 |
+
+The first run's machine also waited most for its host, so part of its distance from the second is the host's.
+
+One more run changed the other threads' scheduling every five seconds, eight times round. Each figure is the median and the ninth decile of 32 one-second update p99s.
+
+| | ms |
+| --- | --- |
+| as shipped | 17.8, 23.1 |
+| slices of 1.5 ms for the protocol, client and journal threads | 17.9, 21.9 |
+| batch class and slices of 12 ms for compilers, collector, bulk links and files | 19.3, 24.9 |
+| the same at nice 5 | 18.8, 23.0 |
+| compilers in the idle class | 17.1, 19.9 |
+| compilers, bulk links and files in the idle class | 16.5, 20.5 |
+
+The last two gain about a millisecond. They are still left out: without privileges there is no way back, and a crowded node would never compile again.
+
+Also tried, in mixed clusters with one setting a node: no on-stack replacement, or a far higher threshold for it, halved the compilers' time after the warm-up on crowded cores and changed nothing on quiet ones.
+No uncommon traps cost workers 15%. G1 on huge pages, and less inlining, changed nothing.
+
+Two small cuts in the protocol thread went in with this, and were not measured apart. The pause meter no longer opens a file and reads the thread's clock fifty times a second, which was 3% of the thread.
+And a commit no longer files all its request ids at once, which was a quarter of the longest task.

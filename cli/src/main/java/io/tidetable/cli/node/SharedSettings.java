@@ -121,7 +121,7 @@ public final class SharedSettings {
         // Nodes that share a machine get twice their share of workers: they are not all busy at once.
         return new ServerConfig.Threads(
                 workers.orElse(Math.min(CORES, Math.ceilDiv(2 * CORES, sharing))),
-                Math.ceilDiv(Math.max(1, CORES * 3 / 4), sharing),
+                Math.max(1, CORES * 3 / 4 / sharing),
                 workerPriority,
                 networkThreads.orElse(Math.ceilDiv(CORES, 4 * sharing)),
                 gatewayRound);

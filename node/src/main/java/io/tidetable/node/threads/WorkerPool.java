@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While they keep up, only a few of them work. Some cores then stay free of workers, and Linux moves one there when a
  * busy thread takes its own; with every core taken it can wait for 100 ms, and hold up the epoch or a pause of the JVM.
- * The spare ones join when work has waited long. They are never in the idle class, since a stale read is worse than a slow one.
+ * The spare ones join when work has waited long. They yield as the others do, or they would starve the workers of other nodes on the machine.
  *
  * <p>A thread without privileges cannot raise its priority again, so there is a tier for each priority from the chosen one
  * up, and each takes the work while those below it starve. The idle class is for calm times, and gets no recovery.
@@ -84,8 +84,7 @@ public final class WorkerPool implements Workers {
             for (int i = 0; i < count; i++) {
                 boolean spare = first && i >= steady;
                 Runnable turn = spare ? this::awaitAsSpare : tier.permits::acquireUninterruptibly;
-                WorkerPriority own = spare && level == WorkerPriority.IDLE ? WorkerPriority.LOW : level;
-                threads.add(builder.unstarted(() -> work(tier, own, turn, this::mostUrgent)));
+                threads.add(builder.unstarted(() -> work(tier, level, turn, this::mostUrgent)));
             }
             if (level == WorkerPriority.IDLE)
                 threads.add(builder.unstarted(
