@@ -87,8 +87,7 @@ final class Barrier {
         this.tasks = tasks;
         this.costs = costs;
         this.wake = wake;
-        sizer = new EpochSizer(
-                context.tuning().rangeBytes(), context.tuning().commitsPerInterval(), state.committed() == 0);
+        sizer = new EpochSizer(context.tuning().rangeBytes(), context.tuning().commitsPerInterval(), hadNoInput());
         clock = new BatchClock(committedMillis(), context.now());
         manifest = Manifest.of(Map.of(), state, false);
         tick = context.ports().host().randomLong();
@@ -216,6 +215,11 @@ final class Barrier {
         clock.follow(clocks[(clocks.length - 1) / 2], tickNanos, state.job().catalog());
     }
 
+    /** A new cluster has committed an empty epoch, and its first producers must not meet the small shares that follow an outage. */
+    private boolean hadNoInput() {
+        return state.streams().isEmpty();
+    }
+
     private long committedMillis() {
         return state.recent(1).getFirst().timeMillis();
     }
@@ -309,7 +313,7 @@ final class Barrier {
 
     /** Gives up the tick or epoch under way, and tries again as soon as it can. Returns whether an epoch was open. */
     boolean interrupt() {
-        if (state.committed() > 0) sizer.interrupted();
+        if (!hadNoInput()) sizer.interrupted();
         boolean wasOpen = phase == Phase.OPEN;
         if (wasOpen) context.tally().abortedEpochs++;
         if (phase != Phase.WAITING) dueNanos = context.now();
