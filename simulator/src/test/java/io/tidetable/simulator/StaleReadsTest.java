@@ -163,6 +163,20 @@ class StaleReadsTest extends Script {
         assertThat(staleShare()).isZero();
     }
 
+    /** A client takes no leave of a node that is not on its map, and keeps the connection. */
+    @Test
+    void oneThatWasBehindWhenItsNodeWasPassedOverDoesNotCountOnceThatIsBack() {
+        var producer = new MarkingProducer();
+        producer.give();
+        assertThat(staleShare(producer::answer)).isOne();
+        taker.setPaused(true);
+        within(5, () -> state.passedOver(taker.name));
+        taker.setPaused(false);
+        within(30, () -> state.sidelined().isEmpty());
+        world.timeline.runFor(5 * SECOND);
+        assertThat(staleShare()).isZero();
+    }
+
     @Test
     void aPauseOfTheNodesIsNotAProducersSilence() {
         var producer = new MarkingProducer();

@@ -48,6 +48,8 @@ final class Watermarks {
 
         /** Whether its last answer told of old events. If it hangs up then, it may be on its way to another node with them. */
         boolean behind;
+        /** Whether this node has stopped taking input since then. Its silence then means that it has gone elsewhere. */
+        boolean turnedAway;
 
         /** Set once it sends through another node, which speaks only for the events from this offset on. */
         OptionalLong leftAt = OptionalLong.empty();
@@ -100,6 +102,7 @@ final class Watermarks {
         else ask(producer); // A second request under one id must not leave the first unanswered.
         producers.put(mark.producer(), producer);
         producer.held = mark;
+        producer.turnedAway = false;
         producer.caller = caller;
         if (!answers) ask(producer);
         else if (awaited.remove(mark.producer()) != null) earliestNanos = Math.min(earliestNanos, mark.nanos());
@@ -125,8 +128,10 @@ final class Watermarks {
 
     /** Sends every producer to another node. Each counts here until it says that it has found one. */
     void turnAway(String why) {
-        for (Producer producer : producers.values())
+        for (Producer producer : producers.values()) {
+            producer.turnedAway = true;
             if (producer.held != null) reply(producer, new Reply.Refused(producer.held.id(), Refusal.UNAVAILABLE, why));
+        }
     }
 
     /** The epoch will hold all that the producers were given before this moment. Empty while one has not said. */
@@ -156,7 +161,7 @@ final class Watermarks {
     private boolean givenUp(Producer producer) {
         long silentNanos = context.now() - producer.askedNanos - (context.host().pausedNanos() - producer.pausedNanos);
         if (silentNanos <= DEAD_AFTER_NANOS) return false;
-        return silentNanos > GIVES_UP_NANOS || !producer.behind || !producer.caller.reachable();
+        return silentNanos > GIVES_UP_NANOS || !producer.behind || producer.turnedAway || !producer.caller.reachable();
     }
 
     private void ask(Producer producer) {
