@@ -17,7 +17,7 @@ A caller's key gets twice the epochs, and answers state half of them, since clie
 | once an interval | 125 ms | 0.8% | 2.96 | 125 |
 | twice | 89 ms | 0 | 3.38 | 166 |
 
-Half the input takes 70% of the time, so some 50 ms of an epoch are fixed. At this load the switch is far dearer than [the first trial](sizing-epochs.md#slack) suggested, so it is off.
+Half the input takes 70% of the time, so some 50 ms of an epoch are fixed. At this load the switch is far dearer than [the first trial](sizing-epochs.md#slack) suggested. At 0.375x it cost no processor time that could be seen, and a seventh more disk. It is off, since jobs are promised batches of one interval.
 
 ## Where an epoch's time goes
 

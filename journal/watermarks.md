@@ -53,9 +53,13 @@ and after five seconds reads turned fresh, lacking events of up to 26 s. With 40
 | A watermark that is refused as busy is sent again. | The producer sent no more to that node. |
 | A `send` that waits for room counts from an interval after its call. | From the call itself, a small window would make a healthy cluster stale: its sender always waits for the next commit. |
 
-Producers of one client share a socket to each node. If that socket is the bottleneck and the cluster keeps up, one producer's window can hold up the others for seconds. That is marked as lag, but it is not fair.
+The two minutes had a fault at first. A node was passed over while its producers were behind, and in that run all reads were stale for two minutes, with under a second of true lag. The producers had gone elsewhere, but their connections
+were open. A node that has turned its producers away now gives them five seconds, as before. The simulator showed the fault and the fix; the run was not repeated.
+
+Producers of one client share a socket to each node, so each lets only a megabyte wait for it. Otherwise one producer's window held up the others.
 
 ## The first read after a start
 
 It was stale only after a first write. A new cluster ran no epoch until then, and that epoch took 0.5 to 1.4 s in cold code, where the next took 0.15. Three starts of three showed it on a busy machine.
 A controller now runs its first epoch at once, input or not, and `cluster start` waits for fresh reads as before. None of three showed it then.
+That empty epoch made a new cluster look used, so a planned move gave its first producers the small shares that follow an outage. The simulator found it. A cluster now counts as new until it has a stream.
