@@ -153,6 +153,26 @@ took the epoch from 250 to 236 ms and from 270 to 224, and did not raise read p9
 
 **A machine vanished** in the overload run, 8 s into 1x of events, and took its logs with it. It was passed over as silent, and the first commit came 0.8 s after that. Whether its host took it back or it ran out of memory is not known.
 
+## Ten minutes, and all of Tidewater
+
+[docs/fleet.md](../docs/fleet.md) now has these runs: 1x at `44eb0328`, and 0.3x at `309a6151`. The section above is from the fleet before. The viral runs were cut to four minutes for lack of time, and only the two standard runs at 0.3x were checked against the model.
+
+**Workers' priority,** switched every six seconds in a running cluster. The figures are the median ms from tick to commit:
+
+| | yielding | normal |
+| --- | --- | --- |
+| 28 servers at 0.1x | 98 | 97, and 87 with the compilers in the idle class |
+| the same with three times the events and updates | 171 | 143 |
+| 61 servers at 1x | 686 | 618 |
+
+The p99s of requests did not change. The gain appears only on busy servers, and there it is far from what is missing, so the default stays.
+
+**At 1x** a server sent 16 MB/s, and its tunnel and the kernel took 0.9 cores against the node's 0.53. We guess that checkpoints of the 2 KB rows are most of those bytes; a run with a higher `replay-debt` would tell.
+The bare probe's updates did not keep up on those machines at all, since it shares no packets. So the aim of 1.5 times its p99 says nothing for updates there.
+
+**Stale reads at 0.3x** came in 62 separate seconds of 600, although no two epochs were more than 722 ms apart. In 60 of 1,159 epochs the events of one or two whole streams were missing, and gathering had taken 70 to 110 ms in place of 29.
+That fits a node that gives up on its read tasks after 60 ms, and reports without them. In an epoch of 146 ms, waiting longer would have cost nothing. It was not confirmed, and the viral run after it had next to none.
+
 ## What to try next
 
 This list is from the first design. Items 3 and 6 have been done, and 7 [was counted](heir-spread.md#again-with-standbys).
