@@ -97,3 +97,29 @@ A search for members that nothing names found only overrides and public API.
 | An exception out of one read of a `ReadBatch` closes no connection, and leaves the batch's other reads until the loop's next one. | Only a bug or a lack of memory gets there. |
 | `ReadBatch` also paces its loop, with the gateway's `Pacing`. A request is now held for company in `Packets`, `ReadBatch`, `Rounds`, `UpdateInbox` and `JournalGate`. | All are on the measured path. |
 | `PlainJson` and `JsonText` do by hand what Jackson does. `TopicWatch` reads two private fields of Kafka's consumer. | The first two are about twice as fast. The third has no public way, and fails loudly. |
+
+# Third review: outputs, timers and erasure
+
+By a model that wrote none of them. This review was short, and only read: it built nothing, ran no test, and tried none of the manual's commands.
+Of the source it read `ChangeFeed` and `Timekeeper`, and measured the rest. Of the manual it read fourteen pages, which leaves out those on benchmarks,
+failure scenarios, testing, deploying, the control log and the Redis protocol.
+
+| check | result |
+| --- | --- |
+| Repeated code | The new code shares no run of six lines to the letter with any other, in the 1,188 of 1,217 files that were searched. 51 pairs have the same shape, and were not read. |
+| Size | Six changed files of the product are over 300 lines, and all six grew: `ClusterState` from 419 to 443, `Pipeline` from 349 to 386, `RowEditor` from 329 to 381, `Barrier` from 324 to 362, `Partition` from 250 to 312 and `RowDraft` from 284 to 310. |
+| Links | Every relative link and anchor in the Markdown files resolves. |
+
+## Changed
+
+Only the manual. The architecture now has event time and erasure, the glossary has the new words, and the runbook has sinks and erasure.
+Sentences whose subject was unclear now name it.
+
+## Left
+
+| what | why it matters |
+| --- | --- |
+| The six files above. | The first review already asked for `RowEditor` and `ClusterState` to be split, and both have grown since. |
+| `ChangeFeed` notes changes, sends them on, and also makes the records that remove expired rows. Its buffer `due` serves both for those records and for held changes. | The third job could stand alone, with a buffer of its own. |
+| *Watermark* is a producer's statement of freshness here, and event time in most other systems. | The glossary says so, but another word would be better. |
+| *Share* is a stream's part of an epoch, and also a node's part of the partitions. | The glossary has only the first. |
