@@ -89,3 +89,17 @@ A second reviewer read the changes after those, and the one that the first had m
 | `EpochSizerTest` and `StaleReadsTest` pass a further argument; the other test files only gained tests | As strict. | |
 | `promises.py`: a stale read on a new Redis connection need not reach the stamps of rows that it does not read | Changed by this reviewer, after it failed a run: the wait was given up on purpose. The rows shown must still hold every acknowledged write, and the epoch every known commit. | |
 | `is_whole` ignores the notice of past damage during a drill | Stricter in effect: more of the timetables' disks are harmed. | |
+
+A third reviewer read the changes that came with timers, outputs and erasure. It was a short reading, and it did not cover the tests of Kafka's decoder.
+
+| change | verdict | what followed |
+| --- | --- | --- |
+| `PassingOverTest` demands full copies only of the partitions that the silent node held, not of all | Looser, for a deliberate change: the balancer may give the node another place by a planned move. A needless copy of another partition would now pass this assertion. | |
+| `DataCommandsTest` was split | Every test is still there. One line that sets a field before the rollback was rewritten. | |
+| `StoredFormatTest` sorts its events by partition | The released checksums are unchanged. It no longer covers other orders, which later stages now keep on purpose. | |
+| `NaiveTwin` no longer sorts by sending partition | Right, for the same change, and as strict. | |
+| `Settled` lets the note on event time through | As strict: it names that one note. | |
+| `is_whole` ignores every note | Right for today's notes: a short lag of batch time, timers, Kafka's fields and a sink's backlog. Copies and nodes are checked apart from them. | |
+| `Run` stops the clients before it settles; `Model` leaves out the tables after `LATELY` | As strict: those tables are new, and `OnTime` and `Announced` were added. | |
+| `WorkerPoolTest` checks the order of urgencies on one thread of normal priority | The same assertions, but no longer at low priority. | |
+| `test_probe.py` expects `timers` to fail too when a restore loses or doubles entries | As strict. | |
