@@ -147,3 +147,32 @@ Idle in its second minute, with 4,096 partitions, a node used 4.8% of a core, on
 | Tidewater | 1 | 0.78, 1.12, 1.00 | 125, 138, 161 | 110, 100, 110 |
 | trending | 1 | 0.82, 1.15, 1.24 | 159, 150, 137 | 99, 98, 108 |
 | Tidewater, with TLS | 1 | 0.61, 0.99, 0.99 | 137, 129, 142 | 108, 98, 96 |
+
+## With standbys, before workers were kept off some cores
+
+These six runs were made in this order on one machine, whose generation of EPYC was not recorded. Tidetable is commit `58f88c0`.
+
+| system | load | seconds | held | read p99, p99.9 | update p99 | readable p99.9 | worst 10 s: read, update p99 | stale reads | cores used | generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| last release | standard, 0.75x | 40 | **no** | stale, stale | 24.1 | 1,384 | stale, 32.1 | 2.0% | 5.7 | 40% |
+| Tidetable | standard, 0.75x | 40 | yes | 8.0, 14.2 | 18.2 | 848 | 9.0, 20.6 | 0 | 5.9 | 39% |
+| last release | standard, 0.75x | 40 | yes | 8.9, 16.5 | 19.2 | 868 | 11.5, 22.1 | 0 | 5.8 | 40% |
+| Tidetable | standard, 0.75x | 40 | yes | 7.7, 13.2 | 17.2 | 795 | 8.3, 18.0 | 0 | 5.7 | 38% |
+| last release | standard, 0.75x | 40 | **no** | 26.8, stale | 35.8 | 975 | stale, 54.5 | 0.7% | 6.3 | 43% |
+| Tidetable | standard, 0.75x | 40 | **no** | 8.6, 26.6 | 20.2 | 864 | 11.1, 30.6 | 0 | 6.0 | 40% |
+
+In Tidetable's three, the median epoch committed 216 to 232 ms after its tick, and the largest node held 3.1 to 3.2 GB. It keeps standbys, which the last release does not have.
+
+The other loads and the peer were run on a Milan. There, Tidetable is commit `288e9bb`.
+
+| system | load | seconds | held | read p99, p99.9 | update p99 | readable p99.9 | worst 10 s: read, update p99 | stale reads | cores used | generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| last release | standard, 1x | 40 | **no** | stale, stale | 56.8 | 1,376 | stale, 93.7 | 22% | 6.5 | 45% |
+| Tidetable | standard, 1x | 40 | **no** | stale, stale | 168 | 1,442 | stale, 217 | 9.1% | 7.4 | 48% |
+| Tidetable, no standbys | standard, 1x | 40 | **no** | stale, stale | 44.8 | 1,188 | stale, 55.0 | 7.1% | 7.2 | 53% |
+| Tidetable | standard, 0.75x | 40 | yes | 7.7, 12.2 | 17.9 | 860 | 8.3, 19.3 | 0 | 5.9 | 38% |
+| Tidetable | bot, 0.75x | 40 | **no** | 11.7, stale | 25.7 | 942 | 40.2, 38.4 | 0.2% | 6.4 | 43% |
+| Tidetable | viral, 0.5x | 40 | **no** | 8.9, 25.0 | 24.4 | 770 | 12.2, 39.4 | 0.06% | 5.2 | 35% |
+
+At 1x an event takes 112 bytes of disk over all its copies, against 207 in the last release. The largest node holds 3.4 GB, or 2.5 GB without standbys.
+The median epoch commits about 390 ms after its tick. Of the 7.4 cores, workers take 2.8, client connections 2.0, the protocol and its journal 1.3, links and files 0.5, and the compilers 0.4.
