@@ -84,3 +84,13 @@ An activation now leaves all three copies whole if a base was recorded in its te
 - **The control log is a model.** Ratis has its own threads and clock, so it cannot run in virtual time. The model is
   harsher than Ratis where the port allows it: a proposal in doubt may commit under another leader.
 - **Regressions are scripts, not pinned seeds,** because a pinned seed goes on passing after it has stopped reaching the race.
+
+## A checkpoint that never hurried
+
+Seeds 25066 and 47947, of 70,000, did not settle within their two minutes. In the first, a base of one large partition was still being written at the least pace, 35 times `checkpoint-age` after it fell due.
+A checkpoint takes over its partition's debt when it starts, so nothing was left to raise the pace. The age of that debt now counts until the checkpoint is recorded. The second seed failed with the same message, and was not traced.
+
+## A first epoch dated 1970
+
+Seed 163, on an unreleased build, told a follower that it had missed records which were kept for ten years. The first epoch had opened before a majority had told the time, and so had batch time 1. The next jumped by 57 years,
+and all that the first had written expired. The barrier now waits for that majority.

@@ -52,15 +52,22 @@ final class CheckpointPace {
         seenNanos = Lease.never(calmNanos);
     }
 
-    /** Call often. Debt that is inherited must not slow its own recovery, so the pace stands while checkpoints give way. */
-    void watch() {
+    /**
+     * Call often. Debt that is inherited must not slow its own recovery, so the pace stands while checkpoints give way.
+     *
+     * @param writingAgeNanos the age of the oldest lineage that a checkpoint under way is to cover. It counts until that
+     *     is recorded, or a large partition would be written at the least pace, however long overdue it was.
+     */
+    void watch(long writingAgeNanos) {
         long now = context.now();
         if (calm()) calmNanos = now;
         if (now - seenNanos < state.intervalNanos() || givesWay()) return;
         seenNanos = now;
         List<Replica> serving = replicas.serving();
-        double haste =
-                Math.clamp((ReplayDebt.total(serving, now).pressure(tuning) - 1) / (FULL_PACE_PRESSURE - 1), 0, 1);
+        double pressure = Math.max(
+                ReplayDebt.total(serving, now).pressure(tuning),
+                new ReplayDebt.Total(0, 0, writingAgeNanos).pressure(tuning));
+        double haste = Math.clamp((pressure - 1) / (FULL_PACE_PRESSURE - 1), 0, 1);
         forDebt = Math.max(LEAST_PACE, haste * haste);
 
         long unrepaired = serving.stream()

@@ -98,7 +98,7 @@ public final class Checkpointer {
     }
 
     public void startDue() {
-        pace.watch();
+        pace.watch(writingAgeNanos());
         pacer.advance();
         // Between decisions, only the passing of time makes one due.
         if (state.version() == noneDueAt && context.now() - noneDueNanos < state.intervalNanos()) return;
@@ -220,6 +220,13 @@ public final class Checkpointer {
         context.tellController(new ToController.Checkpointed(job.checkpoint));
     }
 
+    private long writingAgeNanos() {
+        long oldest = 0;
+        for (Job job : jobs.values())
+            if (job.covered.bytes() > 0) oldest = Math.max(oldest, context.now() - job.covered.sinceNanos());
+        return oldest;
+    }
+
     public Status.NodeLoad load(long backlogBytes) {
         long now = context.now();
         long rows = replicas.serving().stream()
@@ -227,11 +234,8 @@ public final class Checkpointer {
                 .sum();
         ReplayDebt.Total debt = ReplayDebt.total(replicas.serving(), now);
         long debtNanos = debt.nanos();
-        long oldestNanos = debt.oldestNanos();
-        for (Job job : jobs.values()) {
-            debtNanos += job.covered.nanos();
-            if (job.covered.bytes() > 0) oldestNanos = Math.max(oldestNanos, now - job.covered.sinceNanos());
-        }
+        for (Job job : jobs.values()) debtNanos += job.covered.nanos();
+        long oldestNanos = Math.max(debt.oldestNanos(), writingAgeNanos());
         return new Status.NodeLoad(
                 rows,
                 context.ports().engine().memoryBytes(),
