@@ -28,6 +28,8 @@
   </modules>
 
   <properties>
+    <!-- More than one needs Maven itself to run on JDK 25, since it then loads the test classes. -->
+    <cli.forks>1</cli.forks>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <kafka.version>4.4.0</kafka.version>

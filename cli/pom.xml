@@ -10,7 +10,7 @@
   <description>The tidetable command</description>
   <properties>
     <!-- These tests mostly wait for real clusters. One fork for each ten cores leaves every cluster more than it needs. -->
-    <forkCount>0.1C</forkCount>
+    <forkCount>${cli.forks}</forkCount>
   </properties>
 
   <dependencies>

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.wire.Catalog;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -79,8 +80,10 @@ class ReleasedDataTest {
             // The rows of the last table last for a second only.
             for (int table = 0; table < TABLES.size() - 1; table++) {
                 Path file = backup.resolve("table-" + table + ".jsonl.gz");
-                assertThat(export(cluster, TABLES.get(table)))
-                        .isEqualTo(rows(new GZIPInputStream(Files.newInputStream(file))));
+                // An export does not show the deadlines that backups of format 2 hold beside the rows.
+                String saved = new String(new GZIPInputStream(Files.newInputStream(file)).readAllBytes(), UTF_8);
+                byte[] lines = saved.replaceAll("\"expires_ms\":\\d+,", "").getBytes(UTF_8);
+                assertThat(export(cluster, TABLES.get(table))).isEqualTo(rows(new ByteArrayInputStream(lines)));
             }
         }
     }
