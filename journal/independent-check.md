@@ -332,6 +332,28 @@ At 0.3 and 0.4 all reads were stale, though at 0.4 they still took about what wa
 | With a gigabyte of rows a node, a power cut of all costs 55 to 71 s. In all three runs a node was passed over for stalled links while all were loading, so others loaded up to 72 partitions in place of 37. | Open. |
 | With that state, a failover took 11 to 17 s when partitions lacked standbys and had to be loaded. | Open. |
 
+## The seventh round: outputs and timers
+
+A model that wrote none of the code ran each timetable once on `08b3c330`, side by side, on machines of their own. `280a3ebe` later changed the pace of overdue checkpoints, and was not run.
+The changes to `faults/` since `525c0a04` add the checks of outputs and timers, and make none less strict.
+Links were cut by routes on each machine that drop packets silently. D's power cuts again reached only the control log. No run lost three machines, and the check of standbys had nothing to judge.
+
+| timetable | faults | harmed disks | longest times without a commit | reads marked stale | result |
+| --- | --- | --- | --- | --- | --- |
+| A | 46 | 10 | 43 s, 43 s | 66% | **failed**: the second `dice` drill ran out of time |
+| B | 48, with a retirement | 7 | 50 s, 31 s | 69% | passed |
+| C | 6 | 1 | 79 s, 43 s | 83% | passed |
+| D at 0.1 | 6 | 0 | 61 s, 22 s | 63% | **failed**: one violation of P7 in 28 tries |
+
+All other checks held, over 158,000 updates, 440,000 reads, 2,944 races, 119,745 timers, 488,590 changes from outputs and three restores.
+The machines were given up before the records were copied. Only the verdicts and the nodes' logs were kept, so neither cause below is shown, and neither run was repeated.
+
+| finding | state |
+| --- | --- |
+| **A: the drill waited in vain for its 26 commits.** It began 329 s into the run, and three power cuts of all followed, with 43, 43 and 31 s without a commit. It was stopped at 570 s, some 20 s after the last fault was healed. No node logged a differing replay during it, so it seems to have lacked commits, not `accept-replay`. | Open. A drill that has waited two minutes fails as soon as the time for faults is up. The cluster then became whole, and the final reads, `bench` and the restore were right. |
+| **D: an update through a cut-off node was acknowledged.** It was sent 61 ms before the end of the cut as recorded, and answered before that end. | Probably the runner's mistake. The `cut` line gave the planned times, counted from the recorder's own start, and the two nodes whose starts are known began at least 25 and 100 ms sooner. The cut-off node's start is not known. The other 27 tries were not acknowledged. A `cut` line should give the measured times. |
+| D's earlier failure did not recur: `bench` finished with every answer right, at 163,574 of 200,000 events a second. | Nodes still dropped standbys for lack of memory, and three recorded statuses named a memory limit. |
+
 ## What this does not show
 
 - **Torn or reordered writes.** These power cuts drop unsynced buffered writes, but keep direct ones and tear no block. So the store's own fsyncs were tested only
