@@ -7,12 +7,10 @@ import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Layout;
-import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Proposal;
 import io.tidetable.wire.Status;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,10 +37,8 @@ final class Barrier {
         COMMITTING
     }
 
-    /** A member that reports this share of an interval later than most is left to the next epoch. */
-    private static final int GRACE_DIVISOR = 5;
-
-    private static final int HOT_KEYS = 8;
+    /** A tick that is late by less than a beat over this number does not shift the ticks after it. */
+    private static final int LATE_TICK_DIVISOR = 5;
 
     private final LeaderContext context;
     private final ClusterState state;
@@ -53,14 +49,13 @@ final class Barrier {
     private final Runnable wake;
     private final EpochSizer sizer;
     private final BatchClock clock;
-    private final Map<Peer, ToController.Report> reports = new LinkedHashMap<>();
+    private final Reports reports;
     private final Map<Peer, ToController.Prepared> prepared = new LinkedHashMap<>();
     private Phase phase = Phase.WAITING;
     private Manifest manifest;
     private CommittedEpoch epoch = new CommittedEpoch(0, 0);
     private List<String> full = List.of();
     private List<String> timerNotes = List.of();
-    private List<Peer> leftOut = List.of();
     private boolean quiet;
 
     /** Whether the epoch opened before all segments were active. Its length then says nothing of its size. */
@@ -69,7 +64,6 @@ final class Barrier {
     private long tick;
     private long dueNanos;
     private long tickNanos;
-    private long closingNanos;
     private long openNanos;
     private long preparedNanos;
 
@@ -87,6 +81,7 @@ final class Barrier {
         this.tasks = tasks;
         this.costs = costs;
         this.wake = wake;
+        reports = new Reports(context, wake);
         sizer = new EpochSizer(context.tuning().rangeBytes(), context.tuning().commitsPerInterval(), hadNoInput());
         clock = new BatchClock(committedMillis(), context.now());
         manifest = Manifest.of(Map.of(), state, false);
@@ -99,25 +94,9 @@ final class Barrier {
         long now = context.now();
         if (phase == Phase.WAITING && now >= dueNanos && state.layout().staffed()) {
             gather(now);
-        } else if (phase == Phase.GATHERING && gathered(now)) {
+        } else if (phase == Phase.GATHERING && reports.suffice(now)) {
             open(now);
         }
-    }
-
-    /**
-     * A late owner is waited for: the epoch cannot end without it, and without its report would make no read fresh.
-     * Another late member is left to the next epoch, but not twice in a row, or its input would never get in. Nor is
-     * it left behind for an epoch that has nothing else to do.
-     */
-    private boolean gathered(long now) {
-        if (reports.size() == state.participants().size()
-                || now >= Math.max(closingNanos, tickNanos + state.intervalNanos())) return true;
-        return now >= closingNanos
-                && state.layout().owners().stream().allMatch(reports::containsKey)
-                && leftOut.stream().allMatch(peer -> reports.containsKey(peer) || !state.isMember(peer))
-                && reports.values().stream()
-                        .anyMatch(report ->
-                                report.hasUpdates() || !report.ranges().isEmpty());
     }
 
     private void gather(long now) {
@@ -125,25 +104,21 @@ final class Barrier {
         tickNanos = now;
         // Keeps the beat, but does not make up for missed ticks.
         long beatNanos = context.tuning().beatNanos(state.intervalNanos());
-        dueNanos = (now - dueNanos < beatNanos / GRACE_DIVISOR ? dueNanos : now) + beatNanos;
-        reports.clear();
+        dueNanos = (now - dueNanos < beatNanos / LATE_TICK_DIVISOR ? dueNanos : now) + beatNanos;
+        reports.ticked(now);
         early = false;
         tasks.ticked();
         freshness.ticked(now);
         var message = new ToRunner.Tick(++tick, state.version(), now, sizer.shares());
         state.participants().forEach(member -> context.send(member.peer(), message));
-        closingNanos = now + 2 * state.intervalNanos();
         context.after(dueNanos - now, wake);
     }
 
     void reported(Peer from, ToController.Report report) {
         if (phase != Phase.GATHERING || report.tick() != tick) return;
-        reports.put(from, report);
         if (report.lagNanos() != ToController.Lag.FOLLOWS) freshness.lagged(from, report.lagNanos());
         tasks.reported(from, report, context.now() - tickNanos);
-        if (reports.size() != state.participants().size() / 2 + 1) return;
-        closingNanos = context.now() + state.intervalNanos() / GRACE_DIVISOR;
-        context.after(state.intervalNanos() / GRACE_DIVISOR, wake);
+        reports.add(from, report);
     }
 
     void lagged(Peer from, ToController.Lag lag) {
@@ -151,27 +126,21 @@ final class Barrier {
     }
 
     private void open(long now) {
-        if (reports.size() > state.participants().size() / 2) {
+        if (reports.fromMajority()) {
             readClocks();
         } else if (state.committed() == 0) {
             // Many have joined since the tick. With no time yet to go on from, the epoch would be dated 1970.
             phase = Phase.WAITING;
             return;
         }
-        leftOut = state.participants().stream()
-                .map(Member::peer)
-                .filter(peer -> !reports.containsKey(peer))
-                .toList();
-        full = reports.entrySet().stream()
-                .filter(entry -> entry.getValue().full())
-                .map(entry -> entry.getKey().name())
-                .toList();
-        manifest = Manifest.of(reports, state, full.isEmpty());
+        reports.close();
+        full = reports.full();
+        manifest = Manifest.of(reports.byMember(), state, full.isEmpty());
         // A late member may hold updates. Expiry and timers need batch time to pass, and accepted state a new epoch.
         // Only an epoch frees the memory of rows that were deleted.
         boolean onlyInput = full.isEmpty()
-                && reports.size() == state.participants().size()
-                && !hasUpdates()
+                && reports.fromAll()
+                && !reports.hasUpdates()
                 && state.acceptedEpoch() <= state.committed()
                 && !state.job().catalog().hasTimers()
                 && state.job().catalog().tables().stream().allMatch(table -> table.expiryMillis() == 0);
@@ -184,8 +153,8 @@ final class Barrier {
             return;
         }
         // Bulk input is no lag, so an epoch with nothing else need not commit for reads to be fresh.
-        if (onlyInput && demands().stream().allMatch(ToController.Demand::bulk)) {
-            freshness.holds(reports, manifest);
+        if (onlyInput && reports.demands().stream().allMatch(ToController.Demand::bulk)) {
+            freshness.holds(reports.byMember(), manifest);
             leases.renewAll();
         }
         phase = Phase.OPEN;
@@ -201,18 +170,9 @@ final class Barrier {
         leases.renewOwed();
     }
 
-    /** The lower median of a majority's clocks, so that a few that are wrong count for nothing. */
     private void readClocks() {
-        long[] clocks = reports.values().stream()
-                .mapToLong(ToController.Report::wallMillis)
-                .sorted()
-                .toArray();
-        long sinceCommitNanos = reports.values().stream()
-                .mapToLong(ToController.Report::sinceCommitNanos)
-                .max()
-                .orElseThrow();
-        clock.measured(committedMillis() + TimeUnit.NANOSECONDS.toMillis(sinceCommitNanos));
-        clock.follow(clocks[(clocks.length - 1) / 2], tickNanos, state.job().catalog());
+        clock.measured(committedMillis() + TimeUnit.NANOSECONDS.toMillis(reports.sinceCommitNanos()));
+        clock.follow(reports.wallMillis(), tickNanos, state.job().catalog());
     }
 
     /** A new cluster has committed an empty epoch, and its first producers must not meet the small shares that follow an outage. */
@@ -257,20 +217,7 @@ final class Barrier {
         costs.committed(prepared.values());
         timerNotes = TimerNotes.of(prepared.values());
         Tally tally = context.tally();
-        tally.discardedAttempts += manifest.discarded();
-        tally.deadLetters += prepared.values().stream()
-                .mapToLong(ToController.Prepared::deadLetters)
-                .sum();
-        tally.hotKeys = prepared.values().stream()
-                .flatMap(report -> report.hotKeys().stream())
-                .sorted(Comparator.comparingLong(Status.HotKey::records).reversed())
-                .limit(HOT_KEYS)
-                .map(hot -> new Status.HotKey(
-                        hot.table(),
-                        hot.key(),
-                        hot.records(),
-                        Math.min(1, (double) hot.records() / Math.max(1, manifest.events()))))
-                .toList();
+        tally.count(manifest, prepared.values());
         long updates = prepared.values().stream()
                 .mapToLong(ToController.Prepared::updates)
                 .sum();
@@ -288,23 +235,13 @@ final class Barrier {
         return (int) TimeUnit.NANOSECONDS.toMillis(nanos);
     }
 
-    private List<ToController.Demand> demands() {
-        return reports.values().stream()
-                .flatMap(report -> report.demands().stream())
-                .toList();
-    }
-
-    private boolean hasUpdates() {
-        return reports.values().stream().anyMatch(ToController.Report::hasUpdates);
-    }
-
     private void finish() {
         phase = Phase.WAITING;
-        freshness.ended(reports, manifest);
+        freshness.ended(reports.byMember(), manifest);
         if (full.isEmpty() && !early)
             sizer.ended(
-                    demands(),
-                    hasUpdates(),
+                    reports.demands(),
+                    reports.hasUpdates(),
                     context.now() - tickNanos,
                     state.intervalNanos(),
                     state.layout().owners().size());
@@ -323,7 +260,7 @@ final class Barrier {
 
     /** Whether an epoch is open that needs nothing more from that member. */
     boolean commitsWithout(Peer member) {
-        ToController.Report report = reports.get(member);
+        ToController.Report report = reports.byMember().get(member);
         return phase == Phase.OPEN && (report == null || report.ranges().isEmpty()) && !state.placed(member.name());
     }
 

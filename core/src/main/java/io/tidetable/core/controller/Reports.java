@@ -1,0 +1,113 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Member;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The members' answers to one tick, and when the {@link Barrier} has waited long enough for them. */
+final class Reports {
+    /** A member that reports more than an interval over this number later than the majority is left to the next epoch. */
+    private static final int GRACE_DIVISOR = 5;
+
+    private final LeaderContext context;
+    private final ClusterState state;
+    private final Runnable wake;
+    private final Map<Peer, ToController.Report> reports = new LinkedHashMap<>();
+    private List<Peer> leftOut = List.of();
+    private long tickNanos;
+    private long closingNanos;
+
+    Reports(LeaderContext context, Runnable wake) {
+        this.context = context;
+        this.state = context.state();
+        this.wake = wake;
+    }
+
+    void ticked(long now) {
+        reports.clear();
+        tickNanos = now;
+        closingNanos = now + 2 * state.intervalNanos();
+    }
+
+    void add(Peer from, ToController.Report report) {
+        reports.put(from, report);
+        if (reports.size() != state.participants().size() / 2 + 1) return;
+        closingNanos = context.now() + state.intervalNanos() / GRACE_DIVISOR;
+        context.after(state.intervalNanos() / GRACE_DIVISOR, wake);
+    }
+
+    /**
+     * A late owner is waited for: the epoch cannot end without it, and without its report would make no read fresh.
+     * Another late member is left to the next epoch, but not twice in a row, or its input would never get in. Nor is
+     * it left behind for an epoch that has nothing else to do.
+     */
+    boolean suffice(long now) {
+        if (fromAll() || now >= Math.max(closingNanos, tickNanos + state.intervalNanos())) return true;
+        return now >= closingNanos
+                && state.layout().owners().stream().allMatch(reports::containsKey)
+                && leftOut.stream().allMatch(peer -> reports.containsKey(peer) || !state.isMember(peer))
+                && reports.values().stream()
+                        .anyMatch(report ->
+                                report.hasUpdates() || !report.ranges().isEmpty());
+    }
+
+    /** Notes whom the epoch goes without, so that the next one waits for them. */
+    void close() {
+        leftOut = state.participants().stream()
+                .map(Member::peer)
+                .filter(peer -> !reports.containsKey(peer))
+                .toList();
+    }
+
+    /** In order of arrival. */
+    Map<Peer, ToController.Report> byMember() {
+        return reports;
+    }
+
+    boolean fromAll() {
+        return reports.size() == state.participants().size();
+    }
+
+    boolean fromMajority() {
+        return reports.size() > state.participants().size() / 2;
+    }
+
+    /** The members that are at their memory limit. */
+    List<String> full() {
+        return reports.entrySet().stream()
+                .filter(entry -> entry.getValue().full())
+                .map(entry -> entry.getKey().name())
+                .toList();
+    }
+
+    /** The lower median of the members' calendars, so that a few that are wrong count for nothing. */
+    long wallMillis() {
+        long[] clocks = reports.values().stream()
+                .mapToLong(ToController.Report::wallMillis)
+                .sorted()
+                .toArray();
+        return clocks[(clocks.length - 1) / 2];
+    }
+
+    /** The longest that any member has measured since the last commit. */
+    long sinceCommitNanos() {
+        return reports.values().stream()
+                .mapToLong(ToController.Report::sinceCommitNanos)
+                .max()
+                .orElseThrow();
+    }
+
+    List<ToController.Demand> demands() {
+        return reports.values().stream()
+                .flatMap(report -> report.demands().stream())
+                .toList();
+    }
+
+    boolean hasUpdates() {
+        return reports.values().stream().anyMatch(ToController.Report::hasUpdates);
+    }
+}
