@@ -6,34 +6,37 @@ import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** What the control log has decided. Voters, the controller and every member each apply the same records to a copy. */
+/**
+ * What the control log has decided. Voters, the controller and every member each apply the same records to a copy. Only
+ * {@link Transitions} and {@link StateImage} may write the fields.
+ */
 public final class ClusterState implements ControlLog.Machine {
     public static final int MOST_STREAMS = 1_000_000;
-    private static final int RECENT_EPOCHS = 16;
 
-    private long version;
-    private long cluster;
-    private int intervalMillis;
-    private long generation;
-    private long nextEpoch = 1;
-    private long acceptedEpoch;
-    private Peer controller = new Peer("", 0, "");
-    private long takeovers;
-    private List<CommittedEpoch> recent = new ArrayList<>(List.of(new CommittedEpoch(0, 0)));
-    private List<JobVersion> jobs = new ArrayList<>();
-    private final Streams streams = new Streams();
-    private final Nodes nodes = new Nodes();
-    private final Purges purges = new Purges();
-    private Partitions partitions = new Partitions(0);
-    private @Nullable Layout layout;
+    long version;
+    long cluster;
+    int intervalMillis;
+    long generation;
+    long nextEpoch = 1;
+    long acceptedEpoch;
+    Peer controller = new Peer("", 0, "");
+    long takeovers;
+    List<CommittedEpoch> recent = new ArrayList<>(List.of(new CommittedEpoch(0, 0)));
+    List<JobVersion> jobs = new ArrayList<>();
+    final Streams streams = new Streams();
+    final Nodes nodes = new Nodes();
+    final Purges purges = new Purges();
+    Partitions partitions = new Partitions(0);
+
+    @Nullable
+    Layout layout;
+
     private @Nullable List<Integer> ownerPlaces;
 
     @Override
@@ -47,7 +50,7 @@ public final class ClusterState implements ControlLog.Machine {
         version++;
         ownerPlaces = null;
         if (proposal.decisions().stream().anyMatch(Decision.Disruptive.class::isInstance)) generation++;
-        proposal.decisions().forEach(this::decide);
+        proposal.decisions().forEach(new Transitions(this)::decide);
         while (jobs.size() > 1 && partitions.noLineageBefore(jobs.get(1).firstEpoch())) jobs.removeFirst();
         purges.advance(partitions, nodes);
         return true;
@@ -62,126 +65,18 @@ public final class ClusterState implements ControlLog.Machine {
         ClusterState next = new ClusterState();
         next.nodes.copy(nodes);
         next.partitions = partitions;
-        aboutMembers.forEach(next::decide);
+        aboutMembers.forEach(new Transitions(next)::decide);
         return next;
-    }
-
-    private void decide(Decision decision) {
-        switch (decision) {
-            case Decision.Found found -> found(found);
-            case Decision.Takeover takeover -> {
-                controller = takeover.controller();
-                takeovers++;
-            }
-            case Decision.Abort _ -> nextEpoch++;
-            case Decision.Admit admit -> nodes.admit(admit.member());
-            case Decision.Expel expel -> {
-                nodes.expel(expel.peer());
-                layout = null;
-            }
-            case Decision.Drain drain -> nodes.drain(drain.node(), drain.draining());
-            case Decision.Vacate vacate -> nodes.vacate(vacate.node(), vacate.draining());
-            case Decision.Sideline sideline -> nodes.sideline(sideline.node(), sideline.sidelined());
-            case Decision.PassOver passOver -> nodes.passOver(passOver.node(), passOver.silent());
-            case Decision.Retire retire -> nodes.retired.add(retire.node());
-            case Decision.Assign assign -> assign(assign.partition(), peers(assign.trio()));
-            case Decision.AssignAll group -> {
-                List<Peer> trio = peers(group.trio());
-                Grouping.forEach(group, partition -> assign(partition, trio));
-            }
-            case Decision.Groom named -> partitions.nameSuccessor(named);
-            case Decision.Activate activate -> activate(activate);
-            case Decision.ActivateAll group ->
-                Grouping.forEach(
-                        group, (partition, term) -> activate(new Decision.Activate(partition, term, group.whole())));
-            case Decision.Checkpoint checkpoint -> partitions.checkpoint(checkpoint);
-            case Decision.Commit commit -> commit(commit);
-            case Decision.Deploy deploy -> jobs.add(new JobVersion(deploy.job(), deploy.catalog(), nextEpoch));
-            case Decision.AcceptReplay _ -> acceptedEpoch = nextEpoch++;
-            case Decision.Purge _ -> purges.want(committed());
-            case Decision.Purged done -> purges.nodePurged(done);
-        }
-    }
-
-    private void found(Decision.Found found) {
-        cluster = found.cluster();
-        intervalMillis = found.intervalMillis();
-        partitions = new Partitions(found.partitions());
-        layout = null;
-    }
-
-    private List<Peer> peers(List<String> names) {
-        return names.stream()
-                .map(name -> Objects.requireNonNull(member(name)).peer())
-                .toList();
-    }
-
-    private void assign(int partition, List<Peer> trio) {
-        partitions.assign(partition, trio, nodes);
-        layout = null;
-    }
-
-    private void activate(Decision.Activate segment) {
-        if (partitions.activate(segment)) layout = null;
-    }
-
-    private void commit(Decision.Commit commit) {
-        long epoch = commit.epoch().epoch();
-        if (epoch != nextEpoch) throw new IllegalStateException("epoch " + epoch + " commits in place of " + nextEpoch);
-        nextEpoch++;
-        recent.add(commit.epoch());
-        if (recent.size() > RECENT_EPOCHS) recent.removeFirst();
-        partitions.commit(epoch, BitSet.valueOf(commit.touched()));
-        streams.commit(epoch, commit.input());
     }
 
     @Override
     public byte[] snapshot() {
-        return new StateImage(
-                        StateImage.FORMAT,
-                        version,
-                        cluster,
-                        intervalMillis,
-                        generation,
-                        nextEpoch,
-                        acceptedEpoch,
-                        controller,
-                        takeovers,
-                        recent,
-                        List.copyOf(nodes.members.values()),
-                        List.copyOf(nodes.absent.values()),
-                        List.copyOf(nodes.expelled),
-                        List.copyOf(nodes.retired),
-                        jobs,
-                        List.of(partitions.placements),
-                        List.of(partitions.checkpoints),
-                        partitions.headList(),
-                        streams.all(),
-                        List.copyOf(nodes.vacated),
-                        List.copyOf(nodes.sidelined),
-                        List.copyOf(nodes.passedOver),
-                        partitions.standIns.all(),
-                        purges.image())
-                .encode();
+        return StateImage.of(this).encode();
     }
 
     @Override
     public void restore(byte[] snapshot) {
-        StateImage image = StateImage.decode(snapshot);
-        version = image.version();
-        cluster = image.cluster();
-        intervalMillis = image.intervalMillis();
-        generation = image.generation();
-        nextEpoch = image.nextEpoch();
-        acceptedEpoch = image.acceptedEpoch();
-        controller = image.controller();
-        takeovers = image.takeovers();
-        recent = new ArrayList<>(image.recent());
-        jobs = new ArrayList<>(image.jobs());
-        streams.restore(image.streams());
-        nodes.restore(image);
-        purges.restore(image.purges());
-        partitions = new Partitions(image);
+        StateImage.decode(snapshot).restore(this);
         layout = null;
         ownerPlaces = null;
     }

@@ -4,6 +4,7 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Codec;
 import io.tidetable.wire.MalformedException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -36,6 +37,51 @@ record StateImage(
     static final int FORMAT = 3;
     private static final int LISTS_SINCE_FORMAT_2 = 3;
     private static final Codec<StateImage> CODEC = Codec.of(StateImage.class);
+
+    static StateImage of(ClusterState state) {
+        return new StateImage(
+                FORMAT,
+                state.version,
+                state.cluster,
+                state.intervalMillis,
+                state.generation,
+                state.nextEpoch,
+                state.acceptedEpoch,
+                state.controller,
+                state.takeovers,
+                state.recent,
+                List.copyOf(state.nodes.members.values()),
+                List.copyOf(state.nodes.absent.values()),
+                List.copyOf(state.nodes.expelled),
+                List.copyOf(state.nodes.retired),
+                state.jobs,
+                List.of(state.partitions.placements),
+                List.of(state.partitions.checkpoints),
+                state.partitions.headList(),
+                state.streams.all(),
+                List.copyOf(state.nodes.vacated),
+                List.copyOf(state.nodes.sidelined),
+                List.copyOf(state.nodes.passedOver),
+                state.partitions.standIns.all(),
+                state.purges.image());
+    }
+
+    void restore(ClusterState state) {
+        state.version = version;
+        state.cluster = cluster;
+        state.intervalMillis = intervalMillis;
+        state.generation = generation;
+        state.nextEpoch = nextEpoch;
+        state.acceptedEpoch = acceptedEpoch;
+        state.controller = controller;
+        state.takeovers = takeovers;
+        state.recent = new ArrayList<>(recent);
+        state.jobs = new ArrayList<>(jobs);
+        state.streams.restore(streams);
+        state.nodes.restore(this);
+        state.purges.restore(purges);
+        state.partitions = new Partitions(this);
+    }
 
     byte[] encode() {
         return CODEC.encode(this);

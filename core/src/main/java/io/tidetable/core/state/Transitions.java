@@ -1,0 +1,88 @@
+package io.tidetable.core.state;
+
+import io.tidetable.core.port.Peer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+
+/** What each {@link Decision} does to a {@link ClusterState}. */
+final class Transitions {
+    private static final int RECENT_EPOCHS = 16;
+
+    private final ClusterState state;
+
+    Transitions(ClusterState state) {
+        this.state = state;
+    }
+
+    void decide(Decision decision) {
+        switch (decision) {
+            case Decision.Found found -> found(found);
+            case Decision.Takeover takeover -> {
+                state.controller = takeover.controller();
+                state.takeovers++;
+            }
+            case Decision.Abort _ -> state.nextEpoch++;
+            case Decision.Admit admit -> state.nodes.admit(admit.member());
+            case Decision.Expel expel -> {
+                state.nodes.expel(expel.peer());
+                state.layout = null;
+            }
+            case Decision.Drain drain -> state.nodes.drain(drain.node(), drain.draining());
+            case Decision.Vacate vacate -> state.nodes.vacate(vacate.node(), vacate.draining());
+            case Decision.Sideline sideline -> state.nodes.sideline(sideline.node(), sideline.sidelined());
+            case Decision.PassOver passOver -> state.nodes.passOver(passOver.node(), passOver.silent());
+            case Decision.Retire retire -> state.nodes.retired.add(retire.node());
+            case Decision.Assign assign -> assign(assign.partition(), peers(assign.trio()));
+            case Decision.AssignAll group -> {
+                List<Peer> trio = peers(group.trio());
+                Grouping.forEach(group, partition -> assign(partition, trio));
+            }
+            case Decision.Groom named -> state.partitions.nameSuccessor(named);
+            case Decision.Activate activate -> activate(activate);
+            case Decision.ActivateAll group ->
+                Grouping.forEach(
+                        group, (partition, term) -> activate(new Decision.Activate(partition, term, group.whole())));
+            case Decision.Checkpoint checkpoint -> state.partitions.checkpoint(checkpoint);
+            case Decision.Commit commit -> commit(commit);
+            case Decision.Deploy deploy ->
+                state.jobs.add(new JobVersion(deploy.job(), deploy.catalog(), state.nextEpoch));
+            case Decision.AcceptReplay _ -> state.acceptedEpoch = state.nextEpoch++;
+            case Decision.Purge _ -> state.purges.want(state.committed());
+            case Decision.Purged done -> state.purges.nodePurged(done);
+        }
+    }
+
+    private void found(Decision.Found found) {
+        state.cluster = found.cluster();
+        state.intervalMillis = found.intervalMillis();
+        state.partitions = new Partitions(found.partitions());
+        state.layout = null;
+    }
+
+    private List<Peer> peers(List<String> names) {
+        return names.stream()
+                .map(name -> Objects.requireNonNull(state.member(name)).peer())
+                .toList();
+    }
+
+    private void assign(int partition, List<Peer> trio) {
+        state.partitions.assign(partition, trio, state.nodes);
+        state.layout = null;
+    }
+
+    private void activate(Decision.Activate segment) {
+        if (state.partitions.activate(segment)) state.layout = null;
+    }
+
+    private void commit(Decision.Commit commit) {
+        long epoch = commit.epoch().epoch();
+        if (epoch != state.nextEpoch)
+            throw new IllegalStateException("epoch " + epoch + " commits in place of " + state.nextEpoch);
+        state.nextEpoch++;
+        state.recent.add(commit.epoch());
+        if (state.recent.size() > RECENT_EPOCHS) state.recent.removeFirst();
+        state.partitions.commit(epoch, BitSet.valueOf(commit.touched()));
+        state.streams.commit(epoch, commit.input());
+    }
+}
