@@ -21,7 +21,7 @@ final class ChangeFeed {
     /** The slot of a change's key. */
     private static final int KEY = 0;
 
-    private final Watch watch;
+    final Watch watch;
     private final Shuffle shuffle;
     private final DeadLetters letters;
     private final Activity activity;
@@ -34,7 +34,9 @@ final class ChangeFeed {
     /** The packed changes of this round, each behind a word that holds the size of both. */
     private final Buffer noted = new Buffer();
 
-    private final Buffer due = new Buffer();
+    /** Changes that an earlier round held back, while they are sent. */
+    private final Buffer resumed = new Buffer();
+
     private long key;
     private int keyLength;
     private boolean hasExpired;
@@ -50,17 +52,6 @@ final class ChangeFeed {
         before = new RowImage(positions);
         after = new RowImage(positions);
         expired = new RowImage(positions);
-    }
-
-    /** In the {@link Gatherer}'s form, the records that remove the expired rows which the sweeper has just found. */
-    Buffer expiries(TaskState task) {
-        due.truncate(0);
-        for (byte[] name : task.partition.expired(watch.table())) {
-            due.addVarint(watch.expiryStage());
-            due.addVarint(name.length);
-            due.add(name, 0, name.length);
-        }
-        return due;
     }
 
     /** Opens a row for a fold or an update. The key must stay where it is until {@link #written}. */
@@ -94,8 +85,8 @@ final class ChangeFeed {
             // They follow from no one record of the input.
             shuffle.sendFrom(task.partition.partition(), round + 1);
             for (byte[] held : task.heldChanges.getOrDefault(watch.table(), List.of())) {
-                due.fill(held, 0, held.length);
-                send(task, due);
+                resumed.fill(held, 0, held.length);
+                send(task, resumed);
             }
             send(task, noted);
         }

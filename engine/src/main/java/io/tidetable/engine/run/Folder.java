@@ -31,6 +31,7 @@ final class Folder {
     private final FailedUpdates failedUpdates;
     private final Appender appender;
     private final ChangeFeeds changes;
+    private final Expiries expiries = new Expiries();
     private final RecordBatch batch;
     private final ProbeBatch probes;
     private final StageContext[] contexts;
@@ -84,7 +85,7 @@ final class Folder {
             for (int from = 0; from < task.updates.size(); from += ProbeBatch.SIZE) update(task, from, saturating);
             if (failedUpdates.letters.size() > 0) foldRecords(task, round, failedUpdates.letters);
             failedUpdates.letters.truncate(0);
-            for (ChangeFeed feed : changes.all(task)) foldRecords(task, round, feed.expiries(task));
+            for (ChangeFeed feed : changes.all(task)) foldRecords(task, round, expiries.of(task, feed.watch));
             shuffle.order.startFolding(task.partition.partition()); // None of those records is in the gathered input.
         }
         foldRecords(task, round, input);

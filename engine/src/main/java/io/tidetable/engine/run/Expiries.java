@@ -1,0 +1,20 @@
+package io.tidetable.engine.run;
+
+import io.tidetable.engine.job.Watch;
+import io.tidetable.engine.memory.Buffer;
+
+/** Makes the records that remove a watched table's expired rows. As input they are in lineage, so no later owner reports an expiry again. */
+final class Expiries {
+    private final Buffer records = new Buffer();
+
+    /** One record, in the {@link Gatherer}'s form, for each row that the sweeper has just found. Valid until the next call. */
+    Buffer of(TaskState task, Watch watch) {
+        records.truncate(0);
+        for (byte[] key : task.partition.expired(watch.table())) {
+            records.addVarint(watch.expiryStage());
+            records.addVarint(key.length);
+            records.add(key, 0, key.length);
+        }
+        return records;
+    }
+}
