@@ -41,9 +41,24 @@ The newest time of any stream would be a simpler clock, but Kafka's partitions a
 stream needs a rule for those that end. Silence is counted by the epochs that ran, at most a second each: in batch time, a restart in the middle of a replay would have made every stream idle at once.
 Letting the clock run on when all input stops was rejected, since a producer's outage would then turn its whole backlog into dead letters.
 
+### A backlog is not silence
+
+At first any stream that gave nothing for ten seconds was left behind. A Kafka partition whose broker was down, a producer in a long pause and input that memory pushed back on
+all looked so, and their backlog became dead letters. The nodes knew better, since they work out the same things for the stale mark.
+
+| design | verdict |
+| --- | --- |
+| Count no silence while reads are stale. | One bit. But a replay is stale throughout, so one empty partition would hold the clock until its end, with all records in memory. And bulk input is never stale. |
+| Stop the clock in any epoch that lacks a stream with a backlog. | In a replay of many partitions nearly every epoch lacks one. |
+| Never leave a stream behind, as Flink does by default. | Each finished file and each one-off post would stop the clock for good. |
+| **Each report names the streams that have a backlog, and the opening carries their hashes.** | The clock's owner makes up a report for each, so lineage has it and no stored format changed. A job without event time sends an empty list. |
+
+A named stream counts for three more seconds, and not for the job's ten. Each deploy and failover names all Kafka partitions for a moment, and with ten an empty one would have
+delayed every window by that long. Open transactions were the case that the stale mark does not cover, so a source in event time also asks for the high watermark.
+
 Left open:
 
-- Nothing slows a stream that runs ahead, so its records pile up as rows until memory pushes back on all input. After ten seconds of that, every stream looks idle.
+- Nothing slows a stream that runs ahead, so its records pile up as rows until memory pushes back on all input. The clock then stands, and an operator must add memory or move it.
 - A stage in event time folds one record at a time, without the prefetching of a batch. On a busy machine that came to 3 to 5 microseconds a record, against 1 to 1.5 for a timer on batch time.
 - A time in the future is left out of the clock, but in a replay a wrong time may be in the past too. It then spoils the rest.
 - A union of two sources has no common clock.

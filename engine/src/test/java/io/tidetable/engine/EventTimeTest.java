@@ -11,6 +11,7 @@ import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import io.tidetable.api.Timer;
+import io.tidetable.core.port.EpochRun;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.RowUpdate;
 import java.time.Duration;
@@ -21,6 +22,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventTimeTest {
     private static final long LATENESS = 50, SILENCE = 30;
@@ -115,6 +118,28 @@ class EventTimeTest {
 
             rig.commit();
             assertThat(eventTime(rig)).isEqualTo(900 - LATENESS);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void aStreamWithABacklogHoldsTheClockUntilItHasCaughtUp(int patienceSeconds) {
+        try (Rig rig = new Rig(diary(patienceSeconds), 3, 2)) {
+            rig.holds = List.of(EpochRun.Hold.of(rig.catalog.sourceIndex("events"), "slow"));
+            for (long at : List.of(100L, 200L)) {
+                for (int epoch = 0; epoch < 15; epoch++)
+                    rig.send("events", Packing.pack("b", 900L)).commit();
+                assertThat(eventTime(rig)).isEqualTo(at == 100 ? 0 : 100 - LATENESS);
+                rig.sendBatch("events", "slow", Packing.batch(List.of(Packing.pack("a", at))))
+                        .commit();
+                rig.recoverAll();
+            }
+            rig.holds = List.of();
+            for (int epoch = 0; epoch < 11; epoch++) rig.commit();
+
+            assertThat(eventTime(rig)).isEqualTo(900 - LATENESS);
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed)).isEmpty();
+            assertThat(rig.read("diaries", "a").getFirst()).isEqualTo(inOrder(List.of(100L, 200L)));
         }
     }
 

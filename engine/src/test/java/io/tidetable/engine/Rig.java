@@ -40,6 +40,7 @@ final class Rig implements AutoCloseable {
     Routing routing;
     Catalog catalog;
     Program program;
+    List<EpochRun.Hold> holds = List.of();
     long opened;
     long committed;
 
@@ -91,6 +92,7 @@ final class Rig implements AutoCloseable {
                 if (routing.nodeOfPartition()[partition.partition()] == node)
                     tasks.add(new Program.Task(partition, updatesOf(partition.partition())));
             runs.add(program.begin(opened, time(opened), tasks, routing, workers));
+            runs.getLast().hold(holds);
         }
         List<List<byte[]>> sent = List.copyOf(routed);
         routed.clear();

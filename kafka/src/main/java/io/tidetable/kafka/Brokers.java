@@ -12,6 +12,7 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
 /** What a source asks Kafka, apart from records. The calls block. */
@@ -39,9 +40,21 @@ final class Brokers implements AutoCloseable {
     /** Leaves out a partition that has no such offset. */
     Map<TopicPartition, Position> offsets(Collection<TopicPartition> partitions, OffsetSpec which)
             throws ExecutionException, InterruptedException {
+        return offsets(partitions, which, settings.isolation());
+    }
+
+    /** The ends with the records of open transactions. */
+    Map<TopicPartition, Position> writtenEnds(Collection<TopicPartition> partitions)
+            throws ExecutionException, InterruptedException {
+        return offsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+    }
+
+    private Map<TopicPartition, Position> offsets(
+            Collection<TopicPartition> partitions, OffsetSpec which, IsolationLevel isolation)
+            throws ExecutionException, InterruptedException {
         Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
         for (TopicPartition partition : partitions) asked.put(partition, which);
-        var options = new ListOffsetsOptions(settings.isolation()).timeoutMs(TIMEOUT_MILLIS);
+        var options = new ListOffsetsOptions(isolation).timeoutMs(TIMEOUT_MILLIS);
         Map<TopicPartition, Position> offsets = new HashMap<>();
         admin.listOffsets(asked, options).all().get().forEach((partition, found) -> {
             if (found.offset() >= 0)

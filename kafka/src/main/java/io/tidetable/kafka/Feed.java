@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Tags;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Tidetable;
 import io.tidetable.core.port.Sources;
+import io.tidetable.wire.Catalog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 final class Feed implements AutoCloseable {
     /** What a feed is made for. Any change makes a new one. */
     record Task(
-            SourceSettings settings, List<String> nodes, String self, long patienceNanos, Sources.Positions positions) {
+            SourceSettings settings, boolean inEventTime, List<String> nodes, String self, long patienceNanos, Sources.Positions positions) {
         /** The stream's committed offset, or one a moment old. */
         CompletableFuture<Long> position(String stream) {
             var position = new CompletableFuture<Long>();
@@ -105,6 +106,19 @@ final class Feed implements AutoCloseable {
                         settings.sourceNumber(), topic.stream(own.getKey().partition()), steps));
         }
         return unsentNanos;
+    }
+
+    /** While the partitions are not known, one name stands for them all. */
+    synchronized List<Sources.Behind> behind() {
+        Topic known = topic;
+        if (known == null || partitions == null)
+            return List.of(new Sources.Behind(settings.sourceNumber(), Catalog.KAFKA_STREAM_PREFIX + settings.topic()));
+        long now = System.nanoTime();
+        return partitions.entrySet().stream()
+                .filter(own -> own.getValue().behind(now))
+                .map(own -> new Sources.Behind(
+                        settings.sourceNumber(), known.stream(own.getKey().partition())))
+                .toList();
     }
 
     private long unknownAgeNanos(long now) {
@@ -207,10 +221,13 @@ final class Feed implements AutoCloseable {
     private void probeEnds(Brokers brokers) throws ExecutionException, InterruptedException {
         Map<TopicPartition, Progress> own = partitions;
         if (own == null || own.isEmpty()) return;
+        Map<TopicPartition, Position> written = task.inEventTime() ? brokers.writtenEnds(own.keySet()) : Map.of();
         long askedNanos = System.nanoTime();
         brokers.offsets(own.keySet(), OffsetSpec.latest())
                 .forEach((partition, end) ->
                         Objects.requireNonNull(own.get(partition)).onEnd(end.offset(), askedNanos));
+        written.forEach(
+                (partition, end) -> Objects.requireNonNull(own.get(partition)).onWritten(end.offset()));
     }
 
     private void stopReading() {

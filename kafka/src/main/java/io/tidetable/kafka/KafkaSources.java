@@ -68,7 +68,8 @@ public final class KafkaSources implements Sources, AutoCloseable {
         sources.forEach(this::fieldsOf);
         if (plan.nodes().contains(self)) {
             for (SourceSettings settings : sources) {
-                tasks.put(settings, new Feed.Task(settings, plan.nodes(), self, patienceNanos, positions));
+                boolean inEventTime = plan.catalog().hasEventTime(settings.sourceNumber());
+                tasks.put(settings, new Feed.Task(settings, inEventTime, plan.nodes(), self, patienceNanos, positions));
             }
         }
         feeds.forEach((source, feed) -> {
@@ -91,6 +92,11 @@ public final class KafkaSources implements Sources, AutoCloseable {
         long unsentNanos = 0;
         for (Feed feed : feeds.values()) unsentNanos = Math.max(unsentNanos, feed.lag(sent));
         return new Lag(fetches, unsentNanos, sent);
+    }
+
+    @Override
+    public List<Behind> behind() {
+        return feeds.values().stream().flatMap(feed -> feed.behind().stream()).toList();
     }
 
     @Override

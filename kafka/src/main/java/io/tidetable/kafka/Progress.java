@@ -32,6 +32,7 @@ final class Progress {
     private long horizonNanos;
     private long answeredNanos;
     private long end = -1;
+    private long written = -1;
     private long handed = -1;
     private long committed;
 
@@ -50,6 +51,16 @@ final class Progress {
         while (!ends.isEmpty() && (ends.size() == MAX_SAMPLES || ends.getLast().offset() >= offset)) ends.removeLast();
         ends.add(new Sample(offset, askedNanos));
         advance();
+    }
+
+    /** The end with the records of open transactions. Ask for it before the other end, and tell of it after. */
+    synchronized void onWritten(long offset) {
+        written = offset;
+    }
+
+    /** Whether old records may be still to come. Those behind an open transaction are no lag, but event time must wait for them. */
+    synchronized boolean behind(long now) {
+        return written > end || backlogNanos(now) > patienceNanos;
     }
 
     /** Reading starts, or starts again, from the stream's committed offset. */

@@ -36,6 +36,11 @@ record NodeSources(Sources fetched, PostedBatches port, KafkaSinks sinks) implem
     }
 
     @Override
+    public List<Behind> behind() {
+        return fetched.behind();
+    }
+
+    @Override
     public List<Posted> posted() {
         List<PostedBatches.Batch> waiting = port.waiting();
         long now = System.nanoTime();

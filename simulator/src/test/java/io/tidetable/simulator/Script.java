@@ -44,7 +44,11 @@ abstract class Script {
     }
 
     Script(Mode mode, Setup setup) {
-        trial = new Trial(mode, Extra.NONE, new Dice(1), setup, null);
+        this(mode, Extra.NONE, setup);
+    }
+
+    Script(Mode mode, Extra extra, Setup setup) {
+        trial = new Trial(mode, extra, new Dice(1), setup, null);
         world = trial.world;
         state = trial.epochs.state();
     }

@@ -19,6 +19,9 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     /** A timer's stage has a source of this prefix and its name for that. */
     public static final String TIMER_PREFIX = RETRY_PREFIX + "timer:";
 
+    /** Follows a source's name, in that of the timer's stage which works out its event time. */
+    public static final String TICK_SUFFIX = "_tick";
+
     /** Stands between a table's name and a stage's, in the name of the table where that stage's records wait for event time. */
     public static final String HELD_INFIX = ":held:";
 
@@ -56,6 +59,12 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     public boolean hasTimers() {
         return sources.stream()
                 .anyMatch(source -> source.live() && source.name().startsWith(TIMER_PREFIX));
+    }
+
+    /** Whether the current job keeps an event time for the source of that number. */
+    public boolean hasEventTime(int source) {
+        int tick = sourceIndex(TIMER_PREFIX + sources.get(source).name() + TICK_SUFFIX);
+        return tick >= 0 && sources.get(tick).live();
     }
 
     /** The table's number, or -1. */

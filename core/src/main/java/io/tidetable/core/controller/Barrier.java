@@ -56,6 +56,7 @@ final class Barrier {
     private CommittedEpoch epoch = new CommittedEpoch(0, 0);
     private List<String> full = List.of();
     private List<String> timerNotes = List.of();
+    private BehindStreams behind = BehindStreams.of(List.of());
     private boolean quiet;
 
     /** Whether the epoch opened before all segments were active. Its length then says nothing of its size. */
@@ -163,8 +164,9 @@ final class Barrier {
         prepared.clear();
 
         epoch = new CommittedEpoch(state.nextEpoch(), Math.max(committedMillis() + 1, clock.millis()));
+        behind = BehindStreams.of(reports.byMember().values());
         var message = ToRunner.Opening.of(
-                new ToRunner.Open(state.version(), epoch, manifest.attempts()),
+                new ToRunner.Open(state.version(), epoch, manifest.attempts(), behind.holds()),
                 state.layout().owners());
         state.layout().owners().forEach(owner -> context.send(owner, message));
         leases.renewOwed();
@@ -215,7 +217,7 @@ final class Barrier {
         finish();
         tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
         costs.committed(prepared.values());
-        timerNotes = TimerNotes.of(prepared.values());
+        timerNotes = TimerNotes.of(prepared.values(), behind.missingFrom(manifest));
         Tally tally = context.tally();
         tally.count(manifest, prepared.values());
         long updates = prepared.values().stream()

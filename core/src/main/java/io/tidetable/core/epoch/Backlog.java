@@ -227,6 +227,10 @@ final class Backlog {
         }
     }
 
+    boolean hasEventsFromBefore(long nanos) {
+        return waiting.stream().anyMatch(batch -> batch.request().count() > 0 && batch.arrivalNanos() < nanos);
+    }
+
     boolean idle() {
         return attempts.isEmpty();
     }

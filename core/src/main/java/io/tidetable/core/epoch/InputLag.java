@@ -5,9 +5,12 @@ import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.RecentPeak;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.Sources;
 import io.tidetable.core.state.StreamId;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -20,6 +23,9 @@ import java.util.Set;
 final class InputLag {
     /** After a stall, the client loops get this part of an interval to read what lay in their sockets. */
     static final int CATCH_UP_DIVISOR = 10;
+
+    /** P6: input that is this many intervals old should have been committed. */
+    private static final int OLD_INTERVALS = 2;
 
     private final Context context;
     private final Map<StreamId, Backlog> streams;
@@ -60,6 +66,22 @@ final class InputLag {
         readByNanos = context.now() + waitNanos;
         if (waitNanos > 0) context.host().after(waitNanos, this::tellIfKnown);
         return takeIfKnown();
+    }
+
+    /** The streams that must hold their source's event time: this node knows of old input of theirs, here or on its way. */
+    List<StreamId> behind() {
+        Catalog catalog = context.state().job().catalog();
+        if (!catalog.hasTimers()) return List.of();
+        long oldNanos = context.now() - OLD_INTERVALS * context.state().intervalNanos();
+        Set<StreamId> behind = new LinkedHashSet<>(watermarks.behind(oldNanos));
+        streams.forEach((id, stream) -> {
+            if (stream.hasEventsFromBefore(oldNanos)) behind.add(id);
+        });
+        for (Sources.Behind outside : context.ports().sources().behind())
+            behind.add(new StreamId(outside.source(), outside.stream()));
+        Map<Integer, Boolean> timed = new HashMap<>();
+        behind.removeIf(id -> !timed.computeIfAbsent(id.source(), catalog::hasEventTime));
+        return List.copyOf(behind);
     }
 
     void heard(Request.Watermark mark, Caller caller) {

@@ -154,6 +154,7 @@ final class Reporter {
                 now - oldest,
                 lag.report(answered.tick(), tickNanos, ranges),
                 OutsideLag.of(context),
+                lag.behind(),
                 hasUpdates.getAsBoolean(),
                 context.memoryFull(),
                 context.host().wallMillis(),

@@ -69,6 +69,7 @@ public final class Runner {
             this.work = work;
             this.early = early;
             work.listen(early);
+            work.hold(open.holds());
         }
 
         long epoch() {

@@ -8,12 +8,14 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,9 @@ final class Watermarks {
     /** Those that have yet to answer in this round. */
     private final Map<Long, Producer> awaited = new LinkedHashMap<>();
 
+    /** Those that were given up while still connected. They no longer make reads stale, but may yet bring old events. */
+    private final Map<Long, Producer> stopped = new LinkedHashMap<>();
+
     private long round;
     private long earliestNanos = Long.MAX_VALUE;
 
@@ -89,6 +94,7 @@ final class Watermarks {
     }
 
     void heard(Request.Watermark mark, Caller caller) {
+        stopped.remove(mark.producer());
         Producer producer = producers.get(mark.producer());
         if (producer == null && producers.size() >= MOST_PRODUCERS) {
             caller.reply(new Reply.Refused(mark.id(), Refusal.BUSY, "this node has " + MOST_PRODUCERS + " producers"));
@@ -109,6 +115,7 @@ final class Watermarks {
     }
 
     void left(Request.Leave leave) {
+        stopped.remove(leave.producer());
         Producer producer = producers.get(leave.producer());
         if (producer == null) return;
         ask(producer);
@@ -122,6 +129,7 @@ final class Watermarks {
     /** Call often. Questions go out without ticks too, so that a producer can tell a stalled cluster from a dead node. */
     void review() {
         dropDeparted();
+        stopped.values().removeIf(producer -> !mayWake(producer));
         for (Producer producer : producers.values())
             if (context.now() - producer.askedNanos > HOLD_NANOS) ask(producer);
     }
@@ -143,8 +151,30 @@ final class Watermarks {
         return producers.values().stream().map(producer -> producer.stream).collect(Collectors.toSet());
     }
 
+    /** The streams whose producers tell of old events, have owed an answer since that moment, or have a backfill open. */
+    List<StreamId> behind(long oldNanos) {
+        return Stream.concat(producers.values().stream(), stopped.values().stream())
+                .filter(producer ->
+                        producer.behind || producer.bulk || (producer.held == null && producer.askedNanos < oldNanos))
+                .map(producer -> producer.stream)
+                .toList();
+    }
+
     void dropDeparted() {
-        if (producers.values().removeIf(this::departed)) awaited.keySet().retainAll(producers.keySet());
+        for (var all = producers.entrySet().iterator(); all.hasNext(); ) {
+            Map.Entry<Long, Producer> entry = all.next();
+            if (!departed(entry.getValue())) continue;
+            awaited.remove(entry.getKey());
+            if (mayWake(entry.getValue())) stopped.put(entry.getKey(), entry.getValue());
+            all.remove();
+        }
+    }
+
+    private boolean mayWake(Producer producer) {
+        return producer.leftAt.isEmpty()
+                && !producer.turnedAway
+                && producer.caller.reachable()
+                && context.now() - producer.askedNanos <= GIVES_UP_NANOS;
     }
 
     private boolean departed(Producer producer) {

@@ -78,6 +78,7 @@ public sealed interface ToController extends Message {
      * @param backlogNanos the age of the oldest input that is in no range; 0 if there is none
      * @param lagNanos as in {@link Lag}, or {@link Lag#FOLLOWS} if that is not known yet
      * @param outside what may still wait outside, in Kafka
+     * @param behind the streams of sources with an event time that are known to have a backlog
      * @param hasUpdates whether logged updates wait for an epoch
      * @param full whether its memory is at the limit
      * @param wallMillis its calendar clock
@@ -90,6 +91,7 @@ public sealed interface ToController extends Message {
             long backlogNanos,
             long lagNanos,
             Outside outside,
+            List<StreamId> behind,
             boolean hasUpdates,
             boolean full,
             long wallMillis,

@@ -1,5 +1,6 @@
 package io.tidetable.core.message;
 
+import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.StreamId;
@@ -11,16 +12,16 @@ public sealed interface ToRunner extends Message {
     record Tick(long tick, long version, long sentNanos, Shares shares) implements ToRunner {}
 
     /** @param manifest the admitted attempts, in the order in which their records are folded */
-    record Open(long version, CommittedEpoch epoch, List<AttemptId> manifest) {}
+    record Open(long version, CommittedEpoch epoch, List<AttemptId> manifest, List<EpochRun.Hold> holds) {}
 
     /** An {@link Open} on its way, with a {@link PackedManifest}. */
-    record Opening(long version, CommittedEpoch epoch, byte[] manifest) implements ToRunner {
+    record Opening(long version, CommittedEpoch epoch, byte[] manifest, List<EpochRun.Hold> holds) implements ToRunner {
         public static Opening of(Open open, List<Peer> owners) {
-            return new Opening(open.version, open.epoch, PackedManifest.pack(open.manifest, owners));
+            return new Opening(open.version, open.epoch, PackedManifest.pack(open.manifest, owners), open.holds);
         }
 
         public Open unpack(List<Peer> owners) {
-            return new Open(version, epoch, PackedManifest.unpack(manifest, owners));
+            return new Open(version, epoch, PackedManifest.unpack(manifest, owners), holds);
         }
     }
 

@@ -1,6 +1,8 @@
 package io.tidetable.core.port;
 
+import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Status;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -30,6 +32,22 @@ public interface EpochRun {
      */
     record Timers(long fired, long overdueMillis, List<String> notes) {}
 
+    /**
+     * A stream that has a backlog, and so holds its source's event time even while it gives nothing.
+     *
+     * @param stream a hash of its name, since a replay may have thousands of these in each epoch
+     */
+    record Hold(int source, long stream) {
+        public static Hold of(int source, String stream) {
+            return new Hold(source, hash(stream));
+        }
+
+        public static long hash(String stream) {
+            byte[] name = stream.getBytes(StandardCharsets.UTF_8);
+            return Partitioning.hash(name, 0, name.length);
+        }
+    }
+
     interface InputListener {
         /** On a worker, before the round's own callback: the first of the partition's {@link Outcome#inputs}. */
         void ran(int partition, byte[] input);
@@ -37,6 +55,9 @@ public interface EpochRun {
 
     /** Before the first round. */
     void listen(InputListener listener);
+
+    /** Before the first round. */
+    void hold(List<Hold> holds);
 
     /**
      * Runs the next round. The first round's blocks come from {@link Program#route}, in the order that their records must

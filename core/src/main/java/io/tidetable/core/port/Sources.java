@@ -33,6 +33,9 @@ public interface Sources {
     /** A batch that has come in whole at the HTTP port and has no answer yet, whichever node it was passed to. */
     record Posted(int source, String stream, long from, long to, long ageNanos) {}
 
+    /** A stream for which old input waits outside, or may wait. Its source's event time must not go on without it. */
+    record Behind(int source, String stream) {}
+
     /** Committed offsets as this node knows them, without the wait for a tick that makes a client's answer exact. */
     interface Positions {
         /** Any thread. */
@@ -61,6 +64,10 @@ public interface Sources {
 
     default Lag lag() {
         return Lag.NONE;
+    }
+
+    default List<Behind> behind() {
+        return List.of();
     }
 
     default List<Posted> posted() {

@@ -2,6 +2,7 @@ package io.tidetable.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.CommittedEpoch;
@@ -47,7 +48,8 @@ class PackingTest {
         var open = new ToRunner.Open(
                 3,
                 new CommittedEpoch(4, 5),
-                List.of(new ToRunner.AttemptId(-6, 0), new ToRunner.AttemptId(Long.MIN_VALUE, 1L << 40)));
+                List.of(new ToRunner.AttemptId(-6, 0), new ToRunner.AttemptId(Long.MIN_VALUE, 1L << 40)),
+ List.of(EpochRun.Hold.of(1, "s")));
 
         assertThat(ToRunner.Opening.of(open, owners).unpack(owners)).isEqualTo(open);
     }

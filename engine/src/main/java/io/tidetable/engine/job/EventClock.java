@@ -9,6 +9,7 @@ import io.tidetable.api.RowView;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Tuple;
 import io.tidetable.engine.table.RowEditor;
+import io.tidetable.wire.Catalog;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
@@ -24,6 +25,12 @@ import java.util.Map;
 public final class EventClock implements EventTime {
     /** The key of the row. */
     public static final String KEY = "now";
+
+    /** Stands for the time in the report of a stream that has a backlog. No read task reports a negative time. */
+    public static final long BACKLOG = -1;
+
+    /** A stream holds the clock this long after the last word of its backlog, since no node speaks for it while it changes nodes. */
+    private static final long AFTER_BACKLOG_MILLIS = 3000;
 
     /** A tick counts as no more silence than this, so that an outage does not make every stream look idle. */
     private static final long LONGEST_TICK_MILLIS = 1000;
@@ -74,7 +81,7 @@ public final class EventClock implements EventTime {
         reportedStream = reports.integer("stream");
         stage = job.stages.size();
         new DeclaredFlow(reports, reports.toString(), 0).keyBy(key).fold(table.name, table, this::report);
-        tick.onFire(source.name + "_tick", this::tick);
+        tick.onFire(source.name + Catalog.TICK_SUFFIX, this::tick);
     }
 
     @Override
@@ -93,12 +100,13 @@ public final class EventClock implements EventTime {
     }
 
     private void report(Tuple report, Row row, Context context) {
-        long given = Math.min(report.get(reportedTime), context.timeMillis());
+        long given = Math.clamp(report.get(reportedTime), 0, context.timeMillis());
+        long silent = report.get(reportedTime) == BACKLOG ? patienceMillis - AFTER_BACKLOG_MILLIS : 0;
         if (given > row.get(newest)) row.set(newest, given);
         if (row.length(streams) == 0) row.set(streams, pack(List.of(UNHEARD)));
         // Reports pile up while timers are paused.
         if (row.length(streams) == MOST_BYTES) row.set(streams, pack(unpack(row)));
-        ((RowEditor) row).append(streams, pack(List.of(new Stream(report.get(reportedStream), given, 0))));
+        ((RowEditor) row).append(streams, pack(List.of(new Stream(report.get(reportedStream), given, silent))));
         if (row.timer(tick) == 0) row.setTimer(tick, context.timeMillis());
     }
 

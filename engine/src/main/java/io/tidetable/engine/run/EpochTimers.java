@@ -26,6 +26,9 @@ final class EpochTimers {
     final long stepsPerTask;
     final LongAdder fired = new LongAdder();
 
+    /** Set before the first round. */
+    List<EpochRun.Hold> holds = List.of();
+
     private final Plan plan;
     private final AtomicLong spareSteps;
     private final LongAccumulator overdueMillis = new LongAccumulator(Math::max, 0);

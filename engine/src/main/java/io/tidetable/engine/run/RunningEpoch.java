@@ -52,6 +52,11 @@ final class RunningEpoch implements EpochRun {
     }
 
     @Override
+    public void hold(List<Hold> holds) {
+        timers.holds = holds;
+    }
+
+    @Override
     public void round(List<byte[]> blocks, Consumer<List<byte[]>> then) {
         if (aborted) return;
         if (running > 0 || rounds == program.rounds()) throw new IllegalStateException("no round is due");

@@ -1,10 +1,10 @@
 package io.tidetable.engine.run;
 
+import io.tidetable.core.port.EpochRun;
 import io.tidetable.engine.job.EventClock;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Timing;
 import io.tidetable.engine.tuple.Slots;
-import io.tidetable.wire.Partitioning;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -45,13 +45,18 @@ final class StreamProgress {
     /** At the end of a read task. */
     void report(String stream, Shuffle shuffle) {
         if (clock == NO_CLOCK) return;
-        byte[] name = stream.getBytes(StandardCharsets.UTF_8);
-        Slots report = reports.get(clock).clear();
-        report.setRun(report.shape().slot(Timing.KEY), CLOCK_KEY, 0, CLOCK_KEY.length);
-        report.setNumber(report.shape().slot(Timing.TIME), newestPast > 0 ? newestPast : newest);
-        report.setNumber(report.shape().slot(Timing.STREAM), Partitioning.hash(name, 0, name.length));
-        shuffle.send(stages.get(clock), report);
+        long time = newestPast > 0 ? newestPast : newest;
+        shuffle.send(stages.get(clock), fill(reports.get(clock), EpochRun.Hold.hash(stream), time));
         clock = NO_CLOCK;
         newest = newestPast = 0;
+    }
+
+    /** Makes a record for a clock's stage. */
+    static Slots fill(Slots report, long stream, long time) {
+        report.clear();
+        report.setRun(report.shape().slot(Timing.KEY), CLOCK_KEY, 0, CLOCK_KEY.length);
+        report.setNumber(report.shape().slot(Timing.TIME), time);
+        report.setNumber(report.shape().slot(Timing.STREAM), stream);
+        return report;
     }
 }

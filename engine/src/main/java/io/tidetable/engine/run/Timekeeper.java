@@ -1,7 +1,10 @@
 package io.tidetable.engine.run;
 
+import io.tidetable.core.port.EpochRun;
+import io.tidetable.engine.job.EventClock;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Timing;
+import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Partitioning;
 import java.util.List;
 
@@ -28,7 +31,10 @@ final class Timekeeper {
         made.fold(task, round); // A dead letter of a timer may have been sent again, and have failed again.
         if (round == 0) {
             long[] before = eventTimes(task);
-            if (!timing.paused()) fireOnBatchTime(task, timers);
+            if (!timing.paused()) {
+                if (before.length > 0) holdClocks(task, timers.epoch.holds);
+                fireOnBatchTime(task, timers);
+            }
             long[] now = eventTimes(task);
             for (int clock = 0; clock < now.length; clock++)
                 timers.epoch.eventTimes.announce(clock, before[clock], now[clock]);
@@ -36,6 +42,17 @@ final class Timekeeper {
         if (timing.paused()) return;
         for (Sequencer sequencer : sequencers) if (sequencer.round() == round) sequencer.run(task, timers);
         timers.epoch.fired.add(made.takeFired());
+    }
+
+    /** Reports for the streams that have a backlog. As made-up records they get into lineage, so a replay holds the clock too. */
+    private void holdClocks(TaskState task, List<EpochRun.Hold> holds) {
+        for (Timing.Clock clock : timing.clocks()) {
+            Slots report = new Slots(plan.stages().get(clock.stage()).input());
+            for (EpochRun.Hold hold : holds)
+                if (plan.inlets().get(hold.source()).name().equals(clock.source()))
+                    made.add(clock.stage(), StreamProgress.fill(report, hold.stream(), EventClock.BACKLOG));
+        }
+        made.fold(task, 0);
     }
 
     /** All that are due are found before any is folded, so a timer that is set again for now waits for the next epoch. */

@@ -112,6 +112,11 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
+        public void hold(List<Hold> holds) {
+            real.hold(holds);
+        }
+
+        @Override
         public void round(List<byte[]> blocks, Consumer<List<byte[]>> then) {
             real.round(blocks, then);
         }
