@@ -52,3 +52,7 @@ In that profile the sink took 0.5 of a core, appending on owners and standbys 0.
 ## Backups
 
 A restore starts epochs again, so it cannot load records under their own. Loading them as new ones would write them to Kafka twice. They are saved as a file and left there.
+
+The restored cluster still makes again what the first one made after the backup, and at first its sink wrote that without a word. So did a sink whose group had expired.
+The second run's records cannot be matched with the first's, since epochs, batch times and the order among streams differ. So the sink refuses instead: with no cursor at the brokers, it starts by itself only on a topic that has never had a record.
+A mark in the backup was the other way to notice a restore. It would have missed a lost group, and a sink that was named after the backup.

@@ -26,7 +26,12 @@ import org.slf4j.LoggerFactory;
 final class Feed implements AutoCloseable {
     /** What a feed is made for. Any change makes a new one. */
     record Task(
-            SourceSettings settings, boolean inEventTime, List<String> nodes, String self, long patienceNanos, Sources.Positions positions) {
+            SourceSettings settings,
+            boolean inEventTime,
+            List<String> nodes,
+            String self,
+            long patienceNanos,
+            Sources.Positions positions) {
         /** The stream's committed offset, or one a moment old. */
         CompletableFuture<Long> position(String stream) {
             var position = new CompletableFuture<Long>();

@@ -80,7 +80,7 @@ final class Sink implements AutoCloseable {
         Thread watcher = Thread.startVirtualThread(() -> backlog.watch(cluster));
         try {
             while (!closed) {
-                try (var writer = new SinkWriter(settings, cluster.map().cluster())) {
+                try (var writer = new SinkWriter(settings, cluster)) {
                     write(cluster, writer);
                 } catch (RuntimeException e) {
                     pause("cannot write to topic " + settings.topic(), e);

@@ -14,12 +14,13 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** One sink's job parameters, {@code kafka.output-OUTPUT.NAME}. All but {@code topic} are Kafka's own, and are passed on. */
-record SinkSettings(String output, String topic, Map<String, String> passedOn) {
+/** One sink's job parameters, {@code kafka.output-OUTPUT.NAME}. All but {@code topic} and {@code start} are Kafka's own, and are passed on. */
+record SinkSettings(String output, String topic, String start, Map<String, String> passedOn) {
     /** No source has a dash in its name. */
     static final String PREFIX = "kafka.output-";
 
     private static final String TOPIC = "topic";
+    private static final String START = "start";
 
     /** Writing each record once, and one key's in order, depends on these. */
     private static final Map<String, String> FIXED = Map.of(
@@ -52,7 +53,8 @@ record SinkSettings(String output, String topic, Map<String, String> passedOn) {
         List<SinkSettings> all = new ArrayList<>();
         byOutput.forEach((output, values) -> {
             String topic = Objects.requireNonNullElse(values.remove(TOPIC), "");
-            all.add(new SinkSettings(output, topic, values).checked(Outputs.names(catalog)));
+            String start = Objects.requireNonNullElse(values.remove(START), "");
+            all.add(new SinkSettings(output, topic, start, values).checked(Outputs.names(catalog)));
         });
         return all;
     }
@@ -61,11 +63,14 @@ record SinkSettings(String output, String topic, Map<String, String> passedOn) {
         require(outputs.contains(output), "the job has no such output; it has " + outputs);
         require(!topic.isEmpty(), "topic is missing");
         require(SourceSettings.TOPIC.matcher(topic).matches(), "'" + topic + "' is not a topic's name");
+        require(
+                start.isEmpty() || start.matches("(oldest|now|[0-9]{1,18})@[0-9a-f]+\\.[0-9]+"),
+                "start is oldest, now or an epoch, followed by the @ID that status gives while the sink waits for one");
         require(passedOn.containsKey(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG), "bootstrap.servers is missing");
         for (String name : passedOn.keySet()) {
             require(
                     name.contains(".") || ProducerConfig.configNames().contains(name),
-                    "'" + name + "' is neither topic nor a Kafka setting");
+                    "'" + name + "' is neither topic, start nor a Kafka setting");
             require(
                     !FIXED.containsKey(name) && !name.equals(ProducerConfig.TRANSACTIONAL_ID_CONFIG),
                     name + " cannot be set");
@@ -80,6 +85,10 @@ record SinkSettings(String output, String topic, Map<String, String> passedOn) {
 
     private void require(boolean condition, String otherwise) {
         if (!condition) throw new IllegalArgumentException(this + ": " + otherwise);
+    }
+
+    String startParameter() {
+        return PREFIX + output + "." + START;
     }
 
     Map<String, Object> producerConfig(String id) {

@@ -3,6 +3,7 @@ package io.tidetable.kafka;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
+import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.JsonText;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -18,7 +19,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One producer's turn at writing an output to its topic. Each page is one transaction, which also commits the page's cursor as
@@ -38,20 +38,32 @@ final class SinkWriter implements AutoCloseable {
     private final ConsumerGroupMetadata group;
     private Progress progress;
 
-    SinkWriter(SinkSettings settings, long cluster) {
+    SinkWriter(SinkSettings settings, Tidetable cluster) {
         topic = settings.topic();
         bookmark = new TopicPartition(topic, 0);
-        String id = "tidetable-%x-%s".formatted(cluster, settings.output());
+        String id = "tidetable-%x-%s".formatted(cluster.map().cluster(), settings.output());
         var bytes = new ByteArrayDeserializer();
         try (var consumer = new KafkaConsumer<>(settings.consumerConfig(id), bytes, bytes)) {
             // The producer would make a topic of a mistyped name, if the broker lets it.
-            if (consumer.partitionsFor(topic, PATIENCE).isEmpty())
-                throw new IllegalStateException("the brokers have no such topic");
+            List<TopicPartition> partitions = consumer.partitionsFor(topic, PATIENCE).stream()
+                    .map(each -> new TopicPartition(topic, each.partition()))
+                    .toList();
+            if (partitions.isEmpty()) throw new IllegalStateException("the brokers have no such topic");
             group = consumer.groupMetadata();
             producer = new KafkaProducer<>(settings.producerConfig(id));
             try {
                 producer.initTransactions();
-                progress = parse(consumer.committed(Set.of(bookmark)).get(bookmark));
+                OffsetAndMetadata saved = consumer.committed(Set.of(bookmark)).get(bookmark);
+                var start = new SinkStart(settings, cluster);
+                if (saved == null) {
+                    boolean isNew = consumer.endOffsets(partitions, PATIENCE).values().stream()
+                            .allMatch(end -> end == 0);
+                    progress = new Progress(start.choose(isNew), 0);
+                    // Saved by itself, since a first page that is aborted leaves a topic that is no longer new.
+                    producer.beginTransaction();
+                    commit(progress);
+                } else progress = parse(saved);
+                start.useUp();
             } catch (RuntimeException e) {
                 producer.close(Duration.ZERO);
                 throw e;
@@ -65,7 +77,7 @@ final class SinkWriter implements AutoCloseable {
 
     /** @param page what follows the {@link #progress}, or the empty pages after it */
     void write(OutputPage page) {
-        long missed = page.missed().map(gap -> gap.records().orElseThrow()).orElse(0L);
+        long missed = page.missed().map(gap -> gap.records().orElse(0)).orElse(0L);
         var next = new Progress(page.next(), progress.missedRecords + missed);
         producer.beginTransaction();
         long epoch = 0;
@@ -80,15 +92,17 @@ final class SinkWriter implements AutoCloseable {
             // A send that fails makes the commit fail.
             var _ = producer.send(new ProducerRecord<>(topic, null, record.keyBytes(), value, headers));
         }
+        commit(next);
+    }
+
+    private void commit(Progress next) {
         var place = new OffsetAndMetadata(next.cursor.completeEpoch(), next.cursor + " " + next.missedRecords);
         producer.sendOffsetsToTransaction(Map.of(bookmark, place), group);
         producer.commitTransaction();
         progress = next;
     }
 
-    /** A sink starts at the output's very first record, so that it can count those that went before the brokers answered. */
-    private static Progress parse(@Nullable OffsetAndMetadata committed) {
-        if (committed == null) return new Progress(OutputCursor.fromEpoch(1), 0);
+    private static Progress parse(OffsetAndMetadata committed) {
         String[] parts = committed.metadata().split(" ", 2);
         return new Progress(OutputCursor.parse(parts[0]), Long.parseLong(parts[1]));
     }

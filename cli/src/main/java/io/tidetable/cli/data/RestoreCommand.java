@@ -32,6 +32,7 @@ import picocli.CommandLine.Parameters;
         })
 public final class RestoreCommand extends DataCommand {
     private static final String KAFKA_PARAMETERS = "kafka.";
+    private static final String SINK_PARAMETERS = "kafka.output-";
 
     @Parameters(paramLabel = "FOLDER")
     private Path folder = Path.of("");
@@ -70,6 +71,10 @@ public final class RestoreCommand extends DataCommand {
         if (manifest.hasDeadlinesAndKeys()) BackupKeys.restore(client, folder);
         BackupStreams.restore(client, manifest.streams(), checksums, sources);
         deploy(client, job);
+        if (job.parameters().stream().anyMatch(parameter -> parameter.name().startsWith(SINK_PARAMETERS)))
+            remark(
+                    "the job writes to Kafka. A sink whose topic has had records waits, since this cluster will make again"
+                            + " what the first one made after the backup. See status for how to go on");
         report("restored " + manifest.summary(), manifest.summaryJson());
     }
 

@@ -42,7 +42,7 @@ public final class LedgerJob implements Job {
     }
 
     /** For a job that is one class. */
-    static Path writeJar(Class<? extends Job> job, Path file) throws IOException {
+    public static Path writeJar(Class<? extends Job> job, Path file) throws IOException {
         String path = job.getName().replace('.', '/') + ".class";
         try (var jar = new JarOutputStream(Files.newOutputStream(file));
                 InputStream code = job.getResourceAsStream("/" + path)) {

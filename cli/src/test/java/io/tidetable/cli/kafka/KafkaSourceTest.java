@@ -43,6 +43,9 @@ class KafkaSourceTest extends KafkaFixture {
     @Nested
     class Outputs extends OutputChecks {}
 
+    @Nested
+    class Visits extends VisitsChecks {}
+
     @Test
     void startsOnceAtTheLatestAndReadsLaterPartitionsWhole() throws Exception {
         broker.createTopic(topic, 2);

@@ -31,9 +31,13 @@ class ManifestTest {
     private static Manifest manifest(List<ToController.Range> fromA, List<ToController.Range> fromB) {
         Map<Peer, ToController.Report> reports = new LinkedHashMap<>();
         reports.put(
-                A, new ToController.Report(1, fromA, List.of(), 0, 0, ToController.Outside.NONE, List.of(), false, false, 0, 0));
+                A,
+                new ToController.Report(
+                        1, fromA, List.of(), 0, 0, ToController.Outside.NONE, List.of(), false, false, 0, 0));
         reports.put(
-                B, new ToController.Report(1, fromB, List.of(), 0, 0, ToController.Outside.NONE, List.of(), false, false, 0, 0));
+                B,
+                new ToController.Report(
+                        1, fromB, List.of(), 0, 0, ToController.Outside.NONE, List.of(), false, false, 0, 0));
         return Manifest.of(reports, new ClusterState(), true);
     }
 

@@ -1,0 +1,141 @@
+package io.tidetable.cli.kafka;
+
+import static io.tidetable.cli.kafka.KafkaFixture.awaitProblem;
+import static io.tidetable.cli.kafka.KafkaFixture.broker;
+import static io.tidetable.cli.kafka.KafkaFixture.client;
+import static io.tidetable.cli.kafka.KafkaFixture.folder;
+import static io.tidetable.cli.kafka.KafkaFixture.jar;
+import static io.tidetable.cli.kafka.KafkaFixture.metrics;
+import static io.tidetable.cli.kafka.KafkaFixture.producer;
+import static io.tidetable.cli.kafka.KafkaFixture.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.cli.data.LedgerJob;
+import io.tidetable.client.Futures;
+import io.tidetable.client.Update;
+import io.tidetable.wire.JobSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** {@link VisitsJob} on the running {@link KafkaFixture}. */
+abstract class VisitsChecks {
+    private static final String SINK = "kafka.output-flags.";
+
+    @AfterEach
+    void bringBackTidewater() {
+        client.admin().deploy(new JobSpec(jar, List.of()), Set.of("*"));
+    }
+
+    @Test
+    void eventTimeWaitsForRecordsBehindAnOpenTransaction() throws Exception {
+        broker.createTopic("visits", 2);
+        try (var slow = broker.producer(Map.of("transactional.id", "visits", "transaction.timeout.ms", 300_000))) {
+            slow.initTransactions();
+            slow.beginTransaction();
+            slow.send(visit(0, "ann", 1000)).get();
+            producer.send(visit(1, "bob", 9000)).get();
+            deploy("kafka.visits.topic", "visits", "kafka.visits.bootstrap.servers", broker.address());
+            Futures.await(client.refresh());
+            soon().until(() -> client.session().get("users:held:count", "bob").row() != null);
+            awaitProblem("event time waits for the backlog of [kafka:visits:" + broker.topicId("visits") + ":0]");
+            // Longer than the clock waits for partitions that were not known at first.
+            long bobRead = client.session().sync();
+            soon().until(() -> client.session().sync() > bobRead + 8);
+            slow.commitTransaction();
+        }
+        soon().until(
+                        () -> client.session().get("users", "ann").row(),
+                        row -> row != null && row.getLong("visits") == 1);
+    }
+
+    /** A restored cluster has another id, and so finds no cursor either. */
+    @Test
+    void aSinkWithoutItsCursorWaitsForAStartWhichIsGoodOnce() throws Exception {
+        broker.createTopic("flags", 1);
+        deploySink();
+        flag("cleo");
+        assertThat(consumeThrough("cleo")).containsExactly("cleo");
+
+        loseCursor();
+        long after = client.session().sync() + 1;
+        flag("dan");
+        deploySink();
+        String id = "@%x.".formatted(client.map().cluster());
+        awaitProblem(SINK + "start=WHERE" + id + 0);
+        deploySink(SINK + "start", after + id + 0);
+        assertThat(consumeThrough("dan")).containsExactly("cleo", "dan");
+
+        loseCursor();
+        deploySink(SINK + "start", after + id + 0);
+        awaitProblem(SINK + "start=WHERE" + id + 1);
+    }
+
+    private static void loseCursor() throws Exception {
+        deploy();
+        soon().until(() -> metrics().stream().noneMatch(line -> line.startsWith("tidetable_kafka_sink")));
+        String group = "tidetable-%x-flags".formatted(client.map().cluster());
+        // The cursor of the last transaction reaches the group a moment after its records reach the topic.
+        broker.admin()
+                .listConsumerGroupOffsets(group, new ListConsumerGroupOffsetsOptions().requireStable(true))
+                .all()
+                .get();
+        broker.admin().deleteConsumerGroups(List.of(group)).all().get();
+    }
+
+    private static void flag(String user) {
+        Futures.await(client.refresh());
+        client.session().update(Update.of("users", user).set("flagged", true));
+    }
+
+    private static List<String> consumeThrough(String key) {
+        Map<String, Object> config = Map.of(
+                "bootstrap.servers",
+                broker.address(),
+                "isolation.level",
+                "read_committed",
+                "enable.metrics.push",
+                false);
+        List<String> keys = new ArrayList<>();
+        try (var consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(List.of(new TopicPartition("flags", 0)));
+            consumer.seekToBeginning(consumer.assignment());
+            soon().pollInSameThread().until(() -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> keys.add(record.key()));
+                return keys.contains(key);
+            });
+        }
+        return keys;
+    }
+
+    private static ProducerRecord<String, String> visit(int partition, String user, long at) {
+        return new ProducerRecord<>("visits", partition, null, "{\"user\": \"%s\", \"at\": %d}".formatted(user, at));
+    }
+
+    private static void deploySink(String... more) throws IOException {
+        List<String> all =
+                new ArrayList<>(List.of(SINK + "topic", "flags", SINK + "bootstrap.servers", broker.address()));
+        all.addAll(List.of(more));
+        deploy(all.toArray(String[]::new));
+    }
+
+    private static void deploy(String... namesAndValues) throws IOException {
+        List<JobSpec.Parameter> parameters = new ArrayList<>();
+        for (int i = 0; i < namesAndValues.length; i += 2)
+            parameters.add(new JobSpec.Parameter(namesAndValues[i], namesAndValues[i + 1]));
+        byte[] visits = Files.readAllBytes(LedgerJob.writeJar(VisitsJob.class, folder.resolve("visits.jar")));
+        client.admin().deploy(new JobSpec(visits, parameters), Set.of("*"));
+        client.session().sync();
+    }
+}
