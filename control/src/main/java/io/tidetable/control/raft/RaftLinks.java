@@ -127,7 +127,7 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
             case VOTE -> {
                 var request = RequestVoteRequestProto.parseFrom(body);
                 RaftServer addressee = addressee(request.getServerRequest());
-                yield request.getPreVote() && ledWithin(Elections.LOYALTY)
+                yield request.getPreVote() && ledWithin(Turns.LOYALTY)
                         ? refusal(request)
                         : addressee.requestVote(request);
             }
