@@ -71,6 +71,11 @@ public record Tuning(
         return intervalNanos / commitsPerInterval;
     }
 
+    /** For how many epochs a caller's own request key is remembered. */
+    public long keyEpochs(long intervalNanos) {
+        return Math.ceilDiv(keyLifetime.toNanos(), beatNanos(intervalNanos));
+    }
+
     /** Nodes try their disks once in a round, and the controller judges once in a round who is late. */
     public long roundNanos() {
         return stallAfter.toNanos() / 3;

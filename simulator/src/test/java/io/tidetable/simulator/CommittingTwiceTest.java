@@ -10,6 +10,7 @@ import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.UsedKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +46,13 @@ class CommittingTwiceTest extends Script {
                 .filter(server -> !server.equals(leader()))
                 .findFirst()
                 .orElseThrow();
+        untilSent(ToRunner.Tick.class, () -> paused.setPaused(true));
+        world.timeline.after(550 * MILLI, () -> paused.setPaused(false));
+        for (int i = 0; i < 300; i++) {
+            world.timeline.runFor(10 * MILLI);
+            assertThat(stale(reader)).as("paused for longer, at the tick").isFalse();
+        }
+        world.timeline.runFor(5 * SECOND);
         for (int phase = 0; phase < 250; phase += 25) {
             untilSent(ToRunner.Tick.class, () -> {});
             world.timeline.runFor(phase * MILLI);
@@ -64,11 +72,10 @@ class CommittingTwiceTest extends Script {
 
     @Test
     void aCallersKeyLivesAsLongAndItsAnswerCountsIntervals() {
-        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), true, List.of()));
         List<Long> lifetimes = new ArrayList<>();
         Objects.requireNonNull(owner(partition(ACCOUNT)).incarnation())
                 .node()
-                .handle(new Request.Update(0, 0, 1, 1, Request.Update.CALLER_KEY, body), new Caller() {
+                .handle(delete(1), new Caller() {
                     @Override
                     public void saved(long id, long stamp, long position, long remembered) {
                         lifetimes.add(remembered * state.intervalNanos());
@@ -84,6 +91,40 @@ class CommittingTwiceTest extends Script {
                 });
         within(1, () -> !lifetimes.isEmpty());
         assertThat(lifetimes).containsExactly(world.setup.tuning().keyLifetime().toNanos());
+    }
+
+    @Test
+    void aBackupStatesTheTimeThatAKeyHasLeft() {
+        answer(owner(partition(ACCOUNT)), delete(1));
+        world.timeline.runFor(10 * SECOND);
+
+        long lifeMillis = world.setup.tuning().keyLifetime().toMillis();
+        assertThat(backedUp().getFirst().millisLeft()).isBetween(lifeMillis - 10_500, lifeMillis - 9_000);
+    }
+
+    @Test
+    void aRestoredKeyIsRememberedForAllTheTimeThatItHadLeft() {
+        Server owner = owner(partition(ACCOUNT));
+        answer(owner, delete(1));
+        world.timeline.runFor(SECOND);
+        UsedKeys.Key used = backedUp().getFirst();
+        var restored = new UsedKeys.Key(2, used.low(), used.bodyHash(), true, 80_000);
+        answer(owner, new Request.RestoreKeys(0, new UsedKeys(partition(ACCOUNT), List.of(restored))));
+        long restoredBy = state.committed();
+
+        world.timeline.runFor(79 * SECOND);
+        assertThat(backedUp()).extracting(UsedKeys.Key::high).contains(2L);
+        assertThat(((Reply.Saved) answer(owner, delete(2))).stamp()).isLessThanOrEqualTo(restoredBy);
+    }
+
+    private List<UsedKeys.Key> backedUp() {
+        var scan = new Request.ScanKeys(0, partition(ACCOUNT), 0, state.committed());
+        return ((Reply.Keys) answer(owner(partition(ACCOUNT)), scan)).used().keys();
+    }
+
+    private static Request.Update delete(long key) {
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), true, List.of()));
+        return new Request.Update(0, 0, key, 1, Request.Update.CALLER_KEY, body);
     }
 
     private boolean stale(Server reader) {

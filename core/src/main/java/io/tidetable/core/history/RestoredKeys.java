@@ -31,12 +31,13 @@ public final class RestoredKeys {
 
     private RestoredKeys() {}
 
-    public static Request.Update carrier(long id, UsedKeys used, long epoch, long intervalMillis) {
+    /** @param beatMillis the time between two epochs */
+    public static Request.Update carrier(long id, UsedKeys used, long epoch, double beatMillis) {
         int bytes = used.keys().size() * KEY_BYTES;
         byte[] value = new byte[Packed.varintSize(bytes) + bytes];
         ByteBuffer out = ByteBuffer.wrap(value).position(Packed.putVarint(value, 0, bytes));
         for (UsedKeys.Key key : used.keys()) {
-            long epochs = Math.ceilDiv(key.millisLeft(), intervalMillis);
+            long epochs = (long) Math.ceil(key.millisLeft() / beatMillis);
             // The next backup would take an id with just that life for one that a client made for itself.
             if (epochs == Limits.REQUEST_ID_EPOCHS) epochs++;
             out.putLong(key.high())

@@ -193,8 +193,7 @@ public final class Updates {
     private long lifetime(Request.Update request) {
         if (request.born() >= 0) return Limits.REQUEST_ID_EPOCHS;
         if (request.born() != Request.Update.CALLER_KEY) return Limits.DATED_KEY_EPOCHS;
-        return Math.ceilDiv(
-                context.tuning().keyLifetime().toNanos(), context.tuning().beatNanos(state.intervalNanos()));
+        return context.tuning().keyEpochs(state.intervalNanos());
     }
 
     private void followMemory() {

@@ -32,7 +32,7 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
     void restore(Request.RestoreKeys request, Caller caller) {
         var state = context.state();
         Request.Update carrier =
-                RestoredKeys.carrier(request.id(), request.used(), state.committed(), state.intervalMillis());
+                RestoredKeys.carrier(request.id(), request.used(), state.committed(), beatMillis());
         updates.submit(
                 new Updates.Checked(carrier, RowUpdate.CODEC.decode(carrier.body()), state.partitions(), caller));
     }
@@ -45,19 +45,24 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
                 return;
             }
             List<RequestLedger.Slice> slices = ledger.slices();
-            long intervalMillis = context.state().intervalMillis();
-            long keyEpochs = Math.ceilDiv(context.tuning().keyLifetime().toMillis(), intervalMillis);
+            double beatMillis = beatMillis();
+            long keyEpochs = context.tuning().keyEpochs(context.state().intervalNanos());
             context.workers()
                     .run(
                             Workers.Urgency.BACKGROUND,
-                            () -> page(request, slices, keyEpochs, intervalMillis),
+                            () -> page(request, slices, keyEpochs, beatMillis),
                             caller::reply);
         });
     }
 
+    /** A key's life is counted in epochs, which may come twice an interval. */
+    private double beatMillis() {
+        return context.tuning().beatNanos(context.state().intervalNanos()) / 1e6;
+    }
+
     /** Leaves out the ids that clients made for themselves, which are most. Those are refused by any other cluster. */
     private static Reply.Keys page(
-            Request.ScanKeys request, List<RequestLedger.Slice> slices, long keyEpochs, long intervalMillis) {
+            Request.ScanKeys request, List<RequestLedger.Slice> slices, long keyEpochs, double beatMillis) {
         List<RequestLedger.Entry> found = new ArrayList<>();
         for (RequestLedger.Slice slice : slices)
             slice.forEach(entry -> {
@@ -80,7 +85,7 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
                         entry.low(),
                         entry.answer().bodyHash(),
                         entry.answer().applied(),
-                        (entry.answer().expires() - request.epoch()) * intervalMillis))
+                        (long) Math.ceil((entry.answer().expires() - request.epoch()) * beatMillis)))
                 .toList();
         return new Reply.Keys(request.id(), new UsedKeys(request.partition(), keys), through);
     }
