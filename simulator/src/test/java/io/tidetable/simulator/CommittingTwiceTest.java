@@ -73,22 +73,20 @@ class CommittingTwiceTest extends Script {
     @Test
     void aCallersKeyLivesAsLongAndItsAnswerCountsIntervals() {
         List<Long> lifetimes = new ArrayList<>();
-        Objects.requireNonNull(owner(partition(ACCOUNT)).incarnation())
-                .node()
-                .handle(delete(1), new Caller() {
-                    @Override
-                    public void saved(long id, long stamp, long position, long remembered) {
-                        lifetimes.add(remembered * state.intervalNanos());
-                    }
+        Objects.requireNonNull(owner(partition(ACCOUNT)).incarnation()).node().handle(delete(1), new Caller() {
+            @Override
+            public void saved(long id, long stamp, long position, long remembered) {
+                lifetimes.add(remembered * state.intervalNanos());
+            }
 
-                    @Override
-                    public void reply(Reply reply) {}
+            @Override
+            public void reply(Reply reply) {}
 
-                    @Override
-                    public String account() {
-                        return "";
-                    }
-                });
+            @Override
+            public String account() {
+                return "";
+            }
+        });
         within(1, () -> !lifetimes.isEmpty());
         assertThat(lifetimes).containsExactly(world.setup.tuning().keyLifetime().toNanos());
     }

@@ -66,9 +66,12 @@ class PassingOverTest extends SettlingScript {
         });
         assertThat(state.sidelined()).isEmpty();
         within(5, () -> places() == places && state.layout().settled());
-        // A stand-in that happens to be whole keeps its place. The balancer then gives the node another, by a planned
-        // move.
         assertThat(held).allMatch(p -> state.placement(p).fullyCopied());
+        // A stand-in that happens to be whole keeps its place, and the node gets another. Nothing else may be copied.
+        assertThat(partitions().filter(p -> !state.placement(p).fullyCopied()))
+                .allMatch(p -> state.placement(p).assigned().names().stream()
+                        .allMatch(name -> name.equals(node.name)
+                                || state.placement(p).whole().contains(name)));
         assertThat(state.members()).containsExactlyElementsOf(members);
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.wire.Catalog;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -77,15 +76,32 @@ class ReleasedDataTest {
                 LocalCluster.start(folder.resolve("new"), LocalCluster.Options.DEFAULTS.with("partitions", 7))) {
             Run.on(cluster, "restore", backup).json();
             assertNothingIsLeftToIngest(cluster);
+            Path again = folder.resolve("again");
+            Run.on(cluster, "backup", again).json();
             // The rows of the last table last for a second only.
             for (int table = 0; table < TABLES.size() - 1; table++) {
-                Path file = backup.resolve("table-" + table + ".jsonl.gz");
-                // An export does not show the deadlines that backups of format 2 hold beside the rows.
-                String saved = new String(new GZIPInputStream(Files.newInputStream(file)).readAllBytes(), UTF_8);
-                byte[] lines = saved.replaceAll("\"expires_ms\":\\d+,", "").getBytes(UTF_8);
-                assertThat(export(cluster, TABLES.get(table))).isEqualTo(rows(new ByteArrayInputStream(lines)));
+                Set<JsonNode> saved = backedUp(backup, TABLES.get(table));
+                assertThat(export(cluster, TABLES.get(table))).isEqualTo(withoutDeadlines(saved));
+                // Only a backup shows deadlines, and only from format 2 on.
+                if (manifest(backup).get("format").asInt() >= 2)
+                    assertThat(backedUp(again, TABLES.get(table))).isEqualTo(saved);
             }
         }
+    }
+
+    private static JsonNode manifest(Path backup) {
+        return JsonMapper.shared().readTree(backup.resolve("backup.json"));
+    }
+
+    private static Set<JsonNode> backedUp(Path backup, String table) throws IOException {
+        int index = manifest(backup).get("tables").findValuesAsString("name").indexOf(table);
+        return rows(new GZIPInputStream(Files.newInputStream(backup.resolve("table-" + index + ".jsonl.gz"))));
+    }
+
+    private static Set<JsonNode> withoutDeadlines(Set<JsonNode> rows) {
+        return rows.stream()
+                .<JsonNode>map(row -> row.deepCopy().asObject().without("expires_ms"))
+                .collect(Collectors.toSet());
     }
 
     private void assertNothingIsLeftToIngest(LocalCluster cluster) {

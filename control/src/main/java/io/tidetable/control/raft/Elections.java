@@ -31,7 +31,9 @@ final class Elections {
     void gone(String node) {
         Reign reign = reign();
         if (reign != null
-                && seats().stream().anyMatch(seat -> seat.node().equals(node) && Members.id(seat).equals(reign.leader)))
+                && seats().stream()
+                        .anyMatch(seat ->
+                                seat.node().equals(node) && Members.id(seat).equals(reign.leader)))
             turns.died(reign.term, System.nanoTime());
     }
 

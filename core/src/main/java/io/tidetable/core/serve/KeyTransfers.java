@@ -31,8 +31,7 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
 
     void restore(Request.RestoreKeys request, Caller caller) {
         var state = context.state();
-        Request.Update carrier =
-                RestoredKeys.carrier(request.id(), request.used(), state.committed(), beatMillis());
+        Request.Update carrier = RestoredKeys.carrier(request.id(), request.used(), state.committed(), beatMillis());
         updates.submit(
                 new Updates.Checked(carrier, RowUpdate.CODEC.decode(carrier.body()), state.partitions(), caller));
     }
@@ -48,10 +47,7 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
             double beatMillis = beatMillis();
             long keyEpochs = context.tuning().keyEpochs(context.state().intervalNanos());
             context.workers()
-                    .run(
-                            Workers.Urgency.BACKGROUND,
-                            () -> page(request, slices, keyEpochs, beatMillis),
-                            caller::reply);
+                    .run(Workers.Urgency.BACKGROUND, () -> page(request, slices, keyEpochs, beatMillis), caller::reply);
         });
     }
 

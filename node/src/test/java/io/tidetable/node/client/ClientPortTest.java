@@ -134,6 +134,25 @@ class ClientPortTest {
     }
 
     @Test
+    void aClientOfTheLastReleaseGetsOnlyRepliesThatItKnows() throws IOException {
+        var committed = new Reply.Committed(2, 7, 1, List.of());
+        var uncompared = new Reply.Uncompared(committed, 0, 1, List.of());
+        setup.node = (request, caller) -> {
+            if (request instanceof Request.Update) caller.saved(request.id(), 5, 6, 120);
+            else caller.reply(uncompared);
+        };
+        var batch = new Request.Produce(2, 0, 0, "s", 0, 1, 1, new byte[1]);
+        RawClient current = anonymous();
+        RawClient released = connect();
+        released.call(new Request.Hello(0, 2, "", ""));
+
+        assertThat(released.call(update(1, 1))).isEqualTo(new Reply.Saved(1, 5, 6));
+        assertThat(released.call(batch)).isEqualTo(committed);
+        assertThat(current.call(update(1, 1))).isEqualTo(new Reply.SavedFor(1, 5, 6, 120));
+        assertThat(current.call(batch)).isEqualTo(uncompared);
+    }
+
+    @Test
     void aBadFrameIsRefusedAndHarmsNoOtherRequest() throws IOException {
         RawClient client = anonymous();
         assertRefused(client.call(update(1, Limits.FRAME_BYTES)), Refusal.INVALID, "at most");

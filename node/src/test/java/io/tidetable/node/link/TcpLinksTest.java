@@ -107,6 +107,26 @@ class TcpLinksTest {
     }
 
     @Test
+    void aFlushSendsPromptMessagesWhileTheProtocolThreadIsStillBusyAndNoneTwice() throws Exception {
+        Station sender = station(new Station.Setup());
+        Station receiver = station(new Station.Setup());
+        sender.links.send(receiver.self, Lane.PROMPT, message(Lane.PROMPT, 0, 10));
+        assertThat(take(receiver).epoch()).isEqualTo(0);
+
+        var release = new CompletableFuture<Void>();
+        opened.push(() -> release.complete(null));
+        sender.host.execute(() -> {
+            sender.links.send(receiver.self, Lane.PROMPT, message(Lane.PROMPT, 1, 10));
+            sender.links.flush();
+            release.join();
+            sender.links.send(receiver.self, Lane.PROMPT, message(Lane.PROMPT, 2, 10));
+        });
+        assertThat(take(receiver).epoch()).isEqualTo(1);
+        release.complete(null);
+        assertThat(take(receiver).epoch()).isEqualTo(2);
+    }
+
+    @Test
     void preparingAPeerConnectsBothLanesOfAnEpoch() throws Exception {
         Station sender = station(new Station.Setup());
         Station receiver = station(new Station.Setup());
