@@ -170,11 +170,6 @@ public final class Replicas {
         return standbys;
     }
 
-    /** The heap that request ids take, in all replicas. */
-    public long requestIdBytes() {
-        return all().mapToLong(replica -> replica.ledger.bytes()).sum();
-    }
-
     /** Any thread. */
     public StandbyCount standbyCount() {
         return standbyCount;

@@ -87,8 +87,6 @@ public final class RequestLedger {
     private long expiresBeforeNewest = -1;
     private long earliestExpiry = Long.MAX_VALUE;
 
-    private volatile long bytes;
-
     /**
      * A plain delete is known by its table alone. A checkpoint may keep the hash long after an erasure, and one of the key
      * would confirm a guess of it. Two rows never share a request id, so nothing is lost.
@@ -116,7 +114,7 @@ public final class RequestLedger {
         for (int at = 0; at < applied.entries.length; at += WIDTH) add(applied.entries, at);
     }
 
-    @SuppressWarnings({"ReferenceEquality", "NonAtomicVolatileUpdate"}) // One thread at a time writes.
+    @SuppressWarnings("ReferenceEquality")
     private void add(long[] source, int at) {
         long life = source[at + EXPIRES] - source[at + STAMP];
         Page page = life <= SHORT_LIFE_EPOCHS ? openForShort : openForLong;
@@ -126,19 +124,11 @@ public final class RequestLedger {
             if (life <= SHORT_LIFE_EPOCHS) openForShort = page;
             else openForLong = page;
             pages.add(page);
-            bytes += page.bytes();
             earliestExpiry = Math.min(earliestExpiry, source[at + EXPIRES]);
         }
         if (newest != null && newest != page) expiresBeforeNewest = Math.max(expiresBeforeNewest, newest.expires);
         newest = page;
-        long before = page.bytes();
         page.add(source, at);
-        if (page.bytes() != before) bytes += page.bytes() - before;
-    }
-
-    /** The heap that the ids take. Any thread. */
-    public long bytes() {
-        return bytes;
     }
 
     /** @param leastExpiry the id cannot have been logged with an earlier expiry, so older pages are passed over */
@@ -164,7 +154,6 @@ public final class RequestLedger {
         if (openForShort != null && openForShort.expires < committed) openForShort = null;
         if (openForLong != null && openForLong.expires < committed) openForLong = null;
         if (newest != null && newest.expires < committed) newest = pages.isEmpty() ? null : pages.getLast();
-        bytes = pages.stream().mapToLong(Page::bytes).sum();
     }
 
     private static Answer answerAt(long[] entries, int at) {
@@ -182,9 +171,6 @@ public final class RequestLedger {
     }
 
     private static final class Page {
-        /** The page itself, and the headers of its arrays. */
-        private static final int OVERHEAD_BYTES = 72;
-
         long[] entries = new long[4 * WIDTH];
         /** Open addressing, at most half full: an entry's number plus one. */
         char[] index = new char[8];
@@ -206,10 +192,6 @@ public final class RequestLedger {
             System.arraycopy(source, at, entries, count * WIDTH, WIDTH);
             link(count++);
             expires = Math.max(expires, source[at + EXPIRES]);
-        }
-
-        long bytes() {
-            return OVERHEAD_BYTES + (long) entries.length * Long.BYTES + (long) index.length * Character.BYTES;
         }
 
         private void link(int number) {

@@ -74,17 +74,17 @@ class RequestLedgerTest {
     }
 
     @Test
-    void memoryIsCountedAndOneLongLivedKeyKeepsNoOtherIdAlive() {
+    void oneLongLivedKeyKeepsNoOtherIdAlive() {
         RequestLedger ledger = new RequestLedger();
         ledger.add(RequestLedger.Applied.of(List.of(new LogEntry(0, 0, 1, 7, 7, 100_000, "", new byte[] {1}))));
         ledger.add(RequestLedger.Applied.of(
                 LongStream.range(0, 10_000).mapToObj(id -> entry(id, 1)).toList()));
-        assertThat(ledger.bytes()).isBetween(10_000 * 52L, 10_000 * 104L);
+        assertThat(ledger.slices()).extracting(RequestLedger.Slice::count).containsExactly(1, 10_000);
 
         ledger.expire(1000);
         assertThat(ledger.find(7, 7, 0)).isNotNull();
-        assertThat(ledger.bytes()).isBetween(52L, 1000L);
+        assertThat(ledger.slices()).extracting(RequestLedger.Slice::count).containsExactly(1);
         ledger.expire(100_001);
-        assertThat(ledger.bytes()).isZero();
+        assertThat(ledger.slices()).isEmpty();
     }
 }
