@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Chooses heirs to move: off nodes that are unfit, and from nodes with more than their share to those with less. */
+/** Chooses heirs to move: off nodes that are unfit, and from nodes with more than their quota to those with less. */
 record HeirMoves(ClusterState state, Placer placer, List<Member> fit, boolean forLoad, boolean standbys) {
     private static final int LEAST_FROM_STOPPING = 64;
 
@@ -48,21 +48,21 @@ record HeirMoves(ClusterState state, Placer placer, List<Member> fit, boolean fo
 
     /** Adds to the moves, leaving alone the partitions that have one. */
     void plan(Map<Integer, Decision> moves) {
-        Map<String, Double> share = shares();
+        Map<String, Double> quota = quotas();
         leaveStoppingNodes(moves);
         int repairing = (int) IntStream.range(0, state.partitions())
                 .filter(p -> !state.placement(p).fullyCopied())
                 .filter(p -> state.standIns(p).isEmpty() || state.needsRepair(p))
                 .count();
         int budget = mostAtOnce(state) - repairing - moves.size();
-        Comparator<Member> neediest = Comparator.comparingDouble(member -> surplus(member.name(), share));
+        Comparator<Member> neediest = Comparator.comparingDouble(member -> surplus(member.name(), quota));
         // The first pass keeps each owner's heirs among its neighbours.
         for (boolean nearOnly : new boolean[] {true, false}) {
             List<Member> takers = fit.stream().sorted(neediest).toList();
             for (int partition = 0; partition < state.partitions() && budget > 0; partition++) {
                 Placement placement = state.placement(partition);
                 if (moves.containsKey(partition) || placement.hasSuccessor() || !placement.fullyCopied()) continue;
-                Optional<List<String>> better = improve(placement.assigned().names(), takers, share, nearOnly);
+                Optional<List<String>> better = improve(placement.assigned().names(), takers, quota, nearOnly);
                 if (better.isEmpty()) continue;
                 placer.count(placement.assigned().names(), -1);
                 // If the standby leaves, either heir has to load the rows.
@@ -93,16 +93,16 @@ record HeirMoves(ClusterState state, Placer placer, List<Member> fit, boolean fo
     }
 
     private Optional<List<String>> improve(
-            List<String> trio, List<Member> takers, Map<String, Double> share, boolean nearOnly) {
+            List<String> trio, List<Member> takers, Map<String, Double> quota, boolean nearOnly) {
         String giver = Collections.max(
                 trio.subList(1, Trio.SIZE),
-                Comparator.comparingDouble(node -> share.containsKey(node) ? surplus(node, share) : Double.MAX_VALUE));
-        boolean unfit = !share.containsKey(giver);
+                Comparator.comparingDouble(node -> quota.containsKey(node) ? surplus(node, quota) : Double.MAX_VALUE));
+        boolean unfit = !quota.containsKey(giver);
         if (!unfit && !forLoad) return Optional.empty();
         List<String> staying = trio.stream().filter(node -> !node.equals(giver)).toList();
         for (Member taker : takers) {
-            double margin = Math.max(2, share.getOrDefault(taker.name(), 0.0) / 10);
-            if (!unfit && surplus(giver, share) - surplus(taker.name(), share) < margin) break;
+            double margin = Math.max(2, quota.getOrDefault(taker.name(), 0.0) / 10);
+            if (!unfit && surplus(giver, quota) - surplus(taker.name(), quota) < margin) break;
             if (trio.contains(taker.name()) || (nearOnly && !placer.near(trio.getFirst(), taker.name()))) continue;
             boolean narrows =
                     placer.sharesDomain(taker, staying) && !placer.sharesDomain(placer.member(giver), staying);
@@ -112,11 +112,11 @@ record HeirMoves(ClusterState state, Placer placer, List<Member> fit, boolean fo
         return Optional.empty();
     }
 
-    private double surplus(String node, Map<String, Double> share) {
-        return placer.places(node) - share.getOrDefault(node, 0.0);
+    private double surplus(String node, Map<String, Double> quota) {
+        return placer.places(node) - quota.getOrDefault(node, 0.0);
     }
 
-    private Map<String, Double> shares() {
+    private Map<String, Double> quotas() {
         double weight = fit.stream().mapToDouble(Member::weight).sum();
         return fit.stream()
                 .collect(Collectors.toMap(

@@ -18,7 +18,7 @@ final class BlockSender {
     private static final int LARGE_DIVISOR = 32;
 
     private static final class Outbox {
-        final List<ToRunner.Share> shares = new ArrayList<>();
+        final List<ToRunner.TaskParcel> parcels = new ArrayList<>();
         long bytes;
     }
 
@@ -46,7 +46,7 @@ final class BlockSender {
         var origin = new ToRunner.Origin(attempt.number, attempt.stream, attempt.from);
         split(grid, blocks, records -> new ToRunner.Block(origin, records), (relay, parcel) -> {
             Outbox outbox = gathered.computeIfAbsent(relay, _ -> new Outbox());
-            outbox.shares.add(new ToRunner.Share(origin, parcel));
+            outbox.parcels.add(new ToRunner.TaskParcel(origin, parcel));
             outbox.bytes += parcel.bytes();
             if (outbox.bytes >= largeBytes) send(relay, gathered.remove(relay));
         });
@@ -88,7 +88,7 @@ final class BlockSender {
     }
 
     private void send(Peer relay, Outbox outbox) {
-        context.send(relay, Lane.EPOCH, new ToRunner.Blocks(outbox.shares));
+        context.send(relay, Lane.EPOCH, new ToRunner.Blocks(outbox.parcels));
     }
 
     /** R2: what was routed for an earlier generation is routed again. */

@@ -30,8 +30,8 @@ final class Staging {
             case ToRunner.Block(ToRunner.Origin origin, byte[] records) ->
                 direct.put(key(from, origin), new Staged<>(origin, records));
             case ToRunner.Blocks blocks -> {
-                for (ToRunner.Share share : blocks.shares())
-                    toRelay.put(key(from, share.origin()), new Staged<>(share.origin(), share.parcel()));
+                for (ToRunner.TaskParcel sent : blocks.parcels())
+                    toRelay.put(key(from, sent.origin()), new Staged<>(sent.origin(), sent.parcel()));
             }
             case ToRunner.Shuffle(long epoch, int round, byte[] records) ->
                 direct.put(new OfRound(from, epoch, round), new Staged<>(null, records));

@@ -33,13 +33,13 @@ public sealed interface ToRunner extends Message {
     /** The sender's attempt that made a block, and where in which stream it began. */
     record Origin(long attempt, StreamId stream, long from) {}
 
-    /** One owner's large share of a read task's output. */
+    /** One owner's large part of a read task's output. */
     record Block(Origin origin, byte[] records) implements Records {}
 
     /** What read tasks made for the receiver's column. */
-    record Blocks(List<Share> shares) implements Records {}
+    record Blocks(List<TaskParcel> parcels) implements Records {}
 
-    record Share(Origin origin, Parcel parcel) {}
+    record TaskParcel(Origin origin, Parcel parcel) {}
 
     /** One owner's large input to a later round, from another. */
     record Shuffle(long epoch, int round, byte[] records) implements Records {}

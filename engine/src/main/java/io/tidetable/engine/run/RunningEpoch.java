@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  */
 final class RunningEpoch implements EpochRun {
     /** What one worker made in a round. */
-    private record Share(List<byte[]> segments, HotKeys hotKeys) {}
+    private record LaneOutput(List<byte[]> segments, HotKeys hotKeys) {}
 
     private final CompiledProgram program;
     private final long epoch;
@@ -65,13 +65,13 @@ final class RunningEpoch implements EpochRun {
         timers.eventTimes.hear(inbox);
         Queue<Slices.Slice> waiting = new ConcurrentLinkedQueue<>(slices);
         int count = Math.min(workers.count(), slices.size());
-        List<Share> shares = new ArrayList<>();
+        List<LaneOutput> outputs = new ArrayList<>();
         running = count;
-        Consumer<Share> collect = share -> {
-            shares.add(share);
+        Consumer<LaneOutput> collect = output -> {
+            outputs.add(output);
             if (--running > 0) return;
             if (aborted) dropVersions();
-            else then.accept(timers.eventTimes.addTo(join(shares)));
+            else then.accept(timers.eventTimes.addTo(join(outputs)));
         };
         if (count > 1 && Slices.firstDominates(slices)) {
             Queue<Slices.Slice> longest = new ArrayDeque<>(List.of(waiting.remove()));
@@ -114,7 +114,7 @@ final class RunningEpoch implements EpochRun {
         if (running == 0) dropVersions();
     }
 
-    private Share work(Lane lane, int round, Inbox inbox, Queue<Slices.Slice> waiting) {
+    private LaneOutput work(Lane lane, int round, Inbox inbox, Queue<Slices.Slice> waiting) {
         lane.folder.checkNext();
         while (!aborted) {
             Slices.Slice slice = waiting.poll();
@@ -127,7 +127,7 @@ final class RunningEpoch implements EpochRun {
         }
         HotKeys found = new HotKeys(program.plan.tables().size());
         lane.hotKeys.moveTo(found);
-        return new Share(round + 1 < program.rounds() ? lane.shuffle.seal(routing) : List.of(), found);
+        return new LaneOutput(round + 1 < program.rounds() ? lane.shuffle.seal(routing) : List.of(), found);
     }
 
     private void run(Lane lane, TaskState task, int round, Inbox inbox, int place) {
@@ -144,14 +144,14 @@ final class RunningEpoch implements EpochRun {
     }
 
     /** One block for each node, out of every worker's segments. */
-    private List<byte[]> join(List<Share> shares) {
-        for (Share share : shares) share.hotKeys.moveTo(hotKeys);
+    private List<byte[]> join(List<LaneOutput> outputs) {
+        for (LaneOutput output : outputs) output.hotKeys.moveTo(hotKeys);
         List<byte[]> blocks = new ArrayList<>();
-        for (int node = 0; node < shares.getFirst().segments.size(); node++) {
+        for (int node = 0; node < outputs.getFirst().segments.size(); node++) {
             int bytes = 0;
-            for (Share share : shares) bytes += share.segments.get(node).length;
+            for (LaneOutput output : outputs) bytes += output.segments.get(node).length;
             ByteBuffer block = ByteBuffer.allocate(bytes);
-            for (Share share : shares) block.put(share.segments.get(node));
+            for (LaneOutput output : outputs) block.put(output.segments.get(node));
             blocks.add(block.array());
         }
         return blocks;
