@@ -8,11 +8,10 @@ import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.TidetableException;
+import io.tidetable.client.internal.PendingBatches.Slot;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
-import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -41,11 +40,9 @@ final class Pipeline implements WatermarkSender.Stream {
     private final Hedge hedge;
     final Replayed replayed = new Replayed();
     private final WatermarkSender watermarks;
-    private final ArrayDeque<Slot> sent = new ArrayDeque<>();
-    private final ArrayDeque<Slot> unsent = new ArrayDeque<>();
+    private final PendingBatches pending = new PendingBatches();
     private int turn;
     private @Nullable String node;
-    private long sentBytes;
     private long queuedBytes;
     private long windowBytes;
     private long allowedBytes;
@@ -95,20 +92,21 @@ final class Pipeline implements WatermarkSender.Stream {
             committed.completeExceptionally(failure);
             return;
         }
-        if (idle()) progressNanos = System.nanoTime();
+        if (pending.isEmpty()) progressNanos = System.nanoTime();
         tickSoon();
         end = batch.to();
-        unsent.add(new Slot(batch, committed, givenNanos));
+        pending.add(new Slot(batch, committed, givenNanos));
         pump();
     }
 
     /** Fails every batch: as unknown if a try of it may still take effect. */
     void stop(RefusedException cause) {
-        goBackTo(sent.peekFirst());
+        goBackTo(pending.oldestSent());
         watermarks.close();
         var unknown = new OutcomeUnknownException(String.valueOf(cause.getMessage()), null);
-        if (failure == null) failure = !unsent.isEmpty() && unsent.getFirst().openTries > 0 ? unknown : cause;
-        for (Slot slot; (slot = unsent.poll()) != null; )
+        Slot oldest = pending.oldest();
+        if (failure == null) failure = oldest != null && oldest.openTries > 0 ? unknown : cause;
+        for (Slot slot; (slot = pending.removeOldest()) != null; )
             slot.committed.completeExceptionally(slot.openTries > 0 ? unknown : cause);
     }
 
@@ -127,9 +125,8 @@ final class Pipeline implements WatermarkSender.Stream {
     public long givenNanos(long offset, long now) {
         // Events behind a gap cannot commit as they stand, so no read lacks them.
         if (offset < options.firstOffset() && committedOffset == options.firstOffset()) return now;
-        for (ArrayDeque<Slot> queue : List.of(sent, unsent))
-            for (Slot slot : queue) if (slot.batch.to() > offset) return Math.min(slot.givenNanos, now);
-        return Math.min(expectedNanos.orElse(now), now);
+        Slot first = pending.reaching(offset);
+        return Math.min(first != null ? first.givenNanos : expectedNanos.orElse(now), now);
     }
 
     @Override
@@ -143,10 +140,6 @@ final class Pipeline implements WatermarkSender.Stream {
         pump();
     }
 
-    private boolean idle() {
-        return sent.isEmpty() && unsent.isEmpty();
-    }
-
     /** Finds a node, also while there is nothing to send, and sends what the window allows. */
     void pump() {
         if (paused || failure != null) return;
@@ -155,18 +148,11 @@ final class Pipeline implements WatermarkSender.Stream {
             node = dispatcher.links().choose(dispatcher.view().members(), turn, now);
             watermarks.turnTo(node);
         }
-        while (!unsent.isEmpty()
-                && queuedBytes < TURN_BYTES
-                && (sent.isEmpty() || sentBytes < Math.min(windowBytes, allowedBytes))) {
-            Slot slot = unsent.removeFirst();
+        while (queuedBytes < TURN_BYTES && pending.maySend(Math.min(windowBytes, allowedBytes))) {
+            Slot slot = pending.sendNext(Try::new, now);
             if (slot.batch.to() <= sentTo) resends.increment();
             sentTo = Math.max(sentTo, slot.batch.to());
-            sent.add(slot);
-            sentBytes += slot.batch.events().length;
-            slot.openTries++;
-            slot.sentNanos = now;
-            slot.current = new Try(slot);
-            dispatcher.send(node, Links.Lane.BULK, slot.current, now);
+            dispatcher.send(node, Links.Lane.BULK, Objects.requireNonNull(slot.current), now);
         }
     }
 
@@ -180,22 +166,23 @@ final class Pipeline implements WatermarkSender.Stream {
         ticking = false;
         if (failure != null) return;
         long now = System.nanoTime();
-        if (!idle() && now - progressNanos > options.timeout().toNanos()) {
+        if (!pending.isEmpty() && now - progressNanos > options.timeout().toNanos()) {
             stop(new RefusedException(
                     Refusal.UNAVAILABLE,
                     "nothing was committed for " + options.timeout().toSeconds() + " s: " + lastTrouble));
             return;
         }
-        if (!sent.isEmpty()) {
+        Slot awaited = pending.oldestSent();
+        if (awaited != null) {
             if (!dispatcher.view().members().contains(node)) moveOn(node + " left the cluster");
-            else if (hedge.due(now - Math.max(sent.getFirst().sentNanos, progressNanos), now)) {
+            else if (hedge.due(now - Math.max(awaited.sentNanos, progressNanos), now)) {
                 hedges.increment();
                 moveOn(node + " was late");
             }
         }
         paused = false;
         pump();
-        if (!idle()) tickSoon();
+        if (!pending.isEmpty()) tickSoon();
     }
 
     @Override
@@ -212,28 +199,22 @@ final class Pipeline implements WatermarkSender.Stream {
         if (!answered) allowedBytes = 0;
         answered = false;
         tickSoon();
-        goBackTo(sent.peekFirst());
+        goBackTo(pending.oldestSent());
     }
 
     /** Takes back that batch and all after it, until the next tick. */
     private void goBackTo(@Nullable Slot first) {
         paused = true;
-        while (first != null && first.current != null) {
-            Slot slot = sent.removeLast();
-            sentBytes -= slot.batch.events().length;
-            Objects.requireNonNull(slot.current).dequeue();
-            slot.current = null;
-            unsent.addFirst(slot);
-        }
+        if (first != null) pending.takeBackFrom(first);
     }
 
     private void onRefused(Slot slot, RefusedException refusal) {
         lastTrouble = String.valueOf(refusal.getMessage());
         if (refusal.reason() == Refusal.BUSY) {
             goBackTo(slot);
-            windowBytes = sentBytes;
+            windowBytes = pending.sentBytes();
         } else if (Call.passes(refusal.reason())) moveOn(lastTrouble);
-        else if (slot != sent.peekFirst() || mayPass(slot, refusal)) goBackTo(slot);
+        else if (slot != pending.oldestSent() || mayPass(slot, refusal)) goBackTo(slot);
         else {
             if (refusal instanceof ConflictException conflict && conflict.differs()) slot.openTries = 0;
             stop(refusal);
@@ -266,20 +247,16 @@ final class Pipeline implements WatermarkSender.Stream {
             stop(RefusedException.invalid("the commit listener threw " + e));
         }
         while (true) {
-            ArrayDeque<Slot> queue = sent.isEmpty() ? unsent : sent;
-            Slot oldest = queue.peekFirst();
+            Slot oldest = pending.oldest();
             if (oldest == null || oldest.epoch == null) break;
-            queue.removeFirst();
+            long epoch = oldest.epoch;
             progressNanos = System.nanoTime();
-            if (oldest.current != null) {
-                sentBytes -= oldest.batch.events().length;
-                hedge.onCommitted(progressNanos - oldest.sentNanos);
-            }
-            oldest.current = null;
+            if (oldest.current != null) hedge.onCommitted(progressNanos - oldest.sentNanos);
+            pending.removeOldest();
             windowBytes = Math.min(windowBytes + oldest.batch.events().length / 2, options.pendingBytes());
             committedOffset = oldest.batch.to();
             OverlapException overlap = replayed.covered(oldest.batch, oldest.uncompared);
-            if (overlap == null) oldest.committed.complete(oldest.epoch);
+            if (overlap == null) oldest.committed.complete(epoch);
             else oldest.committed.completeExceptionally(overlap);
             if (overlap != null && overlap.differs()) {
                 if (failure == null) failure = overlap;
@@ -289,32 +266,8 @@ final class Pipeline implements WatermarkSender.Stream {
         pump();
     }
 
-    private static final class Slot {
-        final StreamBatch batch;
-        final CompletableFuture<Long> committed;
-        final long givenNanos;
-        /** Set just while the slot is among the sent. */
-        @Nullable
-        Try current;
-
-        @Nullable
-        Long epoch;
-
-        Reply.@Nullable Uncompared uncompared;
-
-        long sentNanos;
-        /** Tries that no node has refused. */
-        int openTries;
-
-        Slot(StreamBatch batch, CompletableFuture<Long> committed, long givenNanos) {
-            this.batch = batch;
-            this.committed = committed;
-            this.givenNanos = givenNanos;
-        }
-    }
-
     /** One sending of a batch. Any try's commit counts, but only the current one's failure steers the pipeline. */
-    private final class Try implements Exchange {
+    private final class Try implements PendingBatches.Sending {
         private final Slot slot;
 
         private boolean queued = true;
@@ -324,8 +277,8 @@ final class Pipeline implements WatermarkSender.Stream {
             queuedBytes += slot.batch.events().length;
         }
 
-        /** It no longer waits for the socket, or no longer matters. */
-        void dequeue() {
+        @Override
+        public void dequeue() {
             if (!queued) return;
             queued = false;
             if (queuedBytes >= TURN_BYTES) dispatcher.loop().execute(Pipeline.this::pump);
