@@ -1,0 +1,65 @@
+# Review of what no reviewer had read
+
+A model that wrote none of the code read the changes since `403aa4e` that the [earlier reviews](design-review.md) had left out.
+It ran unit tests, the simulator's scripts and one upgrade on real processes. Its own fixes have had no second reader.
+
+## Faults found
+
+| fault | fix | test |
+| --- | --- | --- |
+| With `commits-per-interval = 2`, a restored idempotency key was forgotten after half its time, so a later retry would apply again. Backup and restore took an epoch for an interval. A backup of such a cluster gave twice the time, which hid the fault between two clusters of that kind. | Both use the time between epochs. | Two in `CommittingTwiceTest`, which failed before. |
+| A follower remembered a leader's death by its seat, until its own turn to stand. A node whose incarnation ends keeps its seat. If it led again, the followers that had not had their turn stood against it at once, with no trial vote. That costs an election, and no data. | A death speaks of one term. The timing is now in `Turns`, which reads no clock. | `TurnsTest`. The fault was found by reading, and was never shown on the old class, which had a real clock. |
+
+## Found sound, by reading
+
+| change | why it holds |
+| --- | --- |
+| Updates logged behind a term that is not active | Such an update starts one copy short, and only its own term's activation makes that up. Under a later term of the same owner it is part of the tail. Under another owner it is answered *unknown*. The tail and the appends share one lane, and no epoch commits before every term is active. |
+| Elections | Only the moment of standing is ours. A refused trial vote grants nothing, so Raft's rules of safety are untouched. |
+| The purge | The idle journal file goes only while the other is synced, also just after an opening. A file of pieces goes only when no live piece is in it, and the folder is synced before the report. |
+| The stale mark on the server | A member that has not reported, or whose ranges were left out, does not move the mark. A lease's times count only once the member has its epoch. No epoch is skipped as idle while a log lacks its tail. |
+| A full node's moves | They are ordinary planned moves, to heirs that are whole. |
+| Filing request ids late | Every look-up, checkpoint and fold goes through `Replica.ledger()`, which files first. |
+| Links | Bytes are numbered across connections, and a batch is kept until all of it is acknowledged. `flush` only does early what a queued task would do. |
+
+## Tests that their authors had changed
+
+| change | verdict | what followed |
+| --- | --- | --- |
+| `ReleasedDataTest` dropped `expires_ms` | The test was wrong, since an export shows no deadlines. But it then checked none. A restore does keep them. | It backs the restored cluster up, and compares every deadline. |
+| `PassingOverTest` looked only at the partitions that the node had held | Looser. | In all other partitions, only the returning node may lack history. |
+| `CommittingTwiceTest` went from one pause of 550 ms to ten of 450 | The first case was lost for no reason: it still passes. | It has both. |
+| `StoredFormatTest` sorts its events | As strict. The sort is stable and the checksums are unchanged, so it replays the very bytes that the first release wrote for the unsorted events. | |
+| `WorkerPoolTest` checks the order on one thread | Right. A pool at low priority has a second thread, so it promises no order of results. | One of its tests still sleeps for seven seconds. |
+| The margin for slow syncs went from 3 to 8 | A change of the product, made to pass a test that was not eased. Its price: beside disks that take 50 ms, one may take 400 before it is passed over. | `SlowSyncsTest` holds both sides of the limit. |
+
+`OverdueCheckpointTest` is new, and fails without `280a3ebe`. `TcpLinksTest` now covers `flush`.
+
+## The upgrade
+
+Five nodes of `403aa4e` ran that release's Tidewater jar, under its `bench` at 20,000 events, 2,000 reads and 500 updates a second. After 21 measured seconds all five got SIGKILL, just after
+an update with a key had been acknowledged. `dcaa47b9` then started on their folders, and the old `bench` went on with the Java clients that it had.
+
+Epochs stopped for 15 s. No read or update failed, and 120,295 reads and all 110,000 rows matched the model. The old and the new tool both got the first answer for the key, and the row had the update once.
+The old tool's `status`, `job deploy` of the old jar, `backup`, `export`, `import` and `drain` worked too. This was one run.
+
+`ReleasedDataTest` covers old data and old jars. Its archive for that release is of `44fe15a`, after which no stored format changed. Nothing covered old clients, so
+`ReleasedMessagesTest` now holds the bytes of each of that release's messages, and `ClientPortTest` checks that such a client gets no newer reply.
+
+## The design
+
+| was | now |
+| --- | --- |
+| `ClusterState` applied decisions, wrote snapshots and answered questions, in 443 lines. | `Transitions` and `StateImage` do the first two. The price is that its fields are open to its package. |
+| `Barrier` also gathered reports and counted totals. | `Reports` and `Tally` do. |
+| `ChangeFeed` also made the records that remove expired rows. | `Expiries` does. |
+| The client's `Pipeline` also kept the queues. | `PendingBatches` does. |
+| *Share* named a message's part, a worker's output and a node's part of the places. | `TaskParcel`, `LaneOutput` and *quota*. Kafka's `Share`, the flag `bench --share` and the plain word for a fraction stay. |
+| The ledger counted its bytes on every add, and nothing read the count. | It is gone. |
+
+| left | why |
+| --- | --- |
+| *Watermark* | It has one meaning in the product: all that came before this time has been sent. The clock of events is always called event time. |
+| `RowEditor`, `Partition` and `RowDraft` are over 300 lines, and `SeatKeeper` has 370. | The first three are on the measured path. |
+| Reflection into Ratis, in three calls, and into Kafka, in two fields | [Neither has a public way](library-assumptions.md). `Elections` added one of the calls, and `ElectionsTest` fails if a later Ratis moves it. |
+| 274 pairs of places have the same shape over six lines, and none is the same to the letter. | The largest 30 are lists of options, fields and accessors. The rest were not looked at. |
