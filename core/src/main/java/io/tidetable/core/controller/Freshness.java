@@ -17,7 +17,7 @@ final class Freshness {
     /** Producers get this part of an interval to send again what a member held when it was expelled or sidelined. */
     private static final int RESEND_DIVISOR = 2;
 
-    /** After an unplanned loss they must first notice it and dial busy nodes, so they get this many from the end of the recovery. */
+    /** After an unplanned loss producers must first notice it and dial busy nodes, so they get this many intervals from the end of the recovery. */
     private static final int RESEND_INTERVALS = 2;
 
     private static final class Input {
@@ -162,7 +162,7 @@ final class Freshness {
         freshNanos = Math.max(freshNanos, earliest);
     }
 
-    /** Shares of different deals, or those that are left when a member has gone, leave some of the input out. */
+    /** Whether the members together fetch all outside input. They may not if they divided it by different lists of fetchers. */
     private boolean sharesAddUp() {
         return allOfDeal(ToController.Outside.NO_DEAL) || allOfDeal(state.deal());
     }
@@ -171,7 +171,7 @@ final class Freshness {
         return inputs.values().stream().allMatch(input -> input.deal == deal);
     }
 
-    /** The epoch that the two times speak of. */
+    /** The committed epoch for which {@link #horizonNanos} and {@link #freshNanos} hold. */
     long horizonEpoch() {
         return horizonEpoch;
     }

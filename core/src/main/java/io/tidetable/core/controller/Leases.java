@@ -52,7 +52,7 @@ final class Leases {
         context.state().members().forEach(member -> grant(member.peer(), majority));
     }
 
-    /** A heartbeat was sent before it was heard, so moving a time by that difference can only make it earlier than it was. */
+    /** Times go onto the member's clock as if its last heartbeat had taken no time to arrive. That errs early, which is safe. */
     private void grant(Peer peer, long majorityNanos) {
         Roster.Heard heard = roster.latest(peer);
         if (heard == null) return;

@@ -12,8 +12,8 @@ import java.util.Set;
  * P4: the members of a log's active trio that may not know that they have left it. As its owner or standby, one would
  * answer an account's reads without the updates of the next term. Those that stay learn of the term with the tail.
  *
- * <p>One that is lost or silent cannot be waited for, and marks such reads stale or refuses them. Nor is one that only
- * this node cannot reach: within a lease's length it has heard from the controller, or does the same.
+ * <p>A leaver that is lost or silent is not waited for: without a fresh lease it marks such reads stale, or refuses them.
+ * Any other is waited for a lease's length at most, since by then it has learnt of the term or lost its lease.
  */
 final class Leavers {
     private final Set<Peer> informed = new HashSet<>();

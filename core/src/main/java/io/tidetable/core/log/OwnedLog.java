@@ -45,9 +45,9 @@ final class OwnedLog {
     private int started;
     Leavers leavers;
     Trio trio;
-    /** The trio's, once an update has been sent to it. */
+    /** Where appends for the trio gather. Null until the first update of the term. */
     GroupCommit.Outlet @Nullable [] outlets;
-    /** The trio's, which spares each update a cache miss. */
+    /** A copy of the trio's term, which spares each update a cache miss. */
     long term;
 
     Phase phase;

@@ -70,7 +70,7 @@ final class PendingUpdates {
         }
     }
 
-    /** Call once these partitions' tails are on their new trios. */
+    /** Visits the updates of those partitions, oldest stamp first. */
     void forEach(BitSet partitions, Consumer<PendingUpdate> action) {
         for (Stamped stamped : stamps)
             stamped.forEach(update -> {

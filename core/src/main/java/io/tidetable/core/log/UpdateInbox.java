@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 
 /**
  * Carries updates from the network threads to the protocol thread. A lone update goes at once. A stream of them is taken
- * in rounds, so that wake-ups, messages and fsyncs are paid once a round. The callers' requests in flight bound it.
+ * in rounds, so that wake-ups, messages and fsyncs are paid once a round. The queue is bounded by the limit on each caller's requests in flight.
  */
 final class UpdateInbox {
     /** A flood must not keep the protocol thread from its other work. */

@@ -56,7 +56,7 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
         return context.tuning().beatNanos(context.state().intervalNanos()) / 1e6;
     }
 
-    /** Leaves out the ids that clients made for themselves, which are most. Those are refused by any other cluster. */
+    /** Leaves out the ids that clients made for themselves, since such a request names its cluster, and any other refuses it. */
     private static Reply.Keys page(
             Request.ScanKeys request, List<RequestLedger.Slice> slices, long keyEpochs, double beatMillis) {
         List<RequestLedger.Entry> found = new ArrayList<>();

@@ -168,7 +168,7 @@ public final class Reads {
         }
     }
 
-    /** A read of several keys names its epoch after another node gave it as the newest, and that node's answer says if it was stale. */
+    /** The epoch before the newest is not stale for that alone: a read of several keys asks for the epoch that another node has just given as its newest. */
     boolean stale(View seen, CommittedEpoch epoch) {
         int behind = seen.readable().size() - 1 - seen.readable().lastIndexOf(epoch);
         return behind > 1 || context.now() > seen.freshUntilNanos();

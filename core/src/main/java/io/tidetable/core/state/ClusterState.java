@@ -176,7 +176,7 @@ public final class ClusterState implements ControlLog.Machine {
         return nodes.members.values().stream().filter(this::fit).toList();
     }
 
-    /** By name, so a restart does not end it. */
+    /** The sidelined nodes. They are kept by name, so a node that restarts stays sidelined. */
     public Set<String> sidelined() {
         return nodes.sidelined;
     }
@@ -237,7 +237,7 @@ public final class ClusterState implements ControlLog.Machine {
         return nodes.retired;
     }
 
-    /** Rises each time that a controller takes the lead, also the same one again. What it was told ends with its lead. */
+    /** Rises each time that a controller takes the lead, also the same one again. Members must then repeat what they told the last. */
     public long takeovers() {
         return takeovers;
     }

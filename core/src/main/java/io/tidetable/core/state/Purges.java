@@ -91,7 +91,7 @@ public final class Purges {
         return Stream.concat(nodes.members.keySet().stream(), awaited).sorted();
     }
 
-    /** A list of one, since an image can only be extended by lists. */
+    /** Always one element. A snapshot's new parts must be lists, so that an older snapshot reads as having none. */
     List<Image> image() {
         List<Behind> nodes = behind.entrySet().stream()
                 .map(node -> new Behind(node.getKey(), node.getValue()))

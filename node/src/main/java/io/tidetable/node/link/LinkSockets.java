@@ -20,8 +20,7 @@ final class LinkSockets {
         channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, READ_BYTES));
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         // A failed write must not close the connection before what has arrived on it is read. Two nodes that both have
-        // much
-        // to send would otherwise make no progress over connections that break early.
+        // much to send would otherwise make no progress over connections that break early.
         channel.config().setAutoClose(false);
     }
 }
