@@ -1,0 +1,70 @@
+package io.tidetable.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nodes 0 and 1 are the owners. The interval is so long that no owner is given up for being late. */
+class EpochSpreadTest {
+
+    private static final Duration SOON = Duration.ofSeconds(30);
+
+    private final FakeCluster cluster = new FakeCluster();
+    private Tidetable client;
+
+    @BeforeEach
+    void connect() {
+        cluster.intervalMillis = 600_000;
+        client = cluster.connect();
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void aSilentOwnerIsWaitedForUntilItIsReplaced() {
+        cluster.script = got -> {
+            if (got.node() != 0 && epochOf(got) == 10) answer(got);
+        };
+        CompletableFuture<Void> spread = client.whenEverywhere(10);
+        client.refresh().join();
+        assertThat(spread).isNotDone();
+
+        cluster.move(2, 1);
+
+        assertThat(spread).succeedsWithin(SOON);
+    }
+
+    @Test
+    void anOwnerThatFallsSilentBetweenTwoRareReadsHoldsUpNeither() {
+        CompletableFuture<Void> followed = new CompletableFuture<>();
+        cluster.script = got -> {
+            if (epochOf(got) <= 13) answer(got);
+            else followed.complete(null);
+        };
+        assertThat(client.whenEverywhere(10)).succeedsWithin(SOON);
+        assertThat(followed).succeedsWithin(SOON);
+
+        cluster.paused.add(0);
+
+        assertThat(client.whenEverywhere(13)).succeedsWithin(SOON);
+        assertThat(client.whenEverywhere(14)).isNotDone();
+    }
+
+    private static long epochOf(FakeCluster.Got got) {
+        return ((Request.AwaitEpoch) got.request()).epoch();
+    }
+
+    private static void answer(FakeCluster.Got got) {
+        got.reply(id -> new Reply.AtEpoch(id, epochOf(got)));
+    }
+}
