@@ -120,6 +120,25 @@ class StaleReadsTest extends Script {
         assertThat(read().found()).isTrue();
     }
 
+    /** Most batches are routed ahead of the tick. The last must not be left behind just because those are ready. */
+    @Test
+    void aLateReadTaskIsWaitedForWhileThereIsSlack() {
+        untilSent(ToRunner.Tick.class, () -> {});
+        world.timeline.runFor(10 * MILLI);
+        for (int offset = 0; offset < 50; offset++) ask(taker, move(offset));
+        world.timeline.runFor(440 * MILLI);
+        taker.handicaps.workSlowdown = 300;
+        List<Reply> late = ask(taker, move(50));
+        untilSent(ToRunner.Tick.class, () -> {});
+        world.timeline.runFor(MILLI);
+        taker.handicaps.workSlowdown = 1;
+        world.timeline.runFor(60 * MILLI);
+        assertThat(late).isEmpty();
+
+        world.timeline.runFor(390 * MILLI);
+        assertThat(late).singleElement().isInstanceOf(Reply.Committed.class);
+    }
+
     @Test
     void eventsThatAProducerSaysItHoldsCountUntilTheyAreCommitted() {
         var producer = new MarkingProducer();

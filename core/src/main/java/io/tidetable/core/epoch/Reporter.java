@@ -8,7 +8,6 @@ import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.wire.RemoteClock;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Has each stream's share routed in time for the tick, and answers the tick with the ranges that have been sent. */
 final class Reporter {
-    /** How long the answer to a tick waits for live read tasks. Later ones go into the next epoch. */
-    private static final Duration ROUTING_GRACE = Duration.ofMillis(60);
+    /**
+     * The answer to a tick waits this part of an interval for live read tasks. Input that is left to the next epoch makes
+     * every read stale, where a wait only uses up slack. So it gives up only when no slack is left anyway.
+     */
+    private static final int ROUTING_WAIT_DIVISOR = 2;
 
     /** The point between two ticks at which busy streams are routed ahead of the tick. */
     private static final double ROUTING_AHEAD = 0.8;
@@ -103,24 +105,14 @@ final class Reporter {
         startedByTick = tasks.nextNumber();
         reportIfRouted();
         if (this.tick == null) return;
-        afterRoutingFor(ROUTING_GRACE.toNanos(), () -> {
-            // Under overload, epochs that took no input would only keep the workers from routing it.
-            if (tick.equals(this.tick)
-                    && tasks.started().stream().anyMatch(attempt -> attempt.sent != null && !attempt.bulk))
-                report(tick);
-        });
-        afterRoutingFor(state.intervalNanos() / 2, () -> {
-            if (tick.equals(this.tick)) report(tick);
-        });
-    }
-
-    /** Workers stand still with their process. A report on waking would leave their input behind, and reads stale for an epoch. */
-    private void afterRoutingFor(long nanos, Runnable task) {
+        long waitNanos = state.intervalNanos() / ROUTING_WAIT_DIVISOR;
         long pausedBefore = context.host().pausedNanos();
-        context.host().after(nanos, () -> {
-            if (context.host().pausedNanos() == pausedBefore) task.run();
-            else context.host().after(ROUTING_GRACE.toNanos(), task);
-        });
+        Runnable giveUp = () -> {
+            if (tick.equals(this.tick)) report(tick);
+        };
+        // Workers stand still with their process, so the time of a pause is added to the wait.
+        context.host().after(waitNanos, () -> context.host()
+                .after(Math.min(waitNanos, context.host().pausedNanos() - pausedBefore), giveUp));
     }
 
     /** The last epoch has mostly ended by now, and the next must wait for whatever is left to route at its tick. */
