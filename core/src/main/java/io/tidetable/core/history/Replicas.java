@@ -194,14 +194,17 @@ public final class Replicas {
         if (scans.length > 0) tidy();
     }
 
-    /** Keeping the versions that a scan has pinned costs about as much as an epoch, so it is done before the next tick. */
+    /**
+     * Keeping the versions that a scan has pinned costs about as much as an epoch, so it is done before the next tick. It
+     * goes ahead of the standbys' folds, since the next epoch has to do whatever is left of it.
+     */
     private void tidy() {
         long committed = state.committed();
         List<Rows> rows = serving.stream().map(Replica::rows).toList();
         for (List<Rows> batch : Batches.of(rows, _ -> 1, Math.ceilDiv(rows.size(), TIDYING_TASKS))) {
             context.workers()
                     .run(
-                            Workers.Urgency.STANDBY,
+                            Workers.Urgency.INPUT,
                             () -> {
                                 batch.forEach(partition -> partition.tidy(committed));
                                 return batch;

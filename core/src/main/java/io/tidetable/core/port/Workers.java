@@ -10,7 +10,7 @@ public interface Workers {
         RECOVERY,
         /** An epoch waits for it. */
         BARRIER,
-        /** Read tasks. */
+        /** Read tasks, and other work that the next epoch would wait for. */
         INPUT,
         /** Standbys that fold an epoch. Only a read whose owner is late waits for it. */
         STANDBY,
