@@ -59,7 +59,10 @@ final class EpochSpread {
     }
 
     private void follow(Map<String, CompletableFuture<Long>> answers) {
-        long everywhere = answers.values().stream().mapToLong(CompletableFuture::join).min().orElse(0);
+        long everywhere = answers.values().stream()
+                .mapToLong(CompletableFuture::join)
+                .min()
+                .orElse(0);
         if (everywhere <= wanted + EPOCHS_FOLLOWED) start(everywhere);
     }
 

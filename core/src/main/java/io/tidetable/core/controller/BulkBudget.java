@@ -6,7 +6,7 @@ final class BulkBudget {
     private static final double TARGET_BESIDE_LIVE = 0.6;
 
     /** Epochs with only bulk input leave reads fresh for two intervals. This lets even a trial of twice the size end by then. */
-    private static final double TARGET_ALONE = 0.75;
+    private static final double TARGET_ALONE = 0.9;
 
     /** However late epochs are, bulk input gets this part of what live input takes, so that it ends some day. */
     private static final int FLOOR_DIVISOR = 16;

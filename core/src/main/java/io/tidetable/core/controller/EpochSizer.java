@@ -18,7 +18,13 @@ final class EpochSizer {
     /** Keeping up lets an epoch hold no more than this many intervals' input, since the cluster may really have shrunk. */
     private static final int LONGEST_INTERVALS = 4;
 
+    /** Under lasting overload reads are stale whatever the size, and longer epochs combine more and pay their fixed cost less often. */
+    private static final int OVERLOAD_INTERVALS = 2;
+    /** Bulk input that is alone starts with this many ranges a stream. It has a whole interval more before reads turn stale. */
+    private static final int FIRST_ALONE_RANGES = 6;
+
     private final Shares first;
+    private final long firstAloneBytes;
     private final int commitsPerInterval;
     private final EpochBudget live = new EpochBudget();
     private BulkBudget bulk = new BulkBudget();
@@ -36,6 +42,7 @@ final class EpochSizer {
     EpochSizer(int rangeBytes, int commitsPerInterval, boolean fresh) {
         this.commitsPerInterval = commitsPerInterval;
         first = Shares.first(rangeBytes);
+        firstAloneBytes = (long) FIRST_ALONE_RANGES * rangeBytes;
         ticksUntilIdle = fresh ? 0 : IDLE_TICKS;
         calmTicks = fresh ? Shares.MOST_CALM_TICKS : 0;
     }
@@ -60,18 +67,20 @@ final class EpochSizer {
         List<Demand> bulkStreams = demands.stream().filter(Demand::bulk).toList();
         boolean limited = anyMore(liveStreams);
         calmTicks = limited || nanos > intervalNanos ? 0 : Math.min(calmTicks + 1, Shares.MOST_CALM_TICKS);
-        ticksUntilIdle = updates || !liveStreams.isEmpty() ? IDLE_TICKS : Math.max(0, ticksUntilIdle - 1);
+        // A batch with no events, such as the note of its length that each ingested file leaves, is no live load.
+        ticksUntilIdle = updates || limited || total(liveStreams) > 0 ? IDLE_TICKS : Math.max(0, ticksUntilIdle - 1);
         long liveBytes = total(liveStreams);
         if (calmTicks > 1) carriedBytes = liveBytes * commitsPerInterval;
         if (liveBytes > 0) {
             live.committed(liveBytes, nanos, limited);
-            long budget = Math.max(live.bytes(intervalNanos), keepingUpBytes(nanos, intervalNanos));
+            long targetNanos = live.lastingOverload() ? OVERLOAD_INTERVALS * intervalNanos : intervalNanos;
+            long budget = Math.max(live.bytes(targetNanos), keepingUpBytes(nanos, intervalNanos));
             liveShare = Math.max(first.liveBytes(), level(liveStreams, budget));
         }
         long bulkBytes = total(bulkStreams);
         ticksWithoutBulk = bulkStreams.isEmpty() ? ticksWithoutBulk + 1 : 0;
         if (ticksWithoutBulk >= BULK_ENDS_AFTER_TICKS) {
-            bulkShare = first.bulkBytes();
+            bulkShare = ticksUntilIdle == 0 ? firstAloneBytes : first.bulkBytes();
             bulk = new BulkBudget();
         } else if (bulkBytes > 0) {
             bulk.committed(liveBytes, bulkBytes, anyMore(bulkStreams), nanos, intervalNanos);

@@ -111,8 +111,11 @@ final class Reporter {
             if (tick.equals(this.tick)) report(tick);
         };
         // Workers stand still with their process, so the time of a pause is added to the wait.
-        context.host().after(waitNanos, () -> context.host()
-                .after(Math.min(waitNanos, context.host().pausedNanos() - pausedBefore), giveUp));
+        context.host()
+                .after(
+                        waitNanos,
+                        () -> context.host()
+                                .after(Math.min(waitNanos, context.host().pausedNanos() - pausedBefore), giveUp));
     }
 
     /** The last epoch has mostly ended by now, and the next must wait for whatever is left to route at its tick. */

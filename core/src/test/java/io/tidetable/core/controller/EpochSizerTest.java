@@ -26,10 +26,10 @@ class EpochSizerTest {
     private double bulkMillisPerMb = 10;
 
     @Test
-    void underOverloadMostEpochsTakeAnIntervalAndTheHungryShareWhatTheOthersLeave() {
-        run(100, 0, MB, ENDLESS, ENDLESS);
+    void underOverloadMostEpochsTakeTwoIntervalsAndTheHungryShareWhatTheOthersLeave() {
+        run(100, 0, MB, 2 * ENDLESS, 2 * ENDLESS);
 
-        assertThat(medianMillis()).isCloseTo(500, withinPercentage(10));
+        assertThat(medianMillis()).isCloseTo(1000, withinPercentage(10));
         assertThat(taken.get(0).bytes()).isEqualTo(MB);
         assertThat(taken.get(1).bytes()).isEqualTo(taken.get(2).bytes());
     }
@@ -83,12 +83,32 @@ class EpochSizerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"50, 375", "600, 1200"})
+    @CsvSource({"50, 450", "600, 1200"})
     void bulkInputAloneTakesLongerEpochs(int fixed, int expectedMillis) {
         fixedMillis = fixed;
         run(200, 20 * ENDLESS);
 
         assertThat(medianMillis()).isCloseTo(expectedMillis, withinPercentage(25));
+    }
+
+    @Test
+    void aShortOverloadKeepsEpochsToAnInterval() {
+        run(10, 0, 10 * MB);
+        sizer.interrupted();
+        shares = sizer.shares();
+        run(5, 0, 20 * ENDLESS);
+
+        assertThat(epochMillis).allMatch(millis -> millis <= 500);
+    }
+
+    @Test
+    void aBatchWithNoEventsLeavesBulkInputAlone() {
+        run(10, 0);
+        run(1, 0, 0);
+        run(1, ENDLESS);
+
+        assertThat(shares.bulkAlone()).isTrue();
+        assertThat(taken.getFirst().bytes()).isGreaterThan(10 * MB);
     }
 
     @Test
