@@ -19,6 +19,22 @@ class CheckpointPaceTest extends Script {
 
     @Test
     void checkpointsThatAreUnderWaySpeedUpAsTheDebtGrows() {
+        loadAndAwaitCheckpoints();
+    }
+
+    /** The versions that a repair's checkpoints keep can fill a node, and all input then waits for their end. */
+    @Test
+    void aRepairGoesAtFullPaceWhileMemoryIsShort() {
+        loadAndAwaitCheckpoints();
+        world.servers.forEach(server -> server.handicaps.memoryPressure = 0.95);
+
+        follower().kill();
+        within(3, () -> IntStream.range(0, state.partitions()).anyMatch(state::needsRepair));
+
+        within(15, () -> IntStream.range(0, state.partitions()).noneMatch(state::needsRepair));
+    }
+
+    private void loadAndAwaitCheckpoints() {
         serve();
         var events = new ByteArrayOutputStream();
         for (int i = 0; i < EVENTS; i++)

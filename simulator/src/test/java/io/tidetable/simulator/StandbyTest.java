@@ -215,6 +215,20 @@ class StandbyTest {
         }
 
         @Test
+        void itsLineageCountsAsItsSizeBeforeTheFirstCheckpoint() {
+            commitMove(0);
+            standby().handicaps.memoryPressure = 0.95;
+            world.timeline.runFor(SECOND / 2);
+
+            standby().handicaps.memoryPressure = 0.7;
+            standby().handicaps.pressurePerByte = 0.1;
+            world.timeline.runFor(SECOND);
+
+            assertThat(state.checkpoints(partition).base()).isZero();
+            assertDropped();
+        }
+
+        @Test
         void aDrainedOwnerSwapsWithItAndNeitherLoads() {
             commitMove(0);
             Server former = owner(partition);

@@ -8,8 +8,8 @@ import java.util.List;
 
 /**
  * Decides how fast this node's checkpoints go, as one share of the bulk rate, and when they give way. Updates wait for the
- * disk behind one, and a later one covers more lineage for the same bytes. So only a large repair, or a debt far over its
- * limit, gets the full pace.
+ * disk behind one, and a later one covers more lineage for the same bytes. So only a large repair, a debt far over its
+ * limit, or a shortage of memory gets the full pace.
  */
 final class CheckpointPace {
 
@@ -112,8 +112,17 @@ final class CheckpointPace {
         return atShare(share());
     }
 
+    /**
+     * A checkpoint keeps the old version of each row that changes while it is written, which can double a partition's memory.
+     * Only its end frees them. Input stops when memory is full, so a slow pace would then protect nothing.
+     */
+    boolean shortOfMemory() {
+        return new StandbyRoom(context, lease).isShort();
+    }
+
     /** Repairs wait behind the checkpoints that are under way, so those take on their pace. */
     private double share() {
+        if (shortOfMemory()) return 1;
         return givesWay() ? forDebt : Math.max(forDebt, forRepair);
     }
 

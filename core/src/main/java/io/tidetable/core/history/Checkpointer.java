@@ -102,7 +102,8 @@ public final class Checkpointer {
         pacer.advance();
         // Between decisions, only the passing of time makes one due.
         if (state.version() == noneDueAt && context.now() - noneDueNanos < state.intervalNanos()) return;
-        while (jobs.values().stream().filter(job -> !job.written).count() < MOST_WRITING) {
+        int most = pace.shortOfMemory() ? 1 : MOST_WRITING;
+        while (jobs.values().stream().filter(job -> !job.written).count() < most) {
             Optional<Replica> due = mostDue();
             if (due.isEmpty()) {
                 noneDueAt = pace.calm() && state.acceptedEpoch() <= state.committed() ? state.version() : -1;

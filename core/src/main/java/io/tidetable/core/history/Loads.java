@@ -90,13 +90,14 @@ final class Loads {
                 }));
     }
 
-    /** About what its load will add to memory: its base checkpoint, unless it has rows already. */
+    /** About what its load will add to memory: its base checkpoint, or without one its lineage, unless it has rows already. */
     private long lackingBytes(Replica replica) {
         if (replica.head > 0) return 0;
         long base = state.checkpoints(replica.partition()).base();
         return keeper.own(replica.partition()).stream()
-                .filter(copy ->
-                        copy.id().kind() == PieceId.Kind.CHECKPOINT && copy.id().to() == base)
+                .filter(copy -> base == 0
+                        || (copy.id().kind() == PieceId.Kind.CHECKPOINT
+                                && copy.id().to() == base))
                 .mapToLong(copy -> copy.held().bytes())
                 .sum();
     }
