@@ -107,7 +107,7 @@ public final class EventBatch {
         discardEvent();
     }
 
-    /** Adds an event that is already {@link Packed}. One that the job cannot decode becomes a dead letter. */
+    /** Adds an event that is already packed. One that the job cannot decode becomes a dead letter. */
     public void addPacked(byte[] bytes, int from, int length) {
         beginRecord(length);
         events.raw(bytes, from, length);

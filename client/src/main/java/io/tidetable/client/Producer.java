@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
  * through any node, as often as needed; each event is applied once. One thread at a time sends.
  */
 public interface Producer extends AutoCloseable {
-    /** Stands in a {@link Reply.Mark} for offsets committed so long ago that the cluster no longer knows the epoch. */
+    /** Stands in a {@code Reply.Mark} for offsets committed so long ago that the cluster no longer knows the epoch. */
     long FORGOTTEN_EPOCH = -1;
 
     /**

@@ -7,7 +7,7 @@ import java.util.function.BiConsumer;
 /**
  * Some rows of a scan.
  *
- * @param bytes in the form of {@link Reply.Page}
+ * @param bytes in the form of {@code Reply.Page}
  */
 public record RowPage(Schema table, byte[] bytes) {
     public void forEach(BiConsumer<byte[], Row> keyAndRow) {
