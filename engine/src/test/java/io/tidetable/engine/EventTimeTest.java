@@ -230,6 +230,25 @@ class EventTimeTest {
         }
     }
 
+    @Test
+    void recordsThatWaitForADroppedStageAreToldOfUntilTheyAreGone() {
+        try (Rig rig = new Rig(diary(0), 1, 1)) {
+            rig.send("events", Packing.pack("a", 900L)).commit();
+            assertThat(rig.results.getFirst().timers().notes()).isEmpty();
+
+            rig.deploy(job -> job.table("diaries"));
+            rig.commit();
+            assertThat(rig.results.getFirst().timers().notes())
+                    .singleElement()
+                    .asString()
+                    .startsWith("records wait in table 'diaries:held:note'");
+
+            rig.update("diaries:held:note", "a").commit();
+            rig.commit();
+            assertThat(rig.results.getFirst().timers().notes()).isEmpty();
+        }
+    }
+
     private static Job mappedTo(String... names) {
         return job -> {
             Source events = job.source("events");

@@ -28,7 +28,7 @@ public interface EpochRun {
 
     /**
      * @param overdueMillis for how long the oldest work that is left to the next epoch has been due, on its own clock
-     * @param notes for the status, and the same on every node
+     * @param notes for the status, which shows once what several nodes say
      */
     record Timers(long fired, long overdueMillis, List<String> notes) {}
 

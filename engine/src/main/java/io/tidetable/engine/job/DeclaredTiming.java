@@ -121,6 +121,16 @@ final class DeclaredTiming {
                                         .filter(timer -> timer.inEventTime()
                                                 && timer.table() == catalog.tableIndex(sequence.table.name))
                                         .toList()))
-                        .toList());
+                        .toList(),
+                dropped(catalog));
+    }
+
+    private List<Timing.Dropped> dropped(Catalog catalog) {
+        return catalog.tables().stream()
+                .map(Catalog.Table::name)
+                .filter(name -> name.contains(Catalog.HELD_INFIX)
+                        && sequences.stream().noneMatch(sequence -> sequence.held.table.name.equals(name)))
+                .map(name -> new Timing.Dropped(catalog.tableIndex(name), name))
+                .toList();
     }
 }

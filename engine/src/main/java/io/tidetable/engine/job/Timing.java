@@ -9,7 +9,7 @@ import java.util.List;
  * @param timers all of them, by number
  * @param clocks the sources' event times, by number
  */
-public record Timing(boolean paused, List<Timer> timers, List<Clock> clocks, List<Sequence> sequences) {
+public record Timing(boolean paused, List<Timer> timers, List<Clock> clocks, List<Sequence> sequences, List<Dropped> dropped) {
     /** The positions of the fields in the record of a timer's stage. A firing that failed is sent again as a cancellation. */
     public static final int KEY = 0, TIME = 1, CANCELS = 2;
 
@@ -33,6 +33,9 @@ public record Timing(boolean paused, List<Timer> timers, List<Clock> clocks, Lis
      * @param timers those of the stage's table that run on event time
      */
     public record Sequence(int clock, int stage, HeldRecords held, Timer release, List<Timer> timers) {}
+
+    /** The table where records waited for a stage in event time that an earlier job had, and this one lacks. */
+    public record Dropped(int table, String name) {}
 
     public boolean unused() {
         return timers.isEmpty();

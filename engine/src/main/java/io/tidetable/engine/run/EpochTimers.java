@@ -7,6 +7,8 @@ import io.tidetable.wire.JobSpec;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
@@ -30,6 +32,7 @@ final class EpochTimers {
     List<EpochRun.Hold> holds = List.of();
 
     private final Plan plan;
+    private final Set<String> stranded = new ConcurrentSkipListSet<>();
     private final AtomicLong spareSteps;
     private final LongAccumulator overdueMillis = new LongAccumulator(Math::max, 0);
 
@@ -44,6 +47,8 @@ final class EpochTimers {
     void prepare(TaskState task) {
         task.partition.keepTimersOf(plan.version());
         if (!plan.timing().unused()) task.timers = new TaskTimers(this, plan.timing(), task);
+        for (Timing.Dropped dropped : plan.timing().dropped())
+            if (task.partition.hasRows(dropped.table())) stranded.add(dropped.name());
     }
 
     boolean takeSpare(int steps) {
@@ -60,6 +65,9 @@ final class EpochTimers {
         List<String> notes = new ArrayList<>(0);
         if (plan.timing().paused())
             notes.add("no timer fires, because the job's parameter " + JobSpec.TIMERS_PAUSED + " is true");
+        for (String table : stranded)
+            notes.add("records wait in table '%s' for a stage that the job no longer has, and are not folded until it is back"
+                    .formatted(table));
         for (int number = 0; number < eventTimes.now.length; number++) {
             Timing.Clock clock = plan.timing().clocks().get(number);
             long time = eventTimes.now[number];

@@ -199,6 +199,12 @@ public final class Partition implements Rows {
         }
     }
 
+    /** For the writer. */
+    public boolean hasRows(int table) {
+        VersionedTable rows = existing(table);
+        return rows != null && rows.rows() > 0;
+    }
+
     /** The keys of a watched table's expired rows that the last {@link #prepareFor} came across. For the writer. */
     public List<byte[]> expired(int table) {
         VersionedTable rows = existing(table);
