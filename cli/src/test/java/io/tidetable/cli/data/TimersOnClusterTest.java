@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,19 +21,26 @@ class TimersOnClusterTest {
     private static final LocalCluster.Options SMALL = LocalCluster.Options.DEFAULTS.with("partitions", 8);
 
     @TempDir
-    Path folder;
+    static Path folder;
 
-    @Test
-    void timersAndWaitingRecordsComeThroughABackupUnlessTheyWereErased() throws IOException {
+    private static Path backup;
+
+    @BeforeAll
+    @Timeout(180)
+    static void backUpATimerAndWaitingRecords() throws IOException {
         Path jar = LedgerJob.writeJar(ClockJob.class, folder.resolve("clock.jar"));
-        Path backup = folder.resolve("backup");
-        try (LocalCluster first = LocalCluster.start(folder.resolve("first"), SMALL.with("job", jar))) {
+        backup = folder.resolve("backup");
+        try (LocalCluster first = BriefCluster.start(folder.resolve("first"), SMALL.with("job", jar))) {
             Run.on(first, "update", "clocks", "big_ben", "--set", "due=1").json();
             visit(first, "ann,5000\nbob,5000\n");
             Run.on(first, "erase", "users", "bob", "--no-wait").json();
             Run.on(first, "backup", backup).json();
         }
-        try (LocalCluster second = LocalCluster.start(folder.resolve("second"), SMALL);
+    }
+
+    @Test
+    void timersAndWaitingRecordsComeThroughABackupUnlessTheyWereErased() throws IOException {
+        try (LocalCluster second = BriefCluster.start(folder.resolve("second"), SMALL);
                 Tidetable client = second.connect()) {
             Run.on(second, "restore", backup).json();
             visit(second, "cleo,9000\n");
@@ -52,7 +60,7 @@ class TimersOnClusterTest {
         }
     }
 
-    private void visit(LocalCluster cluster, String lines) throws IOException {
+    private static void visit(LocalCluster cluster, String lines) throws IOException {
         Run.on(cluster, "ingest", Files.writeString(folder.resolve("visits.csv"), "user,at\n" + lines))
                 .json();
     }
