@@ -5,6 +5,7 @@ import io.tidetable.examples.tidewater.Tidewater;
 /** Tidewater, and the timers of {@code tidetable bench --timers}. Each firing writes its row, sets its timer again and emits. */
 public final class WithTimers implements Job {
     private static final long BUCKET_MILLIS = 50;
+    private static final long LAST_BUCKET_MILLIS = 10_000;
 
     @Override
     public void define(JobBuilder job) {
@@ -31,7 +32,7 @@ public final class WithTimers implements Job {
         due.onFire("ring", counts, (timer, row, context) -> {
                     row.add(rings, 1);
                     row.setTimer(due, timer.get(due.time()) + row.get(period));
-                    long late = context.timeMillis() - timer.get(due.time());
+                    long late = Math.min(context.timeMillis() - timer.get(due.time()), LAST_BUCKET_MILLIS);
                     var one = context.blank();
                     one.set(delay, Long.toString(Math.ceilDiv(late, BUCKET_MILLIS) * BUCKET_MILLIS));
                     one.set(count, 1);

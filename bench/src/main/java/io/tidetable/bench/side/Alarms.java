@@ -5,13 +5,17 @@ import io.tidetable.bench.Stage;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Producer;
 import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.Row;
+import io.tidetable.client.RowKey;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
 
 /**
  * Timers that fire at a steady rate. Each sets itself again for one period later, so the number that are pending stays
@@ -19,6 +23,11 @@ import java.util.concurrent.atomic.LongAdder;
  */
 public final class Alarms implements Script {
     private static final int BATCH_BYTES = 256 << 10;
+
+    /** The job's, whose last bucket takes all longer delays. */
+    private static final long BUCKET_MILLIS = 50;
+
+    private static final int BUCKETS = 201;
 
     private final double perSecond;
     private final int pending;
@@ -56,16 +65,17 @@ public final class Alarms implements Script {
     @Override
     public void play(Stage stage) throws InterruptedException {
         stage.sleepUntil(0);
-        NavigableMap<Long, Long> before = stage.client().withSnapshot(Alarms::firingsByDelay);
+        NavigableMap<Long, Long> before = firingsByDelay(stage.client());
         stage.sleepUntil(stage.seconds());
-        NavigableMap<Long, Long> during = stage.client().withSnapshot(Alarms::firingsByDelay);
+        NavigableMap<Long, Long> during = firingsByDelay(stage.client());
         before.forEach((delay, count) -> during.merge(delay, -count, Long::sum));
         during.values().removeIf(count -> count == 0);
         stage.note(String.format(
                 Locale.ROOT,
-                "timers: %,.0f fired a second, of %,d pending; none over %d ms of batch time after it was due",
+                "timers: %,.0f fired a second, of %,d pending; the latest %s%d ms of batch time after it was due",
                 (double) sum(during) / stage.seconds(),
                 pending,
+                during.containsKey((BUCKETS - 1) * BUCKET_MILLIS) ? "at least " : "",
                 during.isEmpty() ? 0 : during.lastKey()));
         // After the last timed request has had its answer.
         stage.sleepUntil(stage.seconds() + 2);
@@ -84,15 +94,16 @@ public final class Alarms implements Script {
                     if (row.getLong("due") == first + row.getLong("rings") * periodMillis) right.increment();
                     firings.add(row.getLong("rings"));
                 }));
-        long counted = sum(firingsByDelay(snapshot));
+        LongAdder counted = new LongAdder();
+        snapshot.scan("delays", 4, page -> page.forEach((_, row) -> counted.add(row.getLong("firings"))));
         String found = String.format(
                 Locale.ROOT,
                 "timers: %,d of %,d rows are right; they fired %,d times, and %,d firings were counted",
                 right.sum(),
                 pending,
                 firings.sum(),
-                counted);
-        if (right.sum() != pending || firings.sum() != counted) throw new IllegalStateException(found);
+                counted.sum());
+        if (right.sum() != pending || firings.sum() != counted.sum()) throw new IllegalStateException(found);
         return found;
     }
 
@@ -100,13 +111,17 @@ public final class Alarms implements Script {
         return startMillis + (long) (1000.0 * alarm / perSecond);
     }
 
-    private static NavigableMap<Long, Long> firingsByDelay(Snapshot snapshot) {
-        NavigableMap<Long, Long> counts = new ConcurrentSkipListMap<>();
-        snapshot.scan(
-                "delays",
-                4,
-                page -> page.forEach((key, row) ->
-                        counts.put(Long.valueOf(new String(key, StandardCharsets.UTF_8)), row.getLong("firings"))));
+    /** By point reads, since a scan asks every partition and would disturb the load that is being timed. */
+    private static NavigableMap<Long, Long> firingsByDelay(Tidetable client) {
+        List<RowKey> keys = LongStream.range(0, BUCKETS)
+                .mapToObj(bucket -> RowKey.of("delays", Long.toString(bucket * BUCKET_MILLIS)))
+                .toList();
+        var rows = client.session().getAll(keys).rows();
+        NavigableMap<Long, Long> counts = new TreeMap<>();
+        for (int bucket = 0; bucket < BUCKETS; bucket++) {
+            Row row = rows.get(bucket);
+            if (row != null) counts.put(bucket * BUCKET_MILLIS, row.getLong("firings"));
+        }
         return counts;
     }
 

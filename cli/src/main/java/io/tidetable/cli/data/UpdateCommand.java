@@ -71,7 +71,8 @@ public final class UpdateCommand extends DataCommand {
         }
         if (!noWait) awaitReadable(session, update.row());
         report(
-                (conditions.isEmpty() ? "saved" : "applied") + " with stamp " + saved.stamp() + ", at position " + saved.position() + "; a repeat with --id "
+                (conditions.isEmpty() ? "saved" : "applied") + " with stamp " + saved.stamp() + ", at position "
+                        + saved.position() + "; a repeat with --id "
                         + printable(identity) + " is recognised for "
                         + saved.keyLifetime().toSeconds() + " s",
                 object().put("stamp", saved.stamp())

@@ -9,7 +9,8 @@ import java.util.List;
  * @param timers all of them, by number
  * @param clocks the sources' event times, by number
  */
-public record Timing(boolean paused, List<Timer> timers, List<Clock> clocks, List<Sequence> sequences, List<Dropped> dropped) {
+public record Timing(
+        boolean paused, List<Timer> timers, List<Clock> clocks, List<Sequence> sequences, List<Dropped> dropped) {
     /** The positions of the fields in the record of a timer's stage. A firing that failed is sent again as a cancellation. */
     public static final int KEY = 0, TIME = 1, CANCELS = 2;
 

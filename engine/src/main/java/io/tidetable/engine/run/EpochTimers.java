@@ -66,8 +66,9 @@ final class EpochTimers {
         if (plan.timing().paused())
             notes.add("no timer fires, because the job's parameter " + JobSpec.TIMERS_PAUSED + " is true");
         for (String table : stranded)
-            notes.add("records wait in table '%s' for a stage that the job no longer has, and are not folded until it is back"
-                    .formatted(table));
+            notes.add(
+                    "records wait in table '%s' for a stage that the job no longer has, and are not folded until it is back"
+                            .formatted(table));
         for (int number = 0; number < eventTimes.now.length; number++) {
             Timing.Clock clock = plan.timing().clocks().get(number);
             long time = eventTimes.now[number];
