@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param number for {@link Tidetable#erasure}; it is the epoch from which the rows are missing
  * @param rows how many of the rows existed
- * @param keptIn the tables that still have a row with one of the keys, since it was not named; and as "output:NAME" each
+ * @param keptIn the tables that still have a row with one of the keys, since it was not named, or a record that names one
+ *     and waits for event time under another key; and as "output:NAME" each
  *     output, whose records may hold the keys until their time has passed
  */
 public record Erasure(long number, int rows, int deadLetters, List<String> keptIn) {

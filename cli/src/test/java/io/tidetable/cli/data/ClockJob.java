@@ -24,6 +24,7 @@ public final class ClockJob implements Job {
         var visits = job.source("visits");
         var user = visits.key("user");
         var at = visits.integer("at");
+        visits.string("friend");
         var users = job.table("users");
         var count = users.integer("visits");
         visits.keyBy(user)

@@ -32,8 +32,12 @@ class TimersOnClusterTest {
         backup = folder.resolve("backup");
         try (LocalCluster first = BriefCluster.start(folder.resolve("first"), SMALL.with("job", jar))) {
             Run.on(first, "update", "clocks", "big_ben", "--set", "due=1").json();
-            visit(first, "ann,5000\nbob,5000\n");
-            Run.on(first, "erase", "users", "bob", "--no-wait").json();
+            visit(first, "ann,5000,bob\nbob,5000,\n");
+            assertThat(Run.on(first, "erase", "users", "bob", "--no-wait")
+                            .json()
+                            .get("kept_in"))
+                    .as("ann's waiting record names him")
+                    .hasToString("[\"users:held:count\"]");
             Run.on(first, "backup", backup).json();
         }
     }
@@ -43,13 +47,13 @@ class TimersOnClusterTest {
         try (LocalCluster second = BriefCluster.start(folder.resolve("second"), SMALL);
                 Tidetable client = second.connect()) {
             Run.on(second, "restore", backup).json();
-            visit(second, "cleo,9000\n");
+            visit(second, "cleo,9000,\n");
             Futures.await(client.refresh());
             Session session = client.session();
 
             // A tick during the restore would have been echoed into a row that was then loaded over it.
             long ticks = ticksInBoth(session);
-            visit(second, "cleo,9001\n");
+            visit(second, "cleo,9001,\n");
             assertThat(ticksInBoth(session)).isGreaterThan(ticks);
 
             assertThat(session.get("users", "ann").row().getLong("visits")).isOne();
@@ -61,7 +65,7 @@ class TimersOnClusterTest {
     }
 
     private static void visit(LocalCluster cluster, String lines) throws IOException {
-        Run.on(cluster, "ingest", Files.writeString(folder.resolve("visits.csv"), "user,at\n" + lines))
+        Run.on(cluster, "ingest", Files.writeString(folder.resolve("visits.csv"), "user,at,friend\n" + lines))
                 .json();
     }
 

@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -57,16 +58,19 @@ final class Eraser {
         session.sync();
         List<RowKey> found = existing(session, inEveryTable(rows));
         List<RowKey> kept = found.stream().filter(row -> !rows.contains(row)).toList();
-        List<String> keptIn = Stream.concat(kept.stream().map(RowKey::table), outputs())
-                .distinct()
-                .toList();
+        Set<String> keptIn =
+                new LinkedHashSet<>(kept.stream().map(RowKey::table).toList());
         try {
             delete(session, List.copyOf(rows));
             // Until that has committed, a timer or a waiting record can make a dead letter, or one of the other rows
             // again.
             session.sync();
             var mentions = new KeyMentions(rows.stream().map(RowKey::key).toList());
-            List<RowKey> letters = client.withSnapshot(snapshot -> deadLetters(snapshot, mentions));
+            List<RowKey> letters = client.withSnapshot(snapshot -> {
+                keptIn.addAll(waitingUnderOtherKeys(snapshot, mentions));
+                return deadLetters(snapshot, mentions);
+            });
+            outputs().forEach(keptIn::add);
             delete(
                     session,
                     Stream.of(letters, rows, touches())
@@ -74,7 +78,7 @@ final class Eraser {
                             .toList());
             long epoch = session.sync();
             ask(Reply.Done.class, id -> new Request.Purge(id, epoch));
-            return new Erasure(epoch, found.size() - kept.size(), letters.size(), keptIn);
+            return new Erasure(epoch, found.size() - kept.size(), letters.size(), List.copyOf(keptIn));
         } catch (RefusedException | OutcomeUnknownException e) {
             // A refusal would say that nothing has changed. That is sure only if the account may not update at all.
             if (e instanceof RefusedException refused && refused.reason() == Refusal.FORBIDDEN) throw e;
@@ -106,6 +110,21 @@ final class Eraser {
                         .filter(row -> table.name().startsWith(row.table() + Catalog.HELD_INFIX))
                         .map(row -> new RowKey(table.name(), row.key())))
                 .toList();
+    }
+
+    /** The tables in which records that name a key wait for event time under another. Once folded, they may make its row again. */
+    private static List<String> waitingUnderOtherKeys(Snapshot snapshot, KeyMentions mentions) {
+        Set<String> found = new ConcurrentSkipListSet<>();
+        for (Catalog.Table table : snapshot.catalog().tables()) {
+            if (!table.name().contains(Catalog.HELD_INFIX)) continue;
+            snapshot.scan(
+                    table.name(),
+                    SCAN_THREADS,
+                    page -> page.forEach((key, row) -> {
+                        if (mentions.inUnknownForm(row.getBytes("records"))) found.add(table.name());
+                    }));
+        }
+        return List.copyOf(found);
     }
 
     private static List<RowKey> existing(Session session, List<RowKey> rows) {

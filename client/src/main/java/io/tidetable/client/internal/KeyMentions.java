@@ -48,7 +48,7 @@ final class KeyMentions {
     }
 
     /** Text, such as JSON that could not be decoded, or a binary form, such as an update that failed. */
-    private boolean inUnknownForm(byte[] bytes) {
+    boolean inUnknownForm(byte[] bytes) {
         return asWord(bytes) || behindItsLength(bytes);
     }
 
