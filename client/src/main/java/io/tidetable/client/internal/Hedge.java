@@ -1,5 +1,8 @@
 package io.tidetable.client.internal;
 
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
 /**
  * Decides when a producer turns to another node: its oldest batch is late, though the cluster commits epochs. Under
  * overload every node is late, so each hedge doubles the patience, until an acknowledgement is on time again.
@@ -9,12 +12,19 @@ final class Hedge {
     private static final int MOST_DOUBLINGS = 5;
     private static final long UNWATCHED = -1;
 
-    private final Dispatcher dispatcher;
+    private final LongSupplier intervalNanos;
+    private final LongSupplier epoch;
+    private final LongConsumer wantMap;
     private int doublings;
     private long watchedEpoch = UNWATCHED;
 
-    Hedge(Dispatcher dispatcher) {
-        this.dispatcher = dispatcher;
+    /** When the watched epoch was last seen to be the newest. */
+    private long unchangedNanos;
+
+    Hedge(LongSupplier intervalNanos, LongSupplier epoch, LongConsumer wantMap) {
+        this.intervalNanos = intervalNanos;
+        this.epoch = epoch;
+        this.wantMap = wantMap;
     }
 
     long patienceNanos() {
@@ -24,10 +34,12 @@ final class Hedge {
     /** Maps carry the epoch. They are fetched from an interval and a half before the limit, and compared from one before. */
     boolean due(long waitedNanos, long now) {
         long left = patienceNanos() - waitedNanos;
-        if (left < interval() * 3 / 2) dispatcher.wantMap(now);
+        if (left < interval() * 3 / 2) wantMap.accept(now);
         if (left > interval()) watchedEpoch = UNWATCHED;
-        else if (watchedEpoch == UNWATCHED) watchedEpoch = dispatcher.view().epoch();
-        if (left > 0 || dispatcher.view().epoch() <= watchedEpoch) return false;
+        else if (watchedEpoch == UNWATCHED) watchedEpoch = epoch.getAsLong();
+        if (watchedEpoch == UNWATCHED || epoch.getAsLong() <= watchedEpoch) unchangedNanos = now;
+        // After a long epoch, the map can tell of the commit before the node has answered for the batches in it.
+        if (left > 0 || now - unchangedNanos < interval() / 2) return false;
         doublings = Math.min(doublings + 1, MOST_DOUBLINGS);
         return true;
     }
@@ -37,6 +49,6 @@ final class Hedge {
     }
 
     private long interval() {
-        return dispatcher.view().topology().intervalNanos();
+        return intervalNanos.getAsLong();
     }
 }

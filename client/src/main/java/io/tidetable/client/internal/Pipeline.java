@@ -69,7 +69,8 @@ final class Pipeline implements WatermarkSender.Stream {
         this.dispatcher = dispatcher;
         this.options = options;
         marks = new MarkReporter(options.firstOffset(), options.onCommit());
-        hedge = new Hedge(dispatcher);
+        hedge = new Hedge(
+                () -> dispatcher.view().topology().intervalNanos(), dispatcher.view()::epoch, dispatcher::wantMap);
         watermarks = new WatermarkSender(dispatcher, source, options, this);
         HomeNode home = dispatcher.options().home();
         turn = home == null
