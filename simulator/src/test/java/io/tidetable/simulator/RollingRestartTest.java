@@ -54,6 +54,70 @@ class RollingRestartTest extends Script {
         }
     }
 
+    @Test
+    void aDrainedNodeHandsOnItsProducersSoThatItsEndMakesNoReadStale() {
+        serve();
+        Server leaving = follower();
+        door = world.servers.indexOf(leaving);
+        world.timeline.every(50 * MILLI, this::produce);
+        world.timeline.runFor(2 * SECOND);
+        answer(leader(), new Request.Drain(0, leaving.name, true));
+        within(30, () -> !state.placed(leaving.name));
+        assertThat(world.servers.get(door)).isNotEqualTo(leaving);
+
+        leaving.kill();
+
+        for (int read = 0; read < 100; read++) {
+            var request = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 1000);
+            assertThat(((Reply.Row) answer(owner(partition(ACCOUNT)), request)).stale()).isFalse();
+            world.timeline.runFor(20 * MILLI);
+        }
+    }
+
+    /** Later in the interval, a move would void the input that has been routed for the next tick. */
+    @Test
+    void partitionsMoveJustAfterACommit() {
+        serve();
+        world.timeline.every(50 * MILLI, this::produce);
+        world.timeline.runFor(2 * SECOND);
+        List<Long> afterCommitNanos = new ArrayList<>();
+        world.watch(new Watcher() {
+            private long epoch = state.committed();
+            private long generation = state.generation();
+            private long committedNanos;
+
+            @Override
+            public void committed(byte[] record) {
+                if (epoch != state.committed()) committedNanos = world.now();
+                if (generation != state.generation()) afterCommitNanos.add(world.now() - committedNanos);
+                epoch = state.committed();
+                generation = state.generation();
+            }
+        });
+
+        Server leaving = follower();
+        answer(leader(), new Request.Drain(0, leaving.name, true));
+        within(30, () -> !state.placed(leaving.name));
+
+        assertThat(afterCommitNanos).hasSizeGreaterThan(1).allMatch(nanos -> nanos < 50 * MILLI);
+    }
+
+    /** Its producers then have the rest of the interval to reach another node. */
+    @Test
+    void aDrainBeginsJustAfterACommit() {
+        serve();
+        world.timeline.every(50 * MILLI, this::produce);
+        world.timeline.runFor(2 * SECOND);
+        long epoch = state.committed();
+        within(1, () -> state.committed() > epoch);
+        world.timeline.runFor(300 * MILLI);
+        long before = state.committed();
+
+        answer(leader(), new Request.Drain(0, follower().name, true));
+
+        assertThat(state.committed()).isGreaterThan(before);
+    }
+
     private void restart(Server node) {
         answer(node, new Request.HandOver(0, node.name));
         within(30, () -> !state.placed(node.name) && !state.controller().name().equals(node.name));

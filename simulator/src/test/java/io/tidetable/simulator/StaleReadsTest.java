@@ -299,13 +299,31 @@ class StaleReadsTest extends Script {
         assertThat(staleShare(() -> ask(taker, differing))).isZero();
     }
 
+    /** A node that has just been added is such a member, and its code is cold. */
+    @Test
+    void aMemberThatOwnsNothingAndReportsLateMakesNoReadStale() {
+        answer(leader(), new Request.Drain(0, taker.name, true));
+        world.timeline.runFor(10 * SECOND);
+        untilSent(ToRunner.Tick.class, () -> {});
+        world.timeline.runFor(100 * MILLI);
+        ask(leader(), move(0));
+        untilSent(ToRunner.Tick.class, () -> taker.setPaused(true));
+        world.timeline.after(200 * MILLI, () -> taker.setPaused(false));
+
+        for (int step = 0; step < 100; step++) {
+            world.timeline.runFor(10 * MILLI);
+            assertThat(read().stale()).as("after %d steps", step).isFalse();
+        }
+    }
+
     /** The node owns nothing, so no recovery delays the next epoch. */
     @Test
     void inputThatASidelinedNodeHandsBackLeavesReadsStaleUntilItCanHaveBeenSentAgain() {
         answer(leader(), new Request.Drain(0, taker.name, true));
         world.timeline.runFor(10 * SECOND);
-        assertThat(owned(taker)).isZero();
+        answer(leader(), new Request.Drain(0, taker.name, false));
         untilSent(ToRunner.Tick.class, () -> {});
+        assertThat(owned(taker)).isZero();
         world.timeline.runFor(10 * MILLI);
         List<Reply> replies = ask(taker, move(0));
         world.timeline.runFor(350 * MILLI);

@@ -55,9 +55,13 @@ final class AdminDesk {
                     new Reply.Refused(forward.request().id(), Refusal.BUSY, "too many admin requests are waiting"));
     }
 
-    /** What it returns must be proposed at once. */
-    List<Decision> next() {
-        if (current == null && !waiting.isEmpty()) {
+    /**
+     * What it returns must be proposed at once.
+     *
+     * @param slack whether the next tick is far off
+     */
+    List<Decision> next(boolean slack) {
+        if (current == null && !waiting.isEmpty() && (slack || !movesProducers(waiting.getFirst()))) {
             current = waiting.removeFirst();
             prepare(current);
         }
@@ -65,6 +69,12 @@ final class AdminDesk {
         prepared = List.of();
         proposed = !decisions.isEmpty();
         return decisions;
+    }
+
+    /** A tick that finds a producer between two nodes makes no read fresh. */
+    private static boolean movesProducers(Asked asked) {
+        Request request = asked.forward.request();
+        return request instanceof Request.HandOver || (request instanceof Request.Drain drain && drain.draining());
     }
 
     private void prepare(Asked asked) {

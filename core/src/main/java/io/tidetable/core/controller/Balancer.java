@@ -28,7 +28,7 @@ final class Balancer {
     /** Ownership starts to move when two nodes' loads are this far apart, and goes on until they are level. */
     private static final double TOLERANCE = 1.25;
 
-    /** Moves cost epochs time, so new ones wait while those are short of it, but for no more than this many intervals. */
+    /** Moves cost epochs time, so they wait while those are short of it, but for no more than this many intervals. A node that is stopping or full cannot wait. */
     private static final int PATIENCE_INTERVALS = 8;
 
     private record PlacesSeen(long generation, List<Member> fit, boolean forLoad) {}
@@ -57,25 +57,27 @@ final class Balancer {
     }
 
     /**
-     * Call only between epochs. What it returns must be proposed at once.
+     * Call just as an epoch has ended. A new term voids the input that has been routed and holds up its partition's log,
+     * which costs least when the next tick is furthest away. What it returns must be proposed at once.
      *
      * @param full the nodes at their memory limit
      */
     List<Decision> moves(List<String> full) {
         long now = context.now();
-        // The epoch that a recovery has held up goes first.
-        if (!state.layout().settled()) lookedNanos = now;
-        if (now - lookedNanos < 2 * state.intervalNanos() * 9 / 10) return List.of();
+        // After every second epoch, since the nodes must tell of one round's results before the next.
+        if (!state.layout().settled() || now - lookedNanos < state.intervalNanos() * 3 / 2) return List.of();
         lookedNanos = now;
         Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
         List<Member> fit = state.fitMembers();
         if (!fit.stream().map(Member::peer).allMatch(heartbeats::containsKey)) return List.of();
+        boolean room = !tasks.late() || now - roomNanos > PATIENCE_INTERVALS * state.intervalNanos();
+        if (room) roomNanos = now;
+        boolean stopping = state.members().stream().map(Member::name).anyMatch(state::stopping);
+        if (!room && !stopping && full.isEmpty()) return List.of();
         Map<Integer, Decision> moves = new TreeMap<>();
         // A successor holds back checkpoints, so its move is ended even where no new move is possible.
         promote(heartbeats, fit, moves);
         if (fit.size() >= Trio.SIZE) {
-            boolean room = !tasks.late() || now - roomNanos > PATIENCE_INTERVALS * state.intervalNanos();
-            if (room) roomNanos = now;
             boolean returning = givePlacesBack(room, moves);
             // A node that is only passed over is expected back, and would undo whatever was levelled without it.
             boolean forLoad = context.tuning().balance()
@@ -83,8 +85,7 @@ final class Balancer {
                     && state.sidelined().stream().noneMatch(state::passedOver);
             // All input waits for a full node. It can hand on only to heirs, so nodes with room need places first.
             Set<String> relieved = context.tuning().balance() ? Set.copyOf(full) : Set.of();
-            if (room || state.members().stream().map(Member::name).anyMatch(state::stopping))
-                moveHeirs(fit, forLoad || !relieved.isEmpty(), moves);
+            if (room || stopping) moveHeirs(fit, forLoad || !relieved.isEmpty(), moves);
             nameSuccessors(fit, relieved, room && forLoad, moves);
         }
         moves.values().forEach(this::note);

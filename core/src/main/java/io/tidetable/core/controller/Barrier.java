@@ -58,6 +58,7 @@ final class Barrier {
     private List<String> timerNotes = List.of();
     private BehindStreams behind = BehindStreams.of(List.of());
     private boolean quiet;
+    private boolean justEnded;
 
     /** Whether the epoch opened before all segments were active. Its length then says nothing of its size. */
     private boolean early;
@@ -102,6 +103,7 @@ final class Barrier {
 
     private void gather(long now) {
         phase = Phase.GATHERING;
+        justEnded = false;
         tickNanos = now;
         // Keeps the beat, but does not make up for missed ticks.
         long beatNanos = context.tuning().beatNanos(state.intervalNanos());
@@ -239,6 +241,7 @@ final class Barrier {
 
     private void finish() {
         phase = Phase.WAITING;
+        justEnded = true;
         freshness.ended(reports.byMember(), manifest);
         if (full.isEmpty() && !early)
             sizer.ended(
@@ -273,6 +276,18 @@ final class Barrier {
 
     boolean betweenEpochs() {
         return phase == Phase.WAITING;
+    }
+
+    /** True once after each epoch, and each tick that needed none, if it is asked before the next tick. */
+    boolean takeEnd() {
+        boolean ended = justEnded;
+        justEnded = false;
+        return ended;
+    }
+
+    /** Whether the next tick is as far off as it gets, because an epoch has just ended or epochs have stalled. */
+    boolean hasSlack() {
+        return justEnded || context.now() - dueNanos > state.intervalNanos();
     }
 
     /** Whether no commit is to be expected soon. */

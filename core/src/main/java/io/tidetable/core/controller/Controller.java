@@ -228,7 +228,7 @@ final class Controller {
         List<Decision> decisions = new ArrayList<>();
         barrier.commit().ifPresent(decisions::add);
         if (decisions.isEmpty()) decisions.addAll(repairs());
-        if (decisions.isEmpty() && barrier.betweenEpochs()) decisions.addAll(balancer.moves(barrier.full()));
+        if (decisions.isEmpty() && barrier.takeEnd()) decisions.addAll(balancer.moves(barrier.full()));
         // Checkpoints ride with the next commit, and without one they are gathered, since each record costs every node.
         if (!decisions.isEmpty() || (barrier.idle() && context.now() - proposedNanos > GATHERING.toNanos())) {
             decisions.addAll(0, checkpoints);
@@ -263,7 +263,7 @@ final class Controller {
             decisions.addAll(terms);
         }
         if (decisions.isEmpty()) decisions.addAll(damaged.newTerms());
-        if (decisions.isEmpty()) decisions.addAll(admin.next());
+        if (decisions.isEmpty()) decisions.addAll(admin.next(barrier.hasSlack()));
         return decisions;
     }
 

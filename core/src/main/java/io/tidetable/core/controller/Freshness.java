@@ -32,7 +32,7 @@ final class Freshness {
         /** The deal that gave it that share. */
         long deal = ToController.Outside.NO_DEAL;
 
-        /** When it was told to refuse input, because it is stopping. A later tick reaches it after that news. */
+        /** When it was told to refuse input, because it is leaving. A later tick reaches it after that news. */
         long refusingNanos = Long.MAX_VALUE;
 
         boolean mayHoldInput() {
@@ -88,7 +88,7 @@ final class Freshness {
             Input input = inputs.computeIfAbsent(member.peer(), _ -> unreported());
             input.draining = member.draining();
             input.refusingNanos =
-                    state.stopping(member.name()) ? Math.min(input.refusingNanos, context.now()) : Long.MAX_VALUE;
+                    state.leaving(member.name()) ? Math.min(input.refusingNanos, context.now()) : Long.MAX_VALUE;
         }
         first = false;
     }

@@ -10,8 +10,11 @@ import java.util.Map;
 
 /** The members' answers to one tick, and when the {@link Barrier} has waited long enough for them. */
 final class Reports {
-    /** A member that reports more than an interval over this number later than the majority is left to the next epoch. */
-    private static final int GRACE_DIVISOR = 5;
+    /**
+     * A member that reports more than an interval over this number later than the majority is left to the next epoch.
+     * Without its report the epoch makes no read fresh, so it is waited for while any slack is left.
+     */
+    private static final int GRACE_DIVISOR = 2;
 
     private final LeaderContext context;
     private final ClusterState state;

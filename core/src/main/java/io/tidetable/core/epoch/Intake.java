@@ -105,7 +105,7 @@ public final class Intake {
     /** Why this node takes no input, if it takes none. */
     private Optional<String> unavailable() {
         if (!lease.held()) return Optional.of("this node is cut off from the control majority");
-        if (state.stopping(context.self().name())) return Optional.of("this node is stopping");
+        if (state.leaving(context.self().name())) return Optional.of("this node is stopping or drained");
         return state.spares(context.self().name()) ? Optional.of(SIDELINED) : Optional.empty();
     }
 
