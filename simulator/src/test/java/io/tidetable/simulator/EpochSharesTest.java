@@ -49,6 +49,19 @@ class EpochSharesTest extends Script {
     }
 
     @Test
+    void butOnlyAPartOfThatSinceItRunsInColdCode() {
+        commitOnce();
+        Server victim = follower();
+        victim.kill();
+        within(5, () -> state.member(victim.name) == null);
+
+        long first = firstEpochWithBacklog().getFirst();
+        within(2, () -> taken().getFirst() > first);
+
+        assertThat(taken().getFirst() - first).isGreaterThan(2 * first);
+    }
+
+    @Test
     void bulkInputWaitsForItsShareAndMakesNoReadStale() {
         commitOnce();
         world.timeline.runFor(5 * SECOND);

@@ -69,7 +69,8 @@ class RollingRestartTest extends Script {
 
         for (int read = 0; read < 100; read++) {
             var request = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 1000);
-            assertThat(((Reply.Row) answer(owner(partition(ACCOUNT)), request)).stale()).isFalse();
+            assertThat(((Reply.Row) answer(owner(partition(ACCOUNT)), request)).stale())
+                    .isFalse();
             world.timeline.runFor(20 * MILLI);
         }
     }

@@ -36,6 +36,10 @@ final class Reporter {
     private final ReadTasks tasks;
     private final InputLag lag;
     private Shares shares;
+
+    /** From a loss until the next report. */
+    private boolean recovering;
+
     private RemoteClock controllersClock = new RemoteClock();
     private ToRunner.@Nullable Tick tick;
 
@@ -60,13 +64,14 @@ final class Reporter {
     }
 
     Shares shares() {
-        return shares;
+        return recovering ? shares.forRecovery() : shares;
     }
 
     /** R2: call before the streams follow a new generation. */
     void rewind() {
         tick = null;
         shares = shares.afterOutage();
+        recovering |= state.layout().recovering();
         controllersClock = new RemoteClock();
     }
 
@@ -142,6 +147,7 @@ final class Reporter {
             stream.demand().ifPresent(demands::add);
         }
         shares = next;
+        recovering = false;
         context.tellController(new ToController.Report(
                 answered.tick(),
                 ranges,

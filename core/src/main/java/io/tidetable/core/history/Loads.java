@@ -23,7 +23,7 @@ final class Loads {
     /** And this many more for each worker, which is two loads of a large partition. */
     private static final int CHUNKS_PER_WORKER = 16;
 
-    /** The rest is this many times as long as the load kept a worker, so building standbys takes a quarter of a core. */
+    /** The rest is this many times as long as the load took, reading included. So building takes a quarter of a core at most, and less on a busy node. */
     private static final int REST_FACTOR = 3;
 
     private final Context context;
@@ -78,13 +78,14 @@ final class Loads {
         long room = (long) context.tuning().chunkBytes()
                 * (CHUNKS_AHEAD + CHUNKS_PER_WORKER * context.workers().count());
         if (heldBytes > room / 2) return;
-        while (heldBytes < room && !awaited.isEmpty()) start(awaited.removeFirst(), _ -> {});
+        while (heldBytes < room && !awaited.isEmpty()) start(awaited.removeFirst(), () -> {});
         if (running > 0 || buildingStandby || standbys.isEmpty() || !standbyRoom.mayBuild()) return;
         if (!standbyRoom.wouldKeep(lackingBytes(standbys.getFirst()))) return;
         buildingStandby = true;
+        long beganNanos = context.now();
         start(
                 standbys.removeFirst(),
-                cost -> context.host().after(REST_FACTOR * cost.nanos(), () -> {
+                () -> context.host().after(REST_FACTOR * (context.now() - beganNanos), () -> {
                     buildingStandby = false;
                     start();
                 }));
@@ -109,7 +110,7 @@ final class Loads {
                 || replica.head == state.head(replica.partition());
     }
 
-    private void start(Replica replica, Consumer<Load.Cost> then) {
+    private void start(Replica replica, Runnable then) {
         replica.loading = true;
         if (replica.differedAt != 0 && !replica.diverged) {
             replica.differedAt = 0;
@@ -130,7 +131,7 @@ final class Loads {
             report.add(load.cost(), owned);
             if (running == 0 && awaited.isEmpty()) report.end(context.now());
             loaded(replica, result, owned);
-            then.accept(load.cost());
+            then.run();
             start();
         });
     }

@@ -12,6 +12,8 @@ public record Shares(long liveBytes, int calmTicks, long bulkBytes, boolean bulk
     /** After this many doublings even a share of one byte holds a gigabyte. */
     public static final int MOST_CALM_TICKS = 30;
 
+    private static final int RECOVERY_DIVISOR = 4;
+
     /** What a stream gets while nothing is known of what the cluster can manage. */
     public static Shares first(int rangeBytes) {
         return new Shares(Math.ceilDiv(rangeBytes, 16), 0, Math.ceilDiv(rangeBytes, 4), false);
@@ -27,6 +29,14 @@ public record Shares(long liveBytes, int calmTicks, long bulkBytes, boolean bulk
 
     public Shares afterOutage() {
         return new Shares(liveBytes, 0, bulkBytes, bulkAlone);
+    }
+
+    /**
+     * For the first epoch after a loss. It runs in cold code, on the cores that the new terms need to start their logs,
+     * and their updates wait for both. The backlog is left to the epochs after it.
+     */
+    public Shares forRecovery() {
+        return new Shares(Math.ceilDiv(liveBytes, RECOVERY_DIVISOR), 0, bulkBytes, bulkAlone);
     }
 
     public long bytes(boolean bulk) {

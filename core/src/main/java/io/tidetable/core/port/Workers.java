@@ -23,7 +23,13 @@ public interface Workers {
     /** Runs {@code work} on a worker, the most urgent first, and then {@code then} on the protocol thread. */
     <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then);
 
-    /** The same, for the one task of a round that will take far longer than the others. */
+    /**
+     * For some seconds, keeps the workers from waiting for cores that nobody else wants. After a loss there are none, since
+     * the compiler takes them all.
+     */
+    default void hurry() {}
+
+    /** The same as {@link #run}, for the one task of a round that will take far longer than the others. */
     default <T> void runLongest(Supplier<T> work, Consumer<T> then) {
         run(Urgency.BARRIER, work, then);
     }

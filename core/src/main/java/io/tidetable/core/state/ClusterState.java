@@ -168,7 +168,9 @@ public final class ClusterState implements ControlLog.Machine {
     /** Whether the member turns producers away because it is being drained. Its end then costs no input a resend. */
     public boolean leaving(String node) {
         Member member = member(node);
-        return member != null && member.draining() && (stopping(node) || fitMembers().size() >= Trio.SIZE);
+        return member != null
+                && member.draining()
+                && (stopping(node) || fitMembers().size() >= Trio.SIZE);
     }
 
     /** Whether the node is in some partition's trio. */

@@ -15,13 +15,16 @@ import java.util.stream.IntStream;
  * @param unsettled how many partitions lack an active segment on three members
  * @param routable whether every partition has a member for its owner, so that input can be sent ahead of a recovery's end
  * @param staffed whether every partition has three members for its trio, so that an epoch can run while their segments start
+ * @param recovering whether some partition is unsettled because a member of its trio was lost or passed over, and not for a planned move
  */
-public record Layout(List<Peer> owners, Routing routing, int unsettled, boolean routable, boolean staffed) {
+public record Layout(
+        List<Peer> owners, Routing routing, int unsettled, boolean routable, boolean staffed, boolean recovering) {
     static Layout of(ClusterState state) {
         Map<Peer, Integer> indexes = new LinkedHashMap<>();
         int[] nodeOfPartition = new int[state.partitions()];
         int unsettled = 0;
         boolean staffed = nodeOfPartition.length > 0;
+        boolean recovering = false;
         for (int partition = 0; partition < nodeOfPartition.length; partition++) {
             Trio trio = state.placement(partition).assigned();
             nodeOfPartition[partition] =
@@ -29,6 +32,8 @@ public record Layout(List<Peer> owners, Routing routing, int unsettled, boolean 
             if (state.settled(partition)) continue;
             unsettled++;
             staffed &= trio.term() > 0 && state.areMembers(trio);
+            for (Peer peer : state.placement(partition).active().peers())
+                recovering |= !state.isMember(peer) || state.passedOver(peer.name());
         }
         boolean routable = IntStream.of(nodeOfPartition).allMatch(node -> node >= 0)
                 && indexes.keySet().stream().allMatch(state::isMember);
@@ -37,7 +42,8 @@ public record Layout(List<Peer> owners, Routing routing, int unsettled, boolean 
                 new Routing(nodeOfPartition, indexes.size()),
                 unsettled,
                 routable,
-                staffed);
+                staffed,
+                recovering);
     }
 
     /** For each partition, its owner's index among those members, or -1. */

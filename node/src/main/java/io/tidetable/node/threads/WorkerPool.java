@@ -106,12 +106,17 @@ public final class WorkerPool implements Workers {
             if (tiers.size() == 1) callSpares();
         } else if (urgency == Urgency.BARRIER && queues.get(urgency.ordinal()).size() > count) {
             // An epoch's round is one task for each worker, so more than that is a takeover.
-            if (tiers.getFirst().priority == WorkerPriority.IDLE)
-                tiers.getFirst().starvation.relieve();
-            else callSpares();
+            hurry();
         }
         onDuty().permits.release();
         watchLater();
+    }
+
+    @Override
+    public void hurry() {
+        if (tiers.getFirst().priority == WorkerPriority.IDLE)
+            tiers.getFirst().starvation.relieve();
+        else callSpares();
     }
 
     @Override

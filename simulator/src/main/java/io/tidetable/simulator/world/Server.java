@@ -41,6 +41,7 @@ public final class Server {
     private boolean paused;
     private long pausedAt;
     private long pausedNanos;
+    private long hurries;
     private String haltedFor = "";
 
     /** What faults have done to the machine, short of stopping it. */
@@ -151,6 +152,15 @@ public final class Server {
     /** The sum of its pauses so far. */
     long pausedNanos() {
         return pausedNanos + (paused ? world.now() - pausedAt : 0);
+    }
+
+    /** How often its workers have been told to hurry. */
+    public long hurries() {
+        return hurries;
+    }
+
+    void hurried() {
+        hurries++;
     }
 
     boolean powered() {

@@ -30,6 +30,11 @@ final class SideThreads implements Workers {
     }
 
     @Override
+    public void hurry() {
+        server.hurried();
+    }
+
+    @Override
     public <T> void run(Urgency urgency, Supplier<T> work, Consumer<T> then) {
         long typical = world.setup.delays().workNanos() * server.handicaps.workSlowdown;
         // Background work often outlasts an epoch, so that checkpoints and loads overlap everything else.
