@@ -37,7 +37,7 @@ public final class Alarms implements Script {
     public Alarms(double perSecond, int pending) {
         this.perSecond = perSecond;
         this.pending = pending;
-        periodMillis = Math.round(1000 * pending / perSecond);
+        periodMillis = Math.round(1000.0 * pending / perSecond);
         if (periodMillis < 1000)
             throw new IllegalArgumentException("at least a second's worth of timers must be pending");
     }
