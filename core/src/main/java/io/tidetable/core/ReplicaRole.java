@@ -15,11 +15,9 @@ final class ReplicaRole implements Role {
     final Replicas replicas;
     final Checkpointer checkpointer;
     final CopyAudit audit;
-    private final Context context;
 
     /** @param changed asks for all roles to be reconciled */
     ReplicaRole(Context context, Lease lease, Runnable changed) {
-        this.context = context;
         programs = new Programs(context, changed);
         keeper = new Keeper(context);
         replicas = new Replicas(context, lease, keeper, programs, changed);
@@ -29,7 +27,6 @@ final class ReplicaRole implements Role {
 
     @Override
     public void reconcile() {
-        if (context.state().layout().recovering()) context.workers().hurry();
         programs.reconcile();
         // The checkpoint of an accepted replay moves a replica's head, which must not pass for a replica that is
         // behind.

@@ -61,6 +61,8 @@ final class Roles {
     }
 
     void reconcile() {
+        // First, or a worker that the compiler is about to starve would take the aborted epoch back.
+        if (context.state().layout().recovering()) context.workers().hurry();
         // The epoch under way holds the replicas, so it is committed or aborted before any role looks at them.
         epochs.runner.settle();
         for (Role role : roles) role.reconcile();

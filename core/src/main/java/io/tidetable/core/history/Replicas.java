@@ -213,13 +213,22 @@ public final class Replicas {
         }
     }
 
-    /** Frees the rows of partitions that have left, once no scan reads them. */
+    /**
+     * Frees the rows of partitions that have left, once no scan reads them. A worker does that, since a node that is passed
+     * over frees all it has, while the new terms wait to hear from it.
+     */
     public void closeDeparted(Predicate<Rows> scanned) {
-        departed.removeIf(rows -> {
-            if (scanned.test(rows)) return false;
-            rows.close();
-            return true;
-        });
+        List<Rows> unread = new ArrayList<>();
+        departed.removeIf(rows -> !scanned.test(rows) && unread.add(rows));
+        if (unread.isEmpty()) return;
+        context.workers()
+                .run(
+                        Workers.Urgency.INPUT,
+                        () -> {
+                            unread.forEach(Rows::close);
+                            return unread;
+                        },
+                        _ -> {});
     }
 
     /** The partitions that this node is the successor of, and follows closely enough to take over. */
