@@ -38,8 +38,7 @@ class Injector:
         self._start()
 
     def follow(self, timetable, start):
-        """`start` is the calendar time at which `faults/record` was started."""
-        start += time.monotonic() - time.time()
+        """`start` is when `faults/record` was started, on this machine's monotonic clock."""
         for number, fault in list(enumerate(timetable))[self.state["done"]:]:
             victims = fault["victims"]
             if fault["kind"] not in OWN_KINDS or not (isinstance(victims, str) or self.machine in victims):
