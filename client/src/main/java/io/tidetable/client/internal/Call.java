@@ -133,6 +133,7 @@ abstract class Call<T> implements Exchange {
             onRefusal(new RefusedException(refused.reason(), refused.message()));
         else if (reply instanceof Reply.Unknown unknown) onDoubt(true, unknown.message());
         else {
+            if (rationed()) dispatcher.ration().served(address);
             try {
                 onAnswer(reply);
             } catch (ClassCastException | MalformedException e) {
@@ -160,12 +161,20 @@ abstract class Call<T> implements Exchange {
 
     /** Uses up some of the ration if it says yes. A call whose time is up is due in any case, so as to fail. */
     final boolean due(long now) {
-        if (now - dueNanos < 0) return false;
+        return now - dueNanos >= 0 && admitted(now);
+    }
+
+    /** As {@link #due}, when the map has changed. That ends the backoff, and the wait for a node that it no longer names. */
+    final boolean dueByNewMap(long now) {
+        return !rationed() || leaves(address) || admitted(now);
+    }
+
+    private boolean admitted(long now) {
         return failures == 0
                 || ended
                 || !rationed()
                 || remainingNanos(now) <= LEAST_RETRY_NANOS
-                || dispatcher.ration().admits(address);
+                || dispatcher.ration().admitsRetry(address, now);
     }
 
     final boolean awaitsMap() {
@@ -194,7 +203,6 @@ abstract class Call<T> implements Exchange {
     }
 
     final void succeed(T value) {
-        if (rationed()) dispatcher.ration().served(address);
         end();
         result.complete(value);
     }
@@ -229,7 +237,11 @@ abstract class Call<T> implements Exchange {
         long held = holdBackNanos(now);
         dueNanos = now + held;
         if (held > 0) dispatcher.park(this);
-        else dispatcher.send(node, lane(), this, now);
+        else if (failures == 0 && rationed() && !dispatcher.ration().admitsFirstTry(node, now)) {
+            failures++;
+            lastFailure = new RefusedException(Refusal.UNAVAILABLE, "no node has answered lately");
+            dispatcher.park(this);
+        } else dispatcher.send(node, lane(), this, now);
     }
 
     /** The name may have been deployed since the map was fetched, so the refusal stands only after a newer one. */

@@ -101,7 +101,7 @@ final class Dispatcher {
     void onMap(Reply.ClusterMap map) {
         long now = System.nanoTime();
         boolean news = view.sawMap(map, now);
-        wake(call -> news || call.awaitsMap(), now);
+        wake(call -> call.awaitsMap() || (news && call.dueByNewMap(now)), now);
     }
 
     /** Any thread. */
@@ -162,7 +162,6 @@ final class Dispatcher {
         if (links.sweep(now)) wantMap(now);
         readHedges.decide(view.size(), now);
         wake(call -> call.due(now), now);
-        ration.sweepEnded();
         if (!parked.isEmpty() || !links.idle()) sweepSoon();
     }
 

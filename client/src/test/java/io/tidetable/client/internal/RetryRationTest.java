@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import static io.tidetable.client.internal.RetryRation.FREE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -7,30 +8,55 @@ import org.junit.jupiter.api.Test;
 
 class RetryRationTest {
     private static final int CALLS = 1000;
+    private static final long LATE = 2 * FREE_NANOS;
 
     private final RetryRation ration = new RetryRation();
 
     @Test
-    void eachNodeThatServesNothingGetsAFewRetriesASweep() {
-        assertThat(admitted("a")).isEqualTo(RetryRation.PER_SWEEP);
-        assertThat(admitted("b")).isEqualTo(RetryRation.PER_SWEEP);
-        assertThat(admitted("a")).isZero();
-
-        ration.sweepEnded();
-        assertThat(admitted("a")).isEqualTo(RetryRation.PER_SWEEP);
+    void aShortOutageHoldsNothingUp() {
+        assertThat(retries("a", 0)).isEqualTo(CALLS);
+        assertThat(retries("a", FREE_NANOS)).isEqualTo(CALLS);
+        assertThat(firstTries("a", FREE_NANOS)).isEqualTo(CALLS);
     }
 
     @Test
-    void oneSuccessLetsAllOfThatNodesRetriesFollowInTheNextSweep() {
-        ration.served("a");
-        assertThat(admitted("a")).isEqualTo(CALLS);
-        assertThat(admitted("b")).isEqualTo(RetryRation.PER_SWEEP);
+    void aNodeThatHasLongAnsweredNothingGetsOneRetryAtATime() {
+        retries("a", 0);
 
-        ration.sweepEnded();
-        assertThat(admitted("a")).isEqualTo(RetryRation.PER_SWEEP);
+        assertThat(retries("a", LATE)).isOne();
+        assertThat(retries("a", LATE + LATE / 10)).isZero();
+        assertThat(retries("a", LATE + LATE / 5)).isOne();
+        assertThat(retries("b", LATE + LATE / 5)).isEqualTo(CALLS);
+        assertThat(retries("a", 100 * FREE_NANOS)).isOne();
+        assertThat(retries("a", 101 * FREE_NANOS)).isOne();
     }
 
-    private long admitted(String node) {
-        return IntStream.range(0, CALLS).filter(call -> ration.admits(node)).count();
+    @Test
+    void oneAnswerLetsAllOfThatNodesRetriesFollow() {
+        retries("a", 0);
+        retries("b", 0);
+        ration.served("a");
+
+        assertThat(retries("a", LATE)).isEqualTo(CALLS);
+        assertThat(retries("b", LATE)).isOne();
+    }
+
+    @Test
+    void newCallsHaveARationOfTheirOwnAndOnlyWhileNoNodeAnswers() {
+        retries("a", 0);
+        retries("a", LATE);
+        assertThat(firstTries("a", LATE)).isOne();
+        assertThat(firstTries("b", LATE)).isEqualTo(CALLS);
+
+        ration.served("b");
+        assertThat(firstTries("a", LATE)).isEqualTo(CALLS);
+    }
+
+    private long retries(String node, long now) {
+        return IntStream.range(0, CALLS).filter(call -> ration.admitsRetry(node, now)).count();
+    }
+
+    private long firstTries(String node, long now) {
+        return IntStream.range(0, CALLS).filter(call -> ration.admitsFirstTry(node, now)).count();
     }
 }
