@@ -52,6 +52,8 @@ public final class Node {
 
     /** On the protocol thread. */
     public void start() {
+        // Until the cluster has caught up, cold code and its compilers crowd the cores, and epochs would wait behind them.
+        context.workers().mayYield(false);
         context.ports().controlLog().listen(leadership, context.host()::execute);
         context.ports().links().onGone(this::gone);
         membership.start();
@@ -95,6 +97,7 @@ public final class Node {
             }
             case ToMember.Lease granted -> {
                 lease.renew(granted);
+                if (context.now() < lease.freshUntilNanos()) context.workers().mayYield(true);
                 Roles member = roles;
                 if (member != null) member.renewed();
             }

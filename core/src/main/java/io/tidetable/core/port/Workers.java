@@ -18,6 +18,9 @@ public interface Workers {
         BACKGROUND
     }
 
+    /** Whether workers may yield to reads and updates, as they do unless told otherwise. */
+    default void mayYield(boolean may) {}
+
     int count();
 
     /** Runs {@code work} on a worker, the most urgent first, and then {@code then} on the protocol thread. */

@@ -53,6 +53,7 @@ public final class WorkerPool implements Workers {
     private final AtomicBoolean watching = new AtomicBoolean();
     private final int spares;
     private final List<Thread> threads = new ArrayList<>();
+    private volatile boolean mayYield = true;
     private volatile boolean stopped;
 
     /** @param steady how many of them work while they keep up */
@@ -94,6 +95,11 @@ public final class WorkerPool implements Workers {
     }
 
     @Override
+    public void mayYield(boolean may) {
+        mayYield = may;
+    }
+
+    @Override
     public int count() {
         return count;
     }
@@ -131,7 +137,7 @@ public final class WorkerPool implements Workers {
 
     /** The lowest tier that needs no relief. It takes over what waits for those below it. */
     private Tier onDuty() {
-        int level = 0;
+        int level = mayYield ? 0 : tiers.size() - 1;
         while (level < tiers.size() - 1 && tiers.get(level).starvation.needsRelief()) level++;
         Tier tier = tiers.get(level);
         for (Tier below : tiers.subList(0, level)) tier.permits.release(below.permits.drainPermits());

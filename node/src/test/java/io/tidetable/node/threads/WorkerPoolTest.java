@@ -103,6 +103,19 @@ class WorkerPoolTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
+    void workersThatMayNotYieldKeepTheirPriorityUntilTheyMay() throws InterruptedException {
+        BlockingQueue<String> workers = new LinkedBlockingQueue<>();
+        pool.mayYield(false);
+        pool.run(Urgency.BARRIER, WorkerPoolTest::niceness, workers::add);
+        assertThat(workers.take()).isEqualTo(niceness());
+
+        pool.mayYield(true);
+        pool.run(Urgency.BARRIER, WorkerPoolTest::niceness, workers::add);
+        assertThat(Integer.parseInt(workers.take())).isGreaterThanOrEqualTo(10);
+    }
+
+    @Test
     void workGoesToTheReliefTierOnceAWorkerGetsNoProcessorOnCrowdedCores() {
         CompletableFuture<String> next = new CompletableFuture<>();
         Supplier<Boolean> offTheCore = () -> new CompletableFuture<Boolean>()
