@@ -77,8 +77,8 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
     }
 
     @Override
-    public void resign() {
-        host.resign();
+    public void resignFor(List<String> nodes) {
+        host.resignFor(nodes);
     }
 
     @Override

@@ -52,7 +52,8 @@ public final class Node {
 
     /** On the protocol thread. */
     public void start() {
-        // Until the cluster has caught up, cold code and its compilers crowd the cores, and epochs would wait behind them.
+        // Until the cluster has caught up, cold code and its compilers crowd the cores, and epochs would wait behind
+        // them.
         context.workers().mayYield(false);
         context.ports().controlLog().listen(leadership, context.host()::execute);
         context.ports().links().onGone(this::gone);

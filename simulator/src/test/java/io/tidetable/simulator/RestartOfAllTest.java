@@ -96,6 +96,23 @@ class RestartOfAllTest extends SettlingScript {
         world.network.mend(from, to);
     }
 
+    @Test
+    void oneThatIsSlowToReachTheControllerCostsNoChangeOfController() {
+        world.timeline.runFor(2 * SECOND);
+        world.servers.stream().filter(server -> !server.equals(slow)).forEach(Server::start);
+        within(30, () -> world.control.leader().isPresent());
+        world.timeline.runFor(2 * SECOND);
+        Server first = leader();
+        long takeovers = state.takeovers();
+        world.network.cut(slow, first);
+        slow.start();
+        world.timeline.runFor(6 * SECOND);
+        world.network.mend(slow, first);
+        trial.awaitWhole();
+
+        assertThat(state.takeovers()).isEqualTo(takeovers);
+    }
+
     private Peer freezeOnceAdmitted() {
         Peer admitted = admit();
         slow.setPaused(true);

@@ -53,10 +53,14 @@ class RetryRationTest {
     }
 
     private long retries(String node, long now) {
-        return IntStream.range(0, CALLS).filter(call -> ration.admitsRetry(node, now)).count();
+        return IntStream.range(0, CALLS)
+                .filter(call -> ration.admitsRetry(node, now))
+                .count();
     }
 
     private long firstTries(String node, long now) {
-        return IntStream.range(0, CALLS).filter(call -> ration.admitsFirstTry(node, now)).count();
+        return IntStream.range(0, CALLS)
+                .filter(call -> ration.admitsFirstTry(node, now))
+                .count();
     }
 }

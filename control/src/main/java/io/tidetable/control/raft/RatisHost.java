@@ -172,7 +172,11 @@ public final class RatisHost implements SeatHost {
 
     @Override
     public void resign() {
-        running().ifPresent(Voter::resign);
+        resignFor(List.of());
+    }
+
+    public void resignFor(List<String> nodes) {
+        running().ifPresent(voter -> voter.resignFor(nodes));
     }
 
     /** A hint that the node's process has ended. */

@@ -151,16 +151,23 @@ final class Voter {
                 new SetConfigurationRequest(clientId, server.getId(), groupId, CallId.getAndIncrement(), change)));
     }
 
-    void resign() {
+    void resignFor(List<String> nodes) {
         List<Seat> others = roster().seats().stream()
                 .filter(seat -> links.answeredWithin(seat, SILENCE))
                 .toList();
         if (!division.getInfo().isLeader() || others.isEmpty() || !handover.isDone()) return;
-        RaftPeerId heir = Members.id(others.get(ThreadLocalRandom.current().nextInt(others.size())));
+        List<Seat> heirs = heirs(others, nodes);
+        RaftPeerId heir = Members.id(heirs.get(ThreadLocalRandom.current().nextInt(heirs.size())));
         handover = submit(() -> server.transferLeadershipAsync(new TransferLeadershipRequest(
                 clientId, server.getId(), groupId, CallId.getAndIncrement(), heir, SILENCE.toMillis())));
         leadership.end();
         var _ = handover.thenRun(this::nudge);
+    }
+
+    static List<Seat> heirs(List<Seat> answering, List<String> wanted) {
+        List<Seat> both =
+                answering.stream().filter(seat -> wanted.contains(seat.node())).toList();
+        return both.isEmpty() ? answering : both;
     }
 
     void gone(String node) {
@@ -212,7 +219,7 @@ final class Voter {
                 if (!leads
                         || index != lastApplied
                         || index + 1 >= division.getRaftLog().getNextIndex()) progressNanos = System.nanoTime();
-                else if (System.nanoTime() - progressNanos > STALL.toNanos()) resign();
+                else if (System.nanoTime() - progressNanos > STALL.toNanos()) resignFor(List.of());
                 lastApplied = index;
 
                 if (links.ledWithin(SILENCE)) links.keepConnected(roster().seats());

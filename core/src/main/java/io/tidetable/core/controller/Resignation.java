@@ -5,6 +5,7 @@ import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -13,6 +14,9 @@ import org.slf4j.LoggerFactory;
 /** Decides when this controller should let another voter lead. */
 final class Resignation {
     private static final Logger LOG = LoggerFactory.getLogger(Resignation.class);
+
+    /** A node that has just started may take two stall limits over its handshakes, with whichever controller. */
+    private static final int OUT_OF_REACH_STALLS = 3;
 
     private final LeaderContext context;
     private final ClusterState state;
@@ -36,10 +40,14 @@ final class Resignation {
         // The lead may go to another voter that is no better. If each passed it on at once, nothing would get done.
         if (resigned || context.sinceNanos() < stallNanos || !(unfit(betweenEpochs) || outOfReach())) return;
         ControlLog controlLog = context.ports().controlLog();
-        resigned = state.fitMembers().stream()
-                .anyMatch(member -> !member.peer().equals(context.self())
-                        && controlLog.voters().contains(member.name()));
-        if (resigned) controlLog.resign();
+        // One that is unfit would pass the lead on again, and each new controller aborts the epoch under way.
+        List<String> heirs = state.fitMembers().stream()
+                .filter(member -> !member.peer().equals(context.self()))
+                .map(Member::name)
+                .filter(controlLog.voters()::contains)
+                .toList();
+        resigned = !heirs.isEmpty();
+        if (resigned) controlLog.resignFor(heirs);
     }
 
     /** A draining node is about to be stopped, and a handover between epochs is far quicker than an election. A sidelined one is slow at this too. */
@@ -59,7 +67,8 @@ final class Resignation {
         knocking.removeIf(this::heard);
         unheardNanos.keySet().retainAll(knocking);
         for (String node : knocking) {
-            if (context.now() - unheardNanos.computeIfAbsent(node, _ -> context.now()) < stallNanos) continue;
+            if (context.now() - unheardNanos.computeIfAbsent(node, _ -> context.now())
+                    < OUT_OF_REACH_STALLS * stallNanos) continue;
             LOG.warn("handing over the lead: {} reaches other nodes, but not this one", node);
             return true;
         }

@@ -32,7 +32,12 @@ public interface ControlLog {
     void propose(byte[] record);
 
     /** Hands leadership to another voter, if there is one. */
-    void resign();
+    default void resign() {
+        resignFor(List.of());
+    }
+
+    /** The same, to one of these nodes if any of them is a voter that answers. */
+    void resignFor(List<String> nodes);
 
     /** A hint that the node's process has ended. If it led, an election need not wait for its silence. Never blocks. */
     void gone(String node);

@@ -33,8 +33,9 @@ final class ControlMember implements ControlLog {
         group().propose(this, record);
     }
 
+    /** Any voter may win, as when the chosen one does not answer. */
     @Override
-    public void resign() {
+    public void resignFor(List<String> nodes) {
         if (group().leads(this)) group().depose();
     }
 
