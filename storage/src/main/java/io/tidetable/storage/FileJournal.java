@@ -57,10 +57,14 @@ final class FileJournal implements Journal {
         enqueue(new Entry(record, synced, null));
     }
 
-    /** Waits for as many bytes as the last snapshot had, so that large snapshots at most double what is written. */
+    /**
+     * Waits for as many bytes as the last snapshot had, so that large snapshots at most double what is written. But an oversize
+     * one holds an outage's updates, which the next commit makes needless, and a quiet node would keep its room for good.
+     */
     @Override
     public boolean wantsSnapshot() {
-        return appendedBytes >= Math.max(folder.sizes().journalBytes(), snapshotBytes);
+        long usual = folder.sizes().journalBytes();
+        return appendedBytes >= Math.max(usual, snapshotBytes) || snapshotBytes > JournalFiles.OVERSIZE * usual;
     }
 
     @Override

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JournalFiles {
     /** A file that a large snapshot grew to this many times the usual size is made anew. */
-    private static final int OVERSIZE = 4;
+    static final int OVERSIZE = 4;
 
     private static final long MOST_LEAP = (1 << 24) - 1;
 

@@ -99,6 +99,16 @@ class JournalTest {
     }
 
     @Test
+    void anOversizeSnapshotIsReplacedThoughNothingIsAppended() throws IOException {
+        Journal journal = new Rig(2).storage.journal();
+        journal.snapshot(new byte[1_000_000]);
+        assertThat(journal.wantsSnapshot()).isTrue();
+
+        journal.snapshot(new byte[10]);
+        assertThat(journal.wantsSnapshot()).isFalse();
+    }
+
+    @Test
     void filesShrinkAgainAfterALargeSnapshot() throws IOException {
         var rig = new Rig(2);
         for (int bytes : new int[] {1_000_000, 10, 10}) {
