@@ -86,3 +86,41 @@ On `8f432d6`, the longest times without a commit were 34 s under timetable A and
 The control on `71307f6`, which listened after 4.2 s, had 56 s under A. B still failed a drill's time limit, by about 5 s. The logs of its last two minutes show little work thrown away.
 A power cut of all costs about 23 s there: 4 to 7 until the last node listens, 3 to found the control group, 5 to elect, 4 to 10 to load, and 2 for the first epoch.
 That is cold code, so the next step is the ahead-of-time cache, or a way to hold back the optimising compiler that can be undone.
+
+## Where 30 s go, on machines with two nodes each
+
+Timetable A failed its `dice` drill again on `08b3c330`, with 31 to 43 s without a commit after each power cut of all. We sampled every thread's processor time by the second, and profiled some starts.
+There is no one long wait. From the moment that the power is back, the slowest machine is busy throughout, and the cluster needs every machine (R12). Five of the seven also start a node of the second cluster,
+the hosts withhold a tenth of the time, and one machine can be three times slower than another.
+
+| step, on the slowest machine | s |
+| --- | --- |
+| until the node has started | 5 to 12 |
+| founding the control group, and electing | 3 to 5 |
+| handshakes, the state and the job, until loading begins | 2 to 5 |
+| loading some 4 MB, in cold code | 3 to 7 |
+| the first epoch, and a producer's finding its way back | 2 to 5 |
+
+In the first 22 s of one such node, the optimising compiler took 26% of its time, the quick one 13%, Java clients 18%, HTTP and Redis 9%, the start 8% and the protocol 7%. Loading took 4%.
+
+For the options below, all nodes were killed and started every 45 s, under A's load without its drills but for Kafka. Each figure is one restart, and the same option differed by up to 15 s.
+The first four rows had a flaw: fast machines were killed up to 2 s before slow ones, which so inherited their partitions.
+
+| option | to the first acknowledged batch, s | so |
+| --- | --- | --- |
+| none | 30, 31 | |
+| only the quick compiler | 20; 15 with a class cache | The one large gain, and it doubled the epochs in the first 43 s. It cannot be undone in a running JVM, and halves the workers' speed for good. Left. |
+| the optimising compiler's thresholds raised 10 times; 100 times; or its queue used to keep code unprofiled | 21; 19; 25, 28, all with a class cache | The epochs that followed were no faster. Left. |
+| an ahead-of-time cache with method profiles | 17, 27 | No better than the class cache. Left. |
+| **a class cache**, from a training run | 25, 27 | Kept, as `bin/cache-classes`. The controller stood after 6 to 11 s, against 11 to 16. A start takes a third less processor time. |
+| a cache of all classes, with no training | not tried on these machines | A start gained less, and took 110 MB more. Left. |
+| **a ration for the Java client that grows with the outage** | 27, 21, 25 | Kept. The old one allowed each client 400 retries a second at each node, so with 80 clients it limited nothing. The threads for clients went from about 25% of a core to 15%. The gain in time is within the noise. |
+| **workers that do not yield until reads have first been fresh** | 18, 22, 33 | Kept, on weak evidence. From the first batch to the fifth epoch took a median of 4.4 s, against 5.9. The trial held the priority for 60 s. |
+
+The logs of whole runs showed two more things, and both are mended:
+
+- A sidelined controller handed the lead to a random voter, which was often sidelined too, and passed it on 3 s later. The lead moved five times in 15 s, and each move aborted the epoch. It now goes to a fit voter.
+- A controller handed over the lead whenever a starting node took 3 s to reach it, which was seen four times and never helped. It now waits three times as long. A link that really fails one way so costs 6 s more.
+
+**All this did not mend A.** With it, a power cut of all still cost 28 to 33 s without a commit, or more beside a drill, against 33 and 45 s before on some of the same machines. The target is 12 s.
+Most of the time belongs to the compilers and to code that is being profiled. A way to run unprofiled code first, and optimise later, would gain the most.

@@ -94,3 +94,8 @@ A checkpoint takes over its partition's debt when it starts, so nothing was left
 
 Seed 163, on an unreleased build, told a follower that it had missed records which were kept for ten years. The first epoch had opened before a majority had told the time, and so had batch time 1. The next jumped by 57 years,
 and all that the first had written expired. The barrier now waits for that majority.
+
+## A journal that kept an outage's room
+
+Seed 6949, of 60,000 on an unreleased build, ended with 320 KB of journal files on a quiet node, where 2 KB are usual. A snapshot had held an outage's pending updates, and the next one was due only after as many bytes again.
+No answer was wrong. An oversize snapshot is now replaced at the next commit.
