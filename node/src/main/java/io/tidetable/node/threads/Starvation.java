@@ -27,6 +27,7 @@ final class Starvation {
     private final AtomicLong processorNanos = new AtomicLong();
     private final AtomicLong sampledNanos;
     private volatile long reliefEndNanos;
+    private volatile long starvedEndNanos;
     private volatile boolean crowded;
 
     /** @param headroom the share of the cores left by normal threads since it was last asked */
@@ -34,7 +35,7 @@ final class Starvation {
         idleClass = priority == WorkerPriority.IDLE;
         this.clock = clock;
         this.headroom = headroom;
-        reliefEndNanos = clock.getAsLong();
+        reliefEndNanos = starvedEndNanos = clock.getAsLong();
         sampledNanos = new AtomicLong(reliefEndNanos);
     }
 
@@ -45,7 +46,9 @@ final class Starvation {
         long sampled = elapsedNanos.getAndSet(0);
         // Nice workers on cores that are not crowded wait only for one another. Normal ones would too, and reads with
         // them.
-        if (processorNanos.getAndSet(0) * LEAST_SHARE_INVERSE < sampled && (idleClass || isCrowded())) relieve();
+        if (processorNanos.getAndSet(0) * LEAST_SHARE_INVERSE >= sampled) return;
+        if (isCrowded()) relieve();
+        else if (idleClass) starvedEndNanos = Math.ceilDiv(clock.getAsLong() + 1, RELIEF_NANOS) * RELIEF_NANOS;
     }
 
     void relieve() {
@@ -54,6 +57,15 @@ final class Starvation {
 
     /** Whether workers of a higher priority should take over for now. */
     boolean needsRelief() {
+        return needsAllWorkers() || clock.getAsLong() - starvedEndNanos < 0;
+    }
+
+    /**
+     * Whether the spare ones should join them. Not if an idle worker has only lost its core to a nice thread. That is often
+     * another node's relief, and relieving it with every worker would starve the next node's, round and round. For the same
+     * reason, such relief ends at the same moments for all nodes of a machine.
+     */
+    boolean needsAllWorkers() {
         return (idleClass && isCrowded()) || clock.getAsLong() - reliefEndNanos < 0;
     }
 

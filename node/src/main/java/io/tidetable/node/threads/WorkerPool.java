@@ -39,7 +39,7 @@ public final class WorkerPool implements Workers {
     private record Task(Runnable work, long queuedNanos) {}
 
     /** Between them the tiers have a permit for each waiting task. */
-    private record Tier(WorkerPriority priority, Semaphore permits, Starvation starvation) {}
+    private record Tier(WorkerPriority priority, Semaphore permits, Semaphore forSpares, Starvation starvation) {}
 
     private final ProtocolThread host;
     private final int count;
@@ -47,7 +47,6 @@ public final class WorkerPool implements Workers {
             .limit(Urgency.values().length)
             .toList();
     private final List<Tier> tiers = new ArrayList<>();
-    private final Semaphore forSpares = new Semaphore(0);
     private final Queue<Runnable> longest = new ConcurrentLinkedQueue<>();
     private final Semaphore forLongest = new Semaphore(0);
     private final AtomicBoolean watching = new AtomicBoolean();
@@ -74,7 +73,7 @@ public final class WorkerPool implements Workers {
                 .subList(0, priority.ordinal() + 1)
                 .reversed()) {
             Tier tier =
-                    new Tier(level, new Semaphore(0), new Starvation(System::nanoTime, level, headroom.apply(level)));
+                    new Tier(level, new Semaphore(0), new Semaphore(0), new Starvation(System::nanoTime, level, headroom.apply(level)));
             boolean first = tiers.isEmpty();
             tiers.add(tier);
             // A node that starts is about to compile and to load.
@@ -83,8 +82,7 @@ public final class WorkerPool implements Workers {
                     .name(first ? "worker-" : "relief-", threads.size() + 1)
                     .daemon();
             for (int i = 0; i < count; i++) {
-                boolean spare = first && i >= steady;
-                Runnable turn = spare ? this::awaitAsSpare : tier.permits::acquireUninterruptibly;
+                Runnable turn = i >= steady ? () -> awaitAsSpare(tier) : tier.permits::acquireUninterruptibly;
                 threads.add(builder.unstarted(() -> work(tier, level, turn, this::mostUrgent)));
             }
             if (level == WorkerPriority.IDLE)
@@ -114,7 +112,9 @@ public final class WorkerPool implements Workers {
             // An epoch's round is one task for each worker, so more than that is a takeover.
             hurry();
         }
-        onDuty().permits.release();
+        Tier tier = onDuty();
+        tier.permits.release();
+        if (tier.priority != tiers.getFirst().priority && tiers.getFirst().starvation.needsAllWorkers()) callSpares(tier);
         watchLater();
     }
 
@@ -146,8 +146,10 @@ public final class WorkerPool implements Workers {
     }
 
     private void wakeAll() {
-        tiers.forEach(tier -> tier.permits.release(count));
-        forSpares.release(count);
+        for (Tier tier : tiers) {
+            tier.permits.release(count);
+            tier.forSpares.release(count);
+        }
         forLongest.release();
     }
 
@@ -166,12 +168,16 @@ public final class WorkerPool implements Workers {
     }
 
     private void callSpares() {
-        forSpares.release(Math.max(0, spares - forSpares.availablePermits()));
+        callSpares(onDuty());
+    }
+
+    private void callSpares(Tier tier) {
+        tier.forSpares.release(Math.max(0, spares - tier.forSpares.availablePermits()));
     }
 
     /** A spare goes on for as long as it finds work waiting. */
-    private void awaitAsSpare() {
-        while (!stopped && !tiers.getFirst().permits.tryAcquire()) forSpares.acquireUninterruptibly();
+    private void awaitAsSpare(Tier tier) {
+        while (!stopped && !tier.permits.tryAcquire()) tier.forSpares.acquireUninterruptibly();
     }
 
     @Override

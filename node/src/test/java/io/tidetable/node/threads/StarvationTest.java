@@ -44,6 +44,20 @@ class StarvationTest {
     }
 
     @Test
+    void nodesThatStarveOneAnotherReturnTogetherAndCallNoSpares() {
+        var neighbour = new Starvation(now::get, WorkerPriority.IDLE, () -> headroom);
+        starvation.record(400 * MILLI, MILLI);
+        now.addAndGet(4000 * MILLI);
+        neighbour.record(400 * MILLI, MILLI);
+        assertThat(neighbour.needsRelief()).isTrue();
+        assertThat(neighbour.needsAllWorkers()).isFalse();
+
+        now.addAndGet(1000 * MILLI);
+        assertThat(starvation.needsRelief()).isFalse();
+        assertThat(neighbour.needsRelief()).isFalse();
+    }
+
+    @Test
     void starvedWorkersAreRelievedForAWhile() {
         for (int i = 0; i < 10; i++) starvation.record(40 * MILLI, MILLI);
         assertThat(starvation.needsRelief()).isTrue();
