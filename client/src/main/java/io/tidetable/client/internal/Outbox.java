@@ -27,7 +27,7 @@ final class Outbox {
     private final AtomicBoolean stepping = new AtomicBoolean();
     private volatile long drainedNanos;
 
-    /** For so many more steps, calls are held for just one, since some of them wait again at their node. */
+    /** For so many more steps, calls leave with the step that takes them, since some of them wait again at their node. */
     private int briefSteps;
 
     /** Counted, not timed: a loop that is held up holds up the callers that share it, which is no pause of theirs. */
@@ -91,13 +91,14 @@ final class Outbox {
     /** Also after an exception: nothing else takes the calls that wait for a step, or looks at their deadlines. */
     private void endStep() {
         boolean ended = emptySteps >= QUIET_STEPS;
-        int most = briefSteps > 0 ? 1 : STEPS - 1;
+        int most = briefSteps > 0 ? 0 : STEPS - 1;
         briefSteps = Math.max(0, briefSteps - 1);
-        packets.sendHeldFor(ended ? 0 : most);
         if (!ended) {
+            packets.sendHeldFor(most);
             stepLater();
             return;
         }
+        packets.sendAll();
         stepping.set(false);
         if (!calls.isEmpty()) startStepping();
     }

@@ -65,7 +65,7 @@ final class Packets {
         sendQueued = true;
         loop.execute(() -> {
             sendQueued = false;
-            sendHeldFor(0);
+            sendAll();
         });
     }
 
@@ -82,10 +82,15 @@ final class Packets {
         }
     }
 
-    /** Sends each link's requests whose oldest has been held for that many steps. A swamped link gets a whole period or none. */
+    /** Sends each link's requests whose oldest has been held for that many steps. A swamped link's are held for a whole period. */
     void sendHeldFor(int steps) {
         send(unsent, steps);
-        send(swamped, steps == 0 ? 0 : STEPS - 1);
+        send(swamped, STEPS - 1);
+    }
+
+    void sendAll() {
+        send(unsent, 0);
+        send(swamped, 0);
     }
 
     private void send(Deque<Unsent> held, int steps) {
