@@ -31,6 +31,8 @@ final class ClusterWatch implements Script {
 
     @Override
     public void play(Stage stage) throws InterruptedException {
+        // A node's first such request loads classes and has hot code compiled again, which belongs in the warm-up.
+        usage(stage, statusAt(stage, -plan.warmupSeconds()));
         Status first = statusAt(stage, 0);
         double firstSecond = stage.second();
         Map<String, Usage> before = usage(stage, first);
