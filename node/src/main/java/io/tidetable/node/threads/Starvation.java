@@ -15,6 +15,9 @@ final class Starvation {
     /** Workers that share their cores with a few others of their kind still get more than this. */
     private static final int LEAST_SHARE_INVERSE = 8;
 
+    /** Fewer starved samples in a row are a burst of compiling, which costs requests less than the relief would. */
+    private static final int LASTING_SAMPLES = 4;
+
     private static final long RELIEF_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Below this, a core that yielding workers can have is rare. */
@@ -26,6 +29,7 @@ final class Starvation {
     private final AtomicLong elapsedNanos = new AtomicLong();
     private final AtomicLong processorNanos = new AtomicLong();
     private final AtomicLong sampledNanos;
+    private final AtomicLong starvedNanos = new AtomicLong();
     private volatile long reliefEndNanos;
     private volatile long starvedEndNanos;
     private volatile boolean crowded;
@@ -46,9 +50,10 @@ final class Starvation {
         long sampled = elapsedNanos.getAndSet(0);
         // Nice workers on cores that are not crowded wait only for one another. Normal ones would too, and reads with
         // them.
-        if (processorNanos.getAndSet(0) * LEAST_SHARE_INVERSE >= sampled) return;
-        if (isCrowded()) relieve();
-        else if (idleClass) starvedEndNanos = Math.ceilDiv(clock.getAsLong() + 1, RELIEF_NANOS) * RELIEF_NANOS;
+        if (processorNanos.getAndSet(0) * LEAST_SHARE_INVERSE >= sampled) starvedNanos.set(0);
+        else if (isCrowded()) relieve();
+        else if (idleClass && starvedNanos.addAndGet(sampled) >= LASTING_SAMPLES * SAMPLE_NANOS)
+            starvedEndNanos = Math.ceilDiv(clock.getAsLong() + 1, RELIEF_NANOS) * RELIEF_NANOS;
     }
 
     void relieve() {

@@ -114,7 +114,7 @@ public final class WorkerPool implements Workers {
         }
         Tier tier = onDuty();
         tier.permits.release();
-        if (tier.priority != tiers.getFirst().priority && tiers.getFirst().starvation.needsAllWorkers()) callSpares(tier);
+        if (!mayYield || tiers.getFirst().starvation.needsAllWorkers()) callSpares(tier);
         watchLater();
     }
 
@@ -167,8 +167,9 @@ public final class WorkerPool implements Workers {
         }
     }
 
+    /** Of every tier, since one that is off duty may still have permits for what waits. */
     private void callSpares() {
-        callSpares(onDuty());
+        tiers.forEach(this::callSpares);
     }
 
     private void callSpares(Tier tier) {

@@ -46,9 +46,9 @@ class StarvationTest {
     @Test
     void nodesThatStarveOneAnotherReturnTogetherAndCallNoSpares() {
         var neighbour = new Starvation(now::get, WorkerPriority.IDLE, () -> headroom);
-        starvation.record(400 * MILLI, MILLI);
+        starvation.record(1200 * MILLI, MILLI);
         now.addAndGet(4000 * MILLI);
-        neighbour.record(400 * MILLI, MILLI);
+        neighbour.record(1200 * MILLI, MILLI);
         assertThat(neighbour.needsRelief()).isTrue();
         assertThat(neighbour.needsAllWorkers()).isFalse();
 
@@ -58,8 +58,17 @@ class StarvationTest {
     }
 
     @Test
+    void aWorkerThatLosesItsCoreNowAndThenIsNotRelieved() {
+        for (int i = 0; i < 10; i++) {
+            starvation.record(400 * MILLI, MILLI);
+            starvation.record(400 * MILLI, 200 * MILLI);
+        }
+        assertThat(starvation.needsRelief()).isFalse();
+    }
+
+    @Test
     void starvedWorkersAreRelievedForAWhile() {
-        for (int i = 0; i < 10; i++) starvation.record(40 * MILLI, MILLI);
+        for (int i = 0; i < 32; i++) starvation.record(40 * MILLI, MILLI);
         assertThat(starvation.needsRelief()).isTrue();
         now.addAndGet(TimeUnit.MINUTES.toNanos(1));
         assertThat(starvation.needsRelief()).isFalse();
