@@ -136,3 +136,18 @@ Turns of 1 ms take 2 ms off the median for about 0.15 cores, and need no queue o
 The wrong guess was that three times the packets to the owners would cost half a core. The looks had already cost the wake-ups and the reads of the callers' sockets.
 
 The target is still missed, at half of 1x's events. In the product a call also starts as it is read, and not after the turn's last; that form has served the full Redis rate with no wrong answer, but only on cores too crowded to time it.
+
+## A silent owner and Redis reads
+
+A Redis pool has no token, so a node shows an epoch only once every owner has it. A reader that came every 1.2 s waited 1.26 s in both of two pauses of three seconds, and one that came every 10 ms did not.
+Its client still had the map from before the owner was passed over, and asked that owner about each new epoch. A wait now looks at the map again. The client also goes on asking for 20 epochs after the last read, because an owner that has fallen silent cannot say what it had.
+
+One case is left: an owner falls silent after it has prepared an epoch, and before it has confirmed the commit.
+
+| option | so |
+| --- | --- |
+| Wait a few milliseconds only, and have a node that wakes catch up first | An owner that is cut off, and not paused, would show the older epoch unmarked to the same pool. |
+| Show the epoch before, meanwhile | Another node may have had the owner's word, and shown the new one. |
+| A prepared owner holds its reads until it hears the outcome | Every epoch would stall reads for as long as the slowest owner takes. |
+| Agree in a second round on when to show an epoch | It shrinks the window to a round trip, for a round more in every epoch. The epoch before turns stale a quarter of a second later anyway. |
+| **Wait until the owner is passed over** | About 0.7 s, with no promise lost. |

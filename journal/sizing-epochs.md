@@ -71,6 +71,19 @@ The rest was switched from outside on one overloaded cluster, in turns of seven 
 So `experiments/yield-under-overload` has a node that stays behind call no spare workers and no relief. In two runs its ten-second p99s were 15 to 54 ms, against 15 to 105 in one without it, with the same median. That does not pay for one more mechanism.
 It did not have the short slices, and it still left the idle class on crowded cores. Both together are the next thing to try.
 
+### Two intervals under lasting overload
+
+A trace of every epoch on eight cores showed where the swings came from. Epochs of 450 ms took 3.3 million events a second, and those of 1.3 s took 4.5 million. The trial's estimate of the fixed cost is noisy,
+because a standby's folds and the routing move between epochs, so the size wandered between the two. Reads are stale at either size. So from the sixth epoch in a row that leaves input waiting, the aim is two intervals.
+The trial stays, for a fixed cost of over an interval.
+
+The streams' shares then got worse, at 0.67 to 1.19 of the mean. A print of each report showed the cause, which had been put down to the load generator. After an epoch of over 1.5 s, a producer saw the new epoch in a map
+before its own answer came, took its node for late, and moved. Some nodes ended with seven streams and met `epoch-size`, and others with two. A producer now gives that answer half an interval.
+
+Standbys keep folding under overload, with 27% of the workers' time. Dropping them would buy that much throughput, and make a failover slow just when a node is most likely to fail. It was not tried.
+
+Taking input is not why reads are slow. Decoding and checking batches was under a tenth of the client loops' time.
+
 ## Bulk input
 
 It gets what is left of an epoch of 0.6 intervals: the lesser of two epochs' estimates, and at most twice what it last took, since a bulk byte may cost far more than a live one.
@@ -78,6 +91,11 @@ It gets what is left of an epoch of 0.6 intervals: the lesser of two epochs' est
 That target made a plain import into an idle cluster crawl at 70 MB/s, because the fixed cost took most of it. But an epoch with only bulk input changes nothing that counts as lag, so reads are fresh as of its tick before it commits.
 Bulk input that has been alone for 20 ticks is therefore sized like live input. On 90 servers it then alternated between 300,000 rows and 10,000: epochs ran back to back, and bulk input was routed only after a commit.
 It is now routed ahead while it is alone. That was not tried on a fleet again.
+
+**A small ingest was twice as slow as in 403aa4e.** Each `ingest` first sends a batch with no events, which notes the file's length. The sizer took that for live input, so for the first ten seconds
+a file was sized as if beside a live load. With that mended, and a first share of 4 MiB, 5 million events took 7.4 s on warm nodes, where 403aa4e took 4.3 in the same sitting. A first share of 12 MiB and an aim of 0.9 intervals made it 7.1 s, and 10.6 s in place of 13.7 on cold nodes.
+What is left is the climb, since a share takes effect two epochs after the one that showed it (seven epochs against four), and half a second for that note.
+Starting at `epoch-size`, as live input does, would close most of the gap. But 403aa4e's first epoch took 2.5 s that way, which is long enough to make every read stale.
 
 Four threads that scanned beside half of Tidewater made epochs take 570 to 830 ms in place of 290, although their tasks had the lowest urgency. Pages now wait while an epoch runs.
 
@@ -106,6 +124,9 @@ where the owners' folds were 24%, and all of it came after the tick.
 | Standbys pin nothing | It halves the cost, but an export would not outlive a failover. |
 | **Do it after the commit, and load its rows in batches** | The part after the tick fell from 0.9 of the folds' time to 0.35, though the whole is no cheaper. |
 
+On full cores that work still fell into the next epoch: of the owners' part, 72% ran after the tick. It had queued behind the standbys' folds, which pay for the pin too, and now goes ahead of them. That was not measured apart.
+Profiles of an ingest, an import and scans beside half of Tidewater showed no bulk work worth naming on the client loops or the protocol thread. The first scan made the compilers take 1.5 cores for several seconds, probably because no epoch had been pinned before.
+
 ## Slack
 
 `scenario pauses` stops each node in turn for 300 ms every two seconds.
@@ -113,6 +134,9 @@ where the owners' folds were 24%, and all of it came after the tick.
 - A late owner used to be left to the next epoch after 100 ms. The epoch waited for it all the same, and then made no read fresh. It is now waited for.
 - A node stated its lag from the tick's arrival, and the controller took that from the tick's sending. A pause that began at a tick so aged everything by 300 ms. The node now knows the controller's clock.
 - A node that wakes long after its sockets began to fill reads them before it reports.
+
+A node used to report without a read task that was 60 ms late. That is never the better choice while the wait is shorter than the age of the input: a wait delays the commit by its own length, and leaving the input out makes
+every read stale until the next commit. So only the limit of half an interval is left. The fleet on which this was suspected has not run since; a scripted test shows the difference.
 
 With the first change alone, 4.5% of reads were stale at half of Tidewater (2.4 to 6.0% by node). With all three it was 1.6% (0.4 to 4.6%). Epochs took about 225 ms in both runs.
 What is left is arithmetic: a pause of 300 ms fits only beside an epoch of under 175.

@@ -60,7 +60,7 @@ Four mutants break the new rules, and each is caught within the first 25 seeds.
 - A standby sweeps expired rows and old versions only in epochs that touch its partition, so an idle one can hold more than its owner.
 - Standbys that fall behind by `backlog-size` of lineage catch up from disk, and only once epochs are on time. An import of 11 million rows queued 12 MB at most.
 - A node that is passed over drops its rows, and loads them again when it returns.
-- A Redis read of a new epoch waits until every owner has that epoch. If one goes silent between its prepare and the commit, all Redis reads wait, for up to two intervals.
+- A Redis read of a new epoch waits until every owner has that epoch. If one goes silent between its prepare and the commit, all Redis reads wait, for up to two intervals. [That cannot be avoided](gateway.md#a-silent-owner-and-redis-reads).
   Serving the epoch before meanwhile is not safe: another gateway may have heard from that owner.
 
 ## Pacing
