@@ -72,8 +72,11 @@ public final class WorkerPool implements Workers {
         for (WorkerPriority level : List.of(WorkerPriority.values())
                 .subList(0, priority.ordinal() + 1)
                 .reversed()) {
-            Tier tier =
-                    new Tier(level, new Semaphore(0), new Semaphore(0), new Starvation(System::nanoTime, level, headroom.apply(level)));
+            Tier tier = new Tier(
+                    level,
+                    new Semaphore(0),
+                    new Semaphore(0),
+                    new Starvation(System::nanoTime, level, headroom.apply(level)));
             boolean first = tiers.isEmpty();
             tiers.add(tier);
             // A node that starts is about to compile and to load.
