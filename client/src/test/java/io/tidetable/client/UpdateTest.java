@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,26 @@ class UpdateTest {
                 .usingRecursiveComparison()
                 .ignoringFields("id")
                 .isEqualTo(first.update());
+    }
+
+    /** The old owner will never answer again, so under its ration they would leave one at a time until their deadlines. */
+    @Test
+    void updatesThatALongSilentOwnerHeldAllFollowTheirPartitionAtOnce() throws Exception {
+        Session session = cluster.connect().session();
+        List<CompletableFuture<Saved>> saved = new ArrayList<>();
+        for (int i = 0; i < 100; i++) saved.add(session.updateAsync(update));
+        for (int i = 1; i < saved.size(); i++) cluster.next();
+        cluster.next().refuse(Refusal.UNAVAILABLE);
+        cluster.next();
+        cluster.paused.add(0);
+        // Retries are free in an outage's first second.
+        Thread.sleep(1100);
+
+        cluster.script = got -> got.reply(id -> new Reply.Saved(id, 11, 7));
+        cluster.move(2, 1);
+
+        assertThat(CompletableFuture.allOf(saved.toArray(CompletableFuture<?>[]::new)))
+                .succeedsWithin(Duration.ofSeconds(20));
     }
 
     @Test

@@ -88,6 +88,11 @@ abstract class Call<T> implements Exchange {
         return false;
     }
 
+    /** Whose ration a retry uses, after a try at that node. A node that has been replaced may never answer again. */
+    String nextNode(String last) {
+        return last;
+    }
+
     /** Runs before the result is published. */
     void onEnd() {}
 
@@ -174,7 +179,7 @@ abstract class Call<T> implements Exchange {
                 || ended
                 || !rationed()
                 || remainingNanos(now) <= LEAST_RETRY_NANOS
-                || dispatcher.ration().admitsRetry(address, now);
+                || dispatcher.ration().admitsRetry(nextNode(address), now);
     }
 
     final boolean awaitsMap() {

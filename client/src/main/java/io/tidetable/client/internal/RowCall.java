@@ -28,6 +28,12 @@ abstract class RowCall<T> extends Call<T> {
     }
 
     @Override
+    final String nextNode(String last) {
+        Topology topology = dispatcher.view().topology();
+        return topology.hasOwner(routedBy) ? topology.owner(routedBy) : last;
+    }
+
+    @Override
     final boolean leaves(String node) {
         return !dispatcher.view().topology().owns(node, routedBy);
     }

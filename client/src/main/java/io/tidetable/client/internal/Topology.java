@@ -70,13 +70,17 @@ final class Topology {
 
     /** @throws RefusedException UNAVAILABLE while the partition has none */
     String owner(int partition) {
-        if (owners[partition] < 0)
+        if (!hasOwner(partition))
             throw new RefusedException(Refusal.UNAVAILABLE, "partition " + partition + " has no owner");
         return addresses.get(owners[partition]);
     }
 
+    boolean hasOwner(int partition) {
+        return owners[partition] >= 0;
+    }
+
     boolean owns(String address, int partition) {
-        return owners[partition] >= 0 && addresses.get(owners[partition]).equals(address);
+        return hasOwner(partition) && addresses.get(owners[partition]).equals(address);
     }
 
     Schema table(String name) {
