@@ -1,6 +1,7 @@
 package io.tidetable.node.memory;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.VMOption;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -16,6 +17,13 @@ final class JvmMemory {
     private static final Path STATUS = Path.of("/proc/self/status");
     private static final String ANONYMOUS = "RssAnon:";
 
+    /**
+     * The collector would otherwise fill the whole heap before it reused any, and a page's first touch is slow on virtual
+     * machines. With 1 GiB it collects over twice as often, and each collection takes a core from the requests. As a JVM
+     * option, this would keep a node with a smaller {@code -Xmx} from starting.
+     */
+    private static final long USUAL_HEAP_BYTES = 2L << 30;
+
     private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     private final Runtime runtime = Runtime.getRuntime();
 
@@ -29,8 +37,11 @@ final class JvmMemory {
 
     /** Has the collector keep the heap below that size whenever it can. */
     void aimHeapAt(long bytes) {
-        if (bytes < Long.parseLong(options.getVMOption("SoftMaxHeapSize").getValue()))
-            options.setVMOption("SoftMaxHeapSize", Long.toString(bytes));
+        VMOption present = options.getVMOption("SoftMaxHeapSize");
+        boolean chosen =
+                present.getOrigin() != VMOption.Origin.DEFAULT && present.getOrigin() != VMOption.Origin.ERGONOMIC;
+        long aim = chosen ? bytes : Math.min(bytes, USUAL_HEAP_BYTES);
+        if (aim < Long.parseLong(present.getValue())) options.setVMOption("SoftMaxHeapSize", Long.toString(aim));
     }
 
     void trimNativeHeap() {
