@@ -63,3 +63,35 @@ The old tool's `status`, `job deploy` of the old jar, `backup`, `export`, `impor
 | `RowEditor`, `Partition` and `RowDraft` are over 300 lines, and `SeatKeeper` has 370. | The first three are on the measured path. |
 | Reflection into Ratis, in three calls, and into Kafka, in two fields | [Neither has a public way](library-assumptions.md). `Elections` added one of the calls, and `ElectionsTest` fails if a later Ratis moves it. |
 | 274 pairs of places have the same shape over six lines, and none is the same to the letter. | The largest 30 are lists of options, fields and accessors. The rest were not looked at. |
+
+## The second review
+
+Another model, which wrote none of the code, read `0849acf9..e5363c0b`, with the first review's own fixes. It ran no cluster and no simulator, so all but the first two rows rest on reading.
+Its own fixes have had no second reader.
+
+| fault | state | shown by |
+| --- | --- | --- |
+| The Java client rationed a retry by the node of its last try. If an owner had refused one call, and over a second later lost its partitions while other calls waited there, those stayed under a ration that no answer would end. They left up to a second apart, and the rest ran out of time beside a healthy new owner. | Mended: a retry uses the ration of the node that it will go to. | In `UpdateTest`, 100 updates had not ended after 20 s. |
+| With `SoftMaxHeapSize=2g` among its options, a node with a smaller `-Xmx` does not start. The last release did. [The same fault](independent-check.md#findings) had been met before. | The node now sets that aim itself, unless an option gives one. The fault ends when the option leaves `bin/node.options`. | `java @bin/node.options -Xmx1g -version`. Without the option, the aim was 2 GiB under heaps of 3 and 8 GiB, and 1 GiB under one of 1 GiB. No test holds this. |
+| Nothing slows a stream that runs ahead in event time. Memory is bounded, and no record is dropped in silence. But a busy key's records past 990,000 bytes become dead letters, so its row depends on the streams' speeds. And a full node stops the slow stream too, so the clock never frees the memory. Since a backlog holds the clock, a broker's outage or a bulk producer that is left open gets there under live load. | Open. The manual has both cases, and no longer promises without condition that speed changes no row. A mend must hold back the streams that are ahead. The manifest would then need each stream's time, which only the clock's owner knows. | |
+| The rest between two standbys is three times the last load's whole time, with no limit. A load that waited a minute for a piece leaves the node's other partitions without standbys for three more. | Open. It costs a slower failover, and no data. | |
+| Workers keep their normal priority until reads have first been fresh. A node that starts beside a long backlog, or while Kafka is down, has slower reads for that long. | Open, and in the manual. | |
+
+| found sound | why it holds |
+| --- | --- |
+| Freeing departed rows on a worker | The gate frees once, on whichever thread leaves last, and closing it twice does nothing. |
+| Replacing an oversize journal snapshot | It is considered once a commit, so an outage does not write it again and again. |
+| Moves and drains just after a commit | A tick that needs no epoch counts as an end too, and a drain goes ahead once epochs have stalled for an interval. |
+| Holding event time | The holds are records in lineage, so a replay needs no report. A watermark's source is checked before it can be looked up. |
+| A sink's start | The cursor is committed before the start is used up, and both before any record. A writer that dies in between is followed by one that does the rest. |
+| Workers' spares in every tier | Waiting work calls the spares of all tiers, so no permit is left with threads that hang. |
+
+No assertion was dropped without one as strict. These tests changed:
+
+| test | verdict |
+| --- | --- |
+| `EpochSizerTest`, `RetryRationTest` and `StarvationTest` | Their numbers follow intended changes of the product, and each gained a case for the other side. |
+| `StaleReadsTest` undoes its drain before it sends | Needed, since a drained node takes no input. The assertions are the same. |
+| `RequestLedgerTest` counts entries in place of bytes | As strict about expiry. The bytes are no longer counted. |
+| `TimersOnClusterTest` is in two parts, and it and `BackupCommandTest` start nodes without the optimising compiler | Each part has the 180 s that both had. That limit guards against a hang, and checks no promise. |
+| The timetables' nodes now start after `bin/cache-classes` | That step is optional, so a pass says nothing of an install without it. |
