@@ -66,14 +66,14 @@ The old tool's `status`, `job deploy` of the old jar, `backup`, `export`, `impor
 
 ## The second review
 
-Another model, which wrote none of the code, read `0849acf9..e5363c0b`, with the first review's own fixes. It ran no cluster and no simulator, so all but the first two rows rest on reading.
+Another model, which wrote none of the code, read `0849acf9..e5363c0b`, with the first review's own fixes. It ran no cluster and no simulator, so all but the first two rows were found by reading alone.
 Its own fixes have had no second reader.
 
 | fault | state | shown by |
 | --- | --- | --- |
 | The Java client rationed a retry by the node of its last try. If an owner had refused one call, and over a second later lost its partitions while other calls waited there, those stayed under a ration that no answer would end. They left up to a second apart, and the rest ran out of time beside a healthy new owner. | Mended: a retry uses the ration of the node that it will go to. | In `UpdateTest`, 100 updates had not ended after 20 s. |
 | With `SoftMaxHeapSize=2g` among its options, a node with a smaller `-Xmx` does not start. The last release did. [The same fault](independent-check.md#findings) had been met before. | The node now sets that aim itself, unless an option gives one. The fault ends when the option leaves `bin/node.options`. | `java @bin/node.options -Xmx1g -version`. Without the option, the aim was 2 GiB under heaps of 3 and 8 GiB, and 1 GiB under one of 1 GiB. No test holds this. |
-| Nothing slows a stream that runs ahead in event time. Memory is bounded, and no record is dropped in silence. But a busy key's records past 990,000 bytes become dead letters, so its row depends on the streams' speeds. And a full node stops the slow stream too, so the clock never frees the memory. Since a backlog holds the clock, a broker's outage or a bulk producer that is left open gets there under live load. | Open. The manual has both cases, and no longer promises without condition that speed changes no row. A mend must hold back the streams that are ahead. The manifest would then need each stream's time, which only the clock's owner knows. | |
+| Nothing slowed a stream that ran ahead in event time. Memory was bounded, and no record was dropped in silence. But a busy key's records past 990,000 bytes became dead letters, so its row depended on the streams' speeds. And a full node stopped the slow stream too, so the clock never freed the memory. Since a backlog holds the clock, a broker's outage or a bulk producer that was left open got there under live load. | Mended: [streams that are ahead are refused](streams-that-run-ahead.md) once waiting records run short of room. A key can still pass its limit with the few epochs under way, and a node that fills all the same still stops all input. The manual has both. The mend has had no second reader. | `StreamAheadTest`: three of its four cases fail without the mend. |
 | The rest between two standbys is three times the last load's whole time, with no limit. A load that waited a minute for a piece leaves the node's other partitions without standbys for three more. | Open. It costs a slower failover, and no data. | |
 | Workers keep their normal priority until reads have first been fresh. A node that starts beside a long backlog, or while Kafka is down, has slower reads for that long. | Open, and in the manual. | |
 

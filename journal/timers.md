@@ -58,7 +58,7 @@ delayed every window by that long. Open transactions were the case that the stal
 
 Left open:
 
-- Nothing slows a stream that runs ahead, so its records pile up as rows until memory pushes back on all input. The clock then stands, and an operator must add memory or move it.
+- A stream that runs ahead [is now pushed back on](streams-that-run-ahead.md), but one epoch can still bring a key more than may wait.
 - A stage in event time folds one record at a time, without the prefetching of a batch. On a busy machine that came to 3 to 5 microseconds a record, against 1 to 1.5 for a timer on batch time.
 - A time in the future is left out of the clock, but in a replay a wrong time may be in the past too. It then spoils the rest.
 - A union of two sources has no common clock.

@@ -125,7 +125,7 @@ class EventTimeTest {
     @ValueSource(ints = {0, 10})
     void aStreamWithABacklogHoldsTheClockUntilItHasCaughtUp(int patienceSeconds) {
         try (Rig rig = new Rig(diary(patienceSeconds), 3, 2)) {
-            rig.holds = List.of(EpochRun.Hold.of(rig.catalog.sourceIndex("events"), "slow"));
+            rig.holds = List.of(EpochRun.StreamHash.of(rig.catalog.sourceIndex("events"), "slow"));
             for (long at : List.of(100L, 200L)) {
                 for (int epoch = 0; epoch < 15; epoch++)
                     rig.send("events", Packing.pack("b", 900L)).commit();
@@ -141,6 +141,34 @@ class EventTimeTest {
             assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed)).isEmpty();
             assertThat(rig.read("diaries", "a").getFirst()).isEqualTo(inOrder(List.of(100L, 200L)));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void theSlowestStreamIsNeverAheadWhateverTheOrderOfItsRecords(int patienceSeconds) {
+        try (Rig rig = new Rig(diary(patienceSeconds), 3, 2)) {
+            rig.opened = 100;
+            int source = rig.catalog.sourceIndex("events");
+            rig.holds = List.of(EpochRun.StreamHash.of(source, "slow"));
+            for (int epoch = 0; epoch < 12; epoch++) {
+                rig.sendBatch(
+                        "events", "slow", Packing.batch(List.of(Packing.pack("a", 20_000L), Packing.pack("a", 1L))));
+                rig.sendBatch("events", "near", Packing.batch(List.of(Packing.pack("a", 30_000L))));
+                rig.sendBatch("events", "future", Packing.batch(List.of(Packing.pack("a", Long.MAX_VALUE))));
+                rig.commit();
+            }
+            assertThat(ahead(rig)).containsExactly(EpochRun.StreamHash.of(source, "future"));
+
+            rig.holds = List.of(EpochRun.StreamHash.of(source, "future"));
+            for (int epoch = 0; epoch < 11; epoch++) rig.commit();
+            assertThat(ahead(rig)).as("once it is alone").isEmpty();
+        }
+    }
+
+    private static List<EpochRun.StreamHash> ahead(Rig rig) {
+        return rig.results.stream()
+                .flatMap(result -> result.timers().waiting().ahead().stream())
+                .toList();
     }
 
     @Test

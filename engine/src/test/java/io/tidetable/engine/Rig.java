@@ -40,7 +40,7 @@ final class Rig implements AutoCloseable {
     Routing routing;
     Catalog catalog;
     Program program;
-    List<EpochRun.Hold> holds = List.of();
+    List<EpochRun.StreamHash> holds = List.of();
     long opened;
     long committed;
 

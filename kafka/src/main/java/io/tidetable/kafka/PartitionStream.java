@@ -8,6 +8,7 @@ import io.tidetable.wire.Request;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -35,6 +36,10 @@ final class PartitionStream {
     private final Tidetable cluster;
     private final Function<String, CompletableFuture<Long>> positions;
     private final ProducerOptions options;
+
+    /** Whether the cluster may refuse this partition until another has caught up, which the same thread may have to read. */
+    private final boolean inEventTime;
+
     private @Nullable CompletableFuture<Long> position;
     private @Nullable Producer producer;
     private long resumeNanos = System.nanoTime();
@@ -46,7 +51,9 @@ final class PartitionStream {
             Progress progress,
             Tidetable cluster,
             Function<String, CompletableFuture<Long>> positions,
-            ProducerOptions options) {
+            ProducerOptions options,
+            boolean inEventTime) {
+        this.inEventTime = inEventTime;
         this.partition = partition;
         this.progress = progress;
         this.cluster = cluster;
@@ -57,7 +64,7 @@ final class PartitionStream {
     /** Takes the next step towards reading, without blocking. Whether the partition may be fetched now. */
     boolean prepare(Consumer<Position> seek) {
         if (producer != null && broken.get()) rewindAfter(RETRY);
-        if (producer != null) return true;
+        if (producer != null) return !(inEventTime && progress.stalled(System.nanoTime()));
         if (System.nanoTime() - resumeNanos < 0) return false;
         if (position == null) position = positions.apply(options.stream());
         if (!position.isDone()) return false;
@@ -81,16 +88,30 @@ final class PartitionStream {
         return producer == null ? null : Position.of(producer.nextOffset());
     }
 
-    /** Sends the records, and covers every offset before {@code next}. Waits while too much is uncommitted. */
-    void send(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next, RecordDecoder events) {
+    /**
+     * Sends the records, and covers every offset before {@code next}. Waits while too much is uncommitted.
+     *
+     * @return false if it gave up waiting, so that the records from {@link #handed} on must be fetched again
+     */
+    boolean send(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next, RecordDecoder events)
+            throws InterruptedException {
         Position from = handed();
-        if (from == null) return;
+        if (from == null) return true;
         for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
             events.add(record);
-            if (events.batch().sizeBytes() >= BATCH_BYTES)
-                hand(events, from.advance(record.offset() + 1, record.leaderEpoch()));
+            if (events.batch().sizeBytes() >= BATCH_BYTES
+                    && !handUnlessStalled(events, from.advance(record.offset() + 1, record.leaderEpoch())))
+                return false;
         }
-        hand(events, from.advance(next.offset(), next.leaderEpoch()));
+        return handUnlessStalled(events, from.advance(next.offset(), next.leaderEpoch()));
+    }
+
+    private boolean handUnlessStalled(RecordDecoder events, Position next) throws InterruptedException {
+        Producer sender = Objects.requireNonNull(producer);
+        boolean goesOn = !inEventTime || progress.awaitCommits(() -> sender.hasRoomFor(events.batch()));
+        if (goesOn) hand(events, next);
+        else events.clear();
+        return goesOn;
     }
 
     /** Goes on elsewhere in the log. The dead letter that says why commits with the move, so exactly once. */
@@ -107,7 +128,7 @@ final class PartitionStream {
             CompletableFuture<Long> committed = producer.send(events.batch(), to);
             progress.onHanded(to, System.nanoTime());
             var _ = committed.whenComplete((epoch, failure) -> {
-                if (failure == null) progress.onCommitted(to);
+                if (failure == null) progress.onCommitted(to, System.nanoTime());
                 else if (!flag.getAndSet(true))
                     LOG.debug("Stream {} rewinds: {}", options.stream(), failure.getMessage());
             });

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * How far one partition's reading has got, in offsets and in time (R11). The horizon is a moment on this node's clock by
@@ -31,6 +32,10 @@ final class Progress {
     private final Deque<Batch> uncommitted = new ArrayDeque<>();
     private long horizonNanos;
     private long answeredNanos;
+
+    /** When the oldest uncommitted batch became the oldest. */
+    private long awaitedNanos;
+
     private long end = -1;
     private long written = -1;
     private long handed = -1;
@@ -75,6 +80,7 @@ final class Progress {
 
     synchronized void onHanded(long offset, long now) {
         handed = offset;
+        if (uncommitted.isEmpty()) awaitedNanos = now;
         uncommitted.add(new Batch(offset, now, horizonNanos));
         advance();
     }
@@ -82,6 +88,27 @@ final class Progress {
     synchronized void onCommitted(long offset) {
         committed = Math.max(committed, offset);
         while (!uncommitted.isEmpty() && uncommitted.getFirst().to() <= offset) uncommitted.remove();
+    }
+
+    /** The same, for a batch that has just committed. */
+    synchronized void onCommitted(long offset, long now) {
+        onCommitted(offset);
+        awaitedNanos = now;
+        notifyAll();
+    }
+
+    /** Whether the cluster has stopped taking this partition's batches, as it does while they run ahead of event time. */
+    synchronized boolean stalled(long now) {
+        return !uncommitted.isEmpty() && now - awaitedNanos > patienceNanos;
+    }
+
+    /** Waits for the commits that make the condition true. Returns false if they have stalled. */
+    synchronized boolean awaitCommits(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            if (stalled(System.nanoTime())) return false;
+            TimeUnit.NANOSECONDS.timedWait(this, patienceNanos);
+        }
+        return true;
     }
 
     /** The consumer has handed over all that it knows of. */

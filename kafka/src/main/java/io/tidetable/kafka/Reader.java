@@ -100,7 +100,8 @@ final class Reader implements Runnable {
     }
 
     /** Whether it read records, and with them caught up everywhere. */
-    private boolean readOnce(KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicWatch watch) {
+    private boolean readOnce(KafkaConsumer<ByteBuffer, ByteBuffer> consumer, TopicWatch watch)
+            throws InterruptedException {
         List<PartitionStream> ready = new ArrayList<>();
         for (PartitionStream stream : streams.values()) {
             if (stream.prepare(at -> consumer.seek(stream.partition, at.forSeek()))) {
@@ -118,8 +119,14 @@ final class Reader implements Runnable {
             return false;
         }
         if (!records.nextOffsets().isEmpty()) watch.requireSameTopic();
-        records.nextOffsets()
-                .forEach((partition, next) -> stream(partition).send(records.records(partition), next, events));
+        for (Map.Entry<TopicPartition, OffsetAndMetadata> next :
+                records.nextOffsets().entrySet()) {
+            PartitionStream stream = stream(next.getKey());
+            if (stream.send(records.records(stream.partition), next.getValue(), events)) continue;
+            consumer.seek(
+                    stream.partition, Objects.requireNonNull(stream.handed()).forSeek());
+            ready.remove(stream);
+        }
 
         boolean allCaughtUp = true;
         for (PartitionStream stream : ready) {

@@ -33,7 +33,8 @@ final class Share implements AutoCloseable {
                 progress,
                 cluster,
                 task::position,
-                options.withStream(topic.stream(partition.partition()), 0))));
+                options.withStream(topic.stream(partition.partition()), 0),
+                task.inEventTime())));
         int threads = Math.min(settings.readers(), streams.size());
         for (int i = 0; i < threads; i++) {
             List<PartitionStream> own = new ArrayList<>();

@@ -109,6 +109,9 @@ public sealed interface Request {
         /** The batch takes only what live input leaves of an epoch, and its wait makes no read stale. */
         public static final int BULK = -1;
 
+        /** Ends the message of a {@link Refusal#BUSY} that lasts until the source's other streams have caught up. */
+        public static final String RUNS_AHEAD = "runs ahead of event time, and must wait for the slower streams";
+
         public Produce(long id, long cluster, int source, String stream, long from, long to, int count, byte[] events) {
             this(id, cluster, source, stream, from, to, count, events, 0);
         }

@@ -5,10 +5,12 @@ import io.tidetable.client.Futures;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.TidetableException;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Request;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
@@ -104,9 +107,21 @@ final class Spool implements AutoCloseable {
         }
     }
 
-    /** Sends the records from that one on, as one stream with the same offsets, and returns once all are committed. */
+    /**
+     * Sends the records from that one on, as one stream with the same offsets, and returns once all are committed. It
+     * outlasts the producer's timeout while it waits for slower streams, since event time would go on without it.
+     */
     void sendEvents(Tidetable client, String stream, long from) throws IOException {
-        if (from < records) send(client, List.of(eventStream(stream, from)), "Sending", records, BATCH_BYTES);
+        AtomicLong committed = new AtomicLong(from);
+        while (committed.get() < records) {
+            ProducerOptions rest = eventStream(stream, committed.get()).withOnCommit(mark -> committed.set(mark.to()));
+            try {
+                send(client, List.of(rest), "Sending", records, BATCH_BYTES);
+                return;
+            } catch (TidetableException e) {
+                if (!String.valueOf(e.getMessage()).contains(Request.Produce.RUNS_AHEAD)) throw e;
+            }
+        }
     }
 
     /** Sends the records at offsets that are taken, so that the cluster compares them and applies none. */
@@ -147,9 +162,10 @@ final class Spool implements AutoCloseable {
         try (Progress progress = Progress.ofRecords(
                 task,
                 count - streams.stream().mapToLong(ProducerOptions::firstOffset).sum())) {
-            for (ProducerOptions stream : streams)
-                lanes.add(new Lane(
-                        client, stream.withOnCommit(mark -> progress.add(mark.to() - mark.from())), batchBytes));
+            for (ProducerOptions stream : streams) {
+                var listener = stream.onCommit().andThen(mark -> progress.add(mark.to() - mark.from()));
+                lanes.add(new Lane(client, stream.withOnCommit(listener), batchBytes));
+            }
             boolean dated = source.find(Deadlines.FIELD.name()) >= 0;
             forEach(count, (bytes, from, length) -> {
                 Lane lane = lanes.get(lanes.size() == 1 ? 0 : laneOfKey(bytes, from, lanes.size()));

@@ -44,8 +44,8 @@ abstract class VisitsChecks {
         try (var slow = broker.producer(Map.of("transactional.id", "visits", "transaction.timeout.ms", 300_000))) {
             slow.initTransactions();
             slow.beginTransaction();
-            slow.send(visit(0, "ann", 1000)).get();
-            producer.send(visit(1, "bob", 9000)).get();
+            slow.send(visit("visits", 0, "ann", 1000)).get();
+            producer.send(visit("visits", 1, "bob", 9000)).get();
             deploy("kafka.visits.topic", "visits", "kafka.visits.bootstrap.servers", broker.address());
             Futures.await(client.refresh());
             soon().until(() -> client.session().get("users:held:count", "bob").row() != null);
@@ -55,9 +55,44 @@ abstract class VisitsChecks {
             soon().until(() -> client.session().sync() > bobRead + 8);
             slow.commitTransaction();
         }
+        awaitVisits("ann", 1);
+    }
+
+    /** Partitions 0 and 5 have one reader, which must go on reading the first while the second is refused. */
+    @Test
+    void aPartitionThatRunsAheadWaitsInKafka() throws Exception {
+        int users = 16;
+        int visitsEach = 6000; // Over 1.2 MB, which is more than may wait for a key.
+        String longName = "u".repeat(200);
+        broker.createTopic("replay", 100);
+        try (var slow = broker.producer(Map.of("transactional.id", "replay", "transaction.timeout.ms", 300_000))) {
+            slow.initTransactions();
+            slow.beginTransaction();
+            slow.send(visit("replay", 0, "eve", 10_000)).get();
+            for (int i = 0; i < users * visitsEach; i++) {
+                var _ = producer.send(visit("replay", 5, longName + i % users, 100_000 + i));
+            }
+            producer.send(visit("replay", 5, "last", 900_000)).get();
+            deploy(
+                    "kafka.visits.topic", "replay",
+                    "kafka.visits.bootstrap.servers", broker.address(),
+                    "kafka.visits.readers", "1");
+            Futures.await(client.refresh());
+            awaitProblem("before more is taken of [kafka:replay:" + broker.topicId("replay") + ":5]");
+            long refusedBy = client.session().sync();
+            soon().until(() -> client.session().sync() > refusedBy + 8);
+            assertThat(client.session().get("users", "eve").stale()).isTrue();
+            slow.commitTransaction();
+        }
+        awaitVisits("eve", 1);
+        for (int user = 0; user < users; user++) awaitVisits(longName + user, visitsEach);
+        client.session().update(Update.of("visits_time", "now").delete());
+    }
+
+    private static void awaitVisits(String user, long visits) {
         soon().until(
-                        () -> client.session().get("users", "ann").row(),
-                        row -> row != null && row.getLong("visits") == 1);
+                        () -> client.session().get("users", user).row(),
+                        row -> row != null && row.getLong("visits") == visits);
     }
 
     /** A restored cluster has another id, and so finds no cursor either. */
@@ -119,8 +154,8 @@ abstract class VisitsChecks {
         return keys;
     }
 
-    private static ProducerRecord<String, String> visit(int partition, String user, long at) {
-        return new ProducerRecord<>("visits", partition, null, "{\"user\": \"%s\", \"at\": %d}".formatted(user, at));
+    private static ProducerRecord<String, String> visit(String topic, int partition, String user, long at) {
+        return new ProducerRecord<>(topic, partition, null, "{\"user\": \"%s\", \"at\": %d}".formatted(user, at));
     }
 
     private static void deploySink(String... more) throws IOException {

@@ -50,6 +50,7 @@ final class Barrier {
     private final EpochSizer sizer;
     private final BatchClock clock;
     private final Reports reports;
+    private final Alignment alignment = new Alignment();
     private final Map<Peer, ToController.Prepared> prepared = new LinkedHashMap<>();
     private Phase phase = Phase.WAITING;
     private Manifest manifest;
@@ -112,7 +113,7 @@ final class Barrier {
         early = false;
         tasks.ticked();
         freshness.ticked(now);
-        var message = new ToRunner.Tick(++tick, state.version(), now, sizer.shares());
+        var message = new ToRunner.Tick(++tick, state.version(), now, sizer.shares(), alignment.pushedBack());
         state.participants().forEach(member -> context.send(member.peer(), message));
         context.after(dueNanos - now, wake);
     }
@@ -152,6 +153,7 @@ final class Barrier {
         if (quiet) {
             context.tally().hotKeys = List.of();
             timerNotes = List.of();
+            alignment.clear();
             finish();
             return;
         }
@@ -219,7 +221,8 @@ final class Barrier {
         finish();
         tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
         costs.committed(prepared.values());
-        timerNotes = TimerNotes.of(prepared.values(), behind.missingFrom(manifest));
+        timerNotes = TimerNotes.of(prepared.values(), behind.missingFrom(manifest), alignment);
+        alignment.committed(prepared.values());
         Tally tally = context.tally();
         tally.count(manifest, prepared.values());
         long updates = prepared.values().stream()

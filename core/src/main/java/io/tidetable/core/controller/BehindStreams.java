@@ -16,16 +16,16 @@ record BehindStreams(SortedSet<StreamId> streams) {
         return new BehindStreams(streams);
     }
 
-    List<EpochRun.Hold> holds() {
+    List<EpochRun.StreamHash> holds() {
         return streams.stream()
-                .map(stream -> EpochRun.Hold.of(stream.source(), stream.name()))
+                .map(stream -> EpochRun.StreamHash.of(stream.source(), stream.name()))
                 .toList();
     }
 
-    /** The names of those from which the epoch has nothing. */
-    List<String> missingFrom(Manifest manifest) {
+    /** Those from which the epoch has nothing. */
+    List<StreamId> missingFrom(Manifest manifest) {
         SortedSet<StreamId> missing = new TreeSet<>(streams);
         manifest.consumed().forEach(consumed -> missing.remove(consumed.stream()));
-        return missing.stream().map(StreamId::name).toList();
+        return List.copyOf(missing);
     }
 }

@@ -1,6 +1,7 @@
 package io.tidetable.core.controller;
 
 import io.tidetable.core.message.ToController;
+import io.tidetable.core.state.StreamId;
 import io.tidetable.wire.Status;
 import java.util.Collection;
 import java.util.List;
@@ -13,8 +14,8 @@ final class TimerNotes {
 
     private TimerNotes() {}
 
-    /** @param awaited the streams that held event time, and gave the epoch nothing */
-    static List<String> of(Collection<ToController.Prepared> reports, List<String> awaited) {
+    /** @param missing the streams that had a backlog, and gave the epoch nothing */
+    static List<String> of(Collection<ToController.Prepared> reports, List<StreamId> missing, Alignment alignment) {
         long overdueSeconds = TimeUnit.MILLISECONDS.toSeconds(reports.stream()
                 .mapToLong(report -> report.timers().overdueMillis())
                 .max()
@@ -23,16 +24,25 @@ final class TimerNotes {
                 ? Stream.empty()
                 : Stream.of("more is due than an epoch takes, so timers run up to " + overdueSeconds
                         + " s behind their clock");
-        Stream<String> held = awaited.isEmpty()
-                ? Stream.empty()
-                : Stream.of("event time waits for the backlog of %s%s"
-                        .formatted(
-                                awaited.subList(0, Math.min(awaited.size(), MOST_NAMES)),
-                                awaited.size() > MOST_NAMES ? " and " + (awaited.size() - MOST_NAMES) + " more" : ""));
-        return Stream.of(overdue, held, reports.stream().flatMap(report -> report.timers().notes().stream()))
+        Stream<String> held = naming(
+                "event time waits for the backlog of ", missing.stream().filter(id -> !alignment.pushesBack(id)));
+        Stream<String> ahead = naming(
+                "too many records wait for event time, so it must catch up before more is taken of ",
+                missing.stream().filter(alignment::pushesBack));
+        return Stream.of(overdue, held, ahead, reports.stream().flatMap(report -> report.timers().notes().stream()))
                 .flatMap(notes -> notes)
                 .distinct()
                 .map(note -> Status.NOTE + note)
                 .toList();
+    }
+
+    /** No note if there is no stream. */
+    private static Stream<String> naming(String note, Stream<StreamId> streams) {
+        List<String> names = streams.map(StreamId::name).toList();
+        if (names.isEmpty()) return Stream.empty();
+        int shown = Math.min(names.size(), MOST_NAMES);
+        return Stream.of(note
+                + names.subList(0, shown)
+                + (names.size() > shown ? " and " + (names.size() - shown) + " more" : ""));
     }
 }

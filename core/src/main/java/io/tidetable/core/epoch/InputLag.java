@@ -38,6 +38,9 @@ final class InputLag {
      */
     private final RecentPeak pastLag = new RecentPeak();
 
+    /** The streams that have had a batch refused since the last report, for running ahead of event time. */
+    private final Set<StreamId> pushedBack = new LinkedHashSet<>();
+
     private Set<StreamId> watermarked = Set.of();
     private long tick;
     private long tickNanos;
@@ -69,11 +72,13 @@ final class InputLag {
     }
 
     /** The streams that must hold their source's event time: this node knows of old input of theirs, here or on its way. */
-    List<StreamId> behind() {
+    List<StreamId> takeBehind() {
         Catalog catalog = context.state().job().catalog();
         if (!catalog.hasTimers()) return List.of();
         long oldNanos = context.now() - OLD_INTERVALS * context.state().intervalNanos();
         Set<StreamId> behind = new LinkedHashSet<>(watermarks.behind(oldNanos));
+        behind.addAll(pushedBack);
+        pushedBack.clear();
         streams.forEach((id, stream) -> {
             if (stream.hasEventsFromBefore(oldNanos)) behind.add(id);
         });
@@ -114,6 +119,12 @@ final class InputLag {
     void answered(StreamId stream, long queuedNanos) {
         if (!watermarked.contains(stream))
             pastLag.note(queuedNanos, context.now() + context.state().intervalNanos() / 2);
+    }
+
+    /** A batch was refused for running ahead. Event time must not take the silence that follows for the stream's end. */
+    void pushedBack(StreamId stream, long queuedNanos) {
+        pushedBack.add(stream);
+        answered(stream, queuedNanos);
     }
 
     private long covered(StreamId stream) {

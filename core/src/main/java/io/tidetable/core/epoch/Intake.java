@@ -6,6 +6,7 @@ import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.message.ToWitness;
 import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Span;
@@ -28,6 +29,9 @@ public final class Intake {
     private static final int MOST_BATCHES = 50_000;
     private static final String SIDELINED = "this node is sidelined, and takes no input";
 
+    /** The refusal of a stream that runs ahead waits this part of an interval, since its sender tries again almost at once. */
+    private static final int PUSH_BACK_DIVISOR = 2;
+
     private final Context context;
     private final ClusterState state;
     private final Lease lease;
@@ -37,6 +41,7 @@ public final class Intake {
     private final InputLag lag;
     private final Map<StreamId, Backlog> streams = new LinkedHashMap<>();
     private final Set<StreamId> checked = new LinkedHashSet<>();
+    private Set<EpochRun.StreamHash> ahead = Set.of();
     private long generation = -1;
     private long version = -1;
     private long heldBytes;
@@ -67,6 +72,10 @@ public final class Intake {
             caller.reply(refusal.get());
             return;
         }
+        if (runsAhead(request, position)) {
+            pushBack(submission, position.stream());
+            return;
+        }
         stream.compare(submission, position);
         if (submission.dense() && !submission.differs() && resends.differs(request, caller, position))
             submission.overlap.differsWithEarlierBatches();
@@ -82,6 +91,30 @@ public final class Intake {
         stream.add(submission);
         if (submission.inDoubt(position.next())) witness.inquire(submission, position.next());
         reporter.route(stream);
+    }
+
+    /** Such a stream may still ask where it stands, send again what is committed, and be closed. */
+    private boolean runsAhead(Request.Produce request, StreamPosition position) {
+        return !ahead.isEmpty()
+                && request.to() > Math.max(request.from(), position.next())
+                && !request.closes()
+                && ahead.contains(EpochRun.StreamHash.of(request.source(), request.stream()));
+    }
+
+    /**
+     * The batch waits at its sender. Here it would take the room that the slow streams need, and would hold up every
+     * question for a stream's position, which waits for all earlier input.
+     */
+    private void pushBack(Submission submission, StreamId stream) {
+        Request.Produce request = submission.request();
+        var refusal = new Reply.Refused(
+                request.id(), Refusal.BUSY, "stream '" + request.stream() + "' " + Request.Produce.RUNS_AHEAD);
+        long waitNanos = state.intervalNanos() / PUSH_BACK_DIVISOR;
+        lag.pushedBack(stream, submission.queuedNanos());
+        context.host().after(waitNanos, () -> {
+            lag.pushedBack(stream, submission.queuedNanos() + waitNanos);
+            submission.reply(refusal);
+        });
     }
 
     public void watermark(Request.Watermark mark, Caller caller) {
@@ -185,6 +218,7 @@ public final class Intake {
     }
 
     public void tick(ToRunner.Tick tick) {
+        ahead = Set.copyOf(tick.ahead());
         reporter.tick(tick);
     }
 

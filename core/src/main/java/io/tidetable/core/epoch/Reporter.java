@@ -155,7 +155,7 @@ final class Reporter {
                 now - oldest,
                 lag.report(answered.tick(), tickNanos, ranges),
                 OutsideLag.of(context),
-                lag.behind(),
+                lag.takeBehind(),
                 hasUpdates.getAsBoolean(),
                 context.memoryFull(),
                 context.host().wallMillis(),

@@ -255,11 +255,17 @@ public final class Runner {
                 current.updates.size(),
                 result.deadLetters(),
                 result.timers(),
+                crowded(result.timers().waiting()),
                 result.hotKeys());
         var lineage = new EpochLineage(current.open.epoch(), current.jobVersion, current.updates);
         context.workers().run(Workers.Urgency.BARRIER, () -> lineage.write(changes), written -> {
             if (!current.aborting) save(current, written, prepared);
         });
+    }
+
+    /** Waiting records may take as much memory as they leave free. The rest is for input under way, and for the slow streams' rows. */
+    private boolean crowded(EpochRun.Waiting waiting) {
+        return waiting.keyCrowded() || (waiting.bytes() > 0 && context.host().memoryPressureWith(waiting.bytes()) >= 1);
     }
 
     private void save(Run current, List<EpochLineage.Written> written, ToController.Prepared prepared) {

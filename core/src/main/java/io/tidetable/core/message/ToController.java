@@ -129,13 +129,18 @@ public sealed interface ToController extends Message {
      */
     record Ran(long epoch, long waitedNanos) implements ToController {}
 
-    /** The epoch has run, and its lineage is on all three of each trio. */
+    /**
+     * The epoch has run, and its lineage is on all three of each trio.
+     *
+     * @param crowded whether the records that wait for event time are running out of room on this node
+     */
     record Prepared(
             long epoch,
             List<Touched> touched,
             long updates,
             long deadLetters,
             EpochRun.Timers timers,
+            boolean crowded,
             List<Status.HotKey> hotKeys)
             implements ToController {}
 

@@ -8,14 +8,20 @@ import java.util.List;
 
 /** The messages of an epoch. Each counts only in the generation of its envelope. */
 public sealed interface ToRunner extends Message {
-    /** Asks for a report, if the receiver knows the state of that version. The shares hold from that report on. */
-    record Tick(long tick, long version, long sentNanos, Shares shares) implements ToRunner {}
+    /**
+     * Asks for a report, if the receiver knows the state of that version. The shares hold from that report on.
+     *
+     * @param ahead the streams whose batches are to be refused until the next tick, so that event time can catch up with them
+     */
+    record Tick(long tick, long version, long sentNanos, Shares shares, List<EpochRun.StreamHash> ahead)
+            implements ToRunner {}
 
     /** @param manifest the admitted attempts, in the order in which their records are folded */
-    record Open(long version, CommittedEpoch epoch, List<AttemptId> manifest, List<EpochRun.Hold> holds) {}
+    record Open(long version, CommittedEpoch epoch, List<AttemptId> manifest, List<EpochRun.StreamHash> holds) {}
 
     /** An {@link Open} on its way, with a {@link PackedManifest}. */
-    record Opening(long version, CommittedEpoch epoch, byte[] manifest, List<EpochRun.Hold> holds) implements ToRunner {
+    record Opening(long version, CommittedEpoch epoch, byte[] manifest, List<EpochRun.StreamHash> holds)
+            implements ToRunner {
         public static Opening of(Open open, List<Peer> owners) {
             return new Opening(open.version, open.epoch, PackedManifest.pack(open.manifest, owners), open.holds);
         }

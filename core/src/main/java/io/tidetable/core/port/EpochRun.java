@@ -30,16 +30,21 @@ public interface EpochRun {
      * @param overdueMillis for how long the oldest work that is left to the next epoch has been due, on its own clock
      * @param notes for the status, which shows once what several nodes say
      */
-    record Timers(long fired, long overdueMillis, List<String> notes) {}
+    record Timers(long fired, long overdueMillis, List<String> notes, Waiting waiting) {}
 
     /**
-     * A stream that has a backlog, and so holds its source's event time even while it gives nothing.
+     * The records that wait for event time on one node.
      *
-     * @param stream a hash of its name, since a replay may have thousands of these in each epoch
+     * @param bytes the memory that their tables take
+     * @param keyCrowded whether a key's records have come near their limit in this epoch
+     * @param ahead the streams that are well ahead of their clock, if this node has the clocks. No slowest stream is among them.
      */
-    record Hold(int source, long stream) {
-        public static Hold of(int source, String stream) {
-            return new Hold(source, hash(stream));
+    record Waiting(long bytes, boolean keyCrowded, List<StreamHash> ahead) {}
+
+    /** Names a stream to its source's event time. It has a hash for the name, since a replay may have thousands in each epoch. */
+    record StreamHash(int source, long stream) {
+        public static StreamHash of(int source, String stream) {
+            return new StreamHash(source, hash(stream));
         }
 
         public static long hash(String stream) {
@@ -56,8 +61,8 @@ public interface EpochRun {
     /** Before the first round. */
     void listen(InputListener listener);
 
-    /** Before the first round. */
-    void hold(List<Hold> holds);
+    /** Before the first round: the streams that have a backlog, and so hold their event time even while they give nothing. */
+    void hold(List<StreamHash> holds);
 
     /**
      * Runs the next round. The first round's blocks come from {@link Program#route}, in the order that their records must

@@ -49,7 +49,7 @@ class PackingTest {
                 3,
                 new CommittedEpoch(4, 5),
                 List.of(new ToRunner.AttemptId(-6, 0), new ToRunner.AttemptId(Long.MIN_VALUE, 1L << 40)),
-                List.of(EpochRun.Hold.of(1, "s")));
+                List.of(EpochRun.StreamHash.of(1, "s")));
 
         assertThat(ToRunner.Opening.of(open, owners).unpack(owners)).isEqualTo(open);
     }

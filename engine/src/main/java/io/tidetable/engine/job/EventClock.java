@@ -35,6 +35,9 @@ public final class EventClock implements EventTime {
     /** A tick counts as no more silence than this, so that an outage does not make every stream look idle. */
     private static final long LONGEST_TICK_MILLIS = 1000;
 
+    /** A stream is ahead once it leads the slowest by this much. Live streams are closer, so they do not wait for each other. */
+    private static final long AHEAD_MILLIS = 10_000;
+
     private static final int STREAM_BYTES = 3 * Long.BYTES;
     private static final int MOST_BYTES = 40_000 * STREAM_BYTES;
 
@@ -97,6 +100,18 @@ public final class EventClock implements EventTime {
 
     public long timeIn(RowView row) {
         return row.get(time);
+    }
+
+    /** The newest time of each stream, by the hash of its name. Call before the tick, which forgets the silent ones. */
+    public Map<Long, Long> streamsIn(RowView row) {
+        Map<Long, Long> times = new LinkedHashMap<>();
+        for (Stream stream : unpack(row)) times.put(stream.id, stream.newest);
+        return times;
+    }
+
+    /** Whether a stream with that newest time is well ahead of a clock that has just ticked. */
+    public boolean isAhead(long newestMillis, long clockMillis) {
+        return newestMillis - latenessMillis - AHEAD_MILLIS > Math.max(0, clockMillis);
     }
 
     private void report(Tuple report, Row row, Context context) {

@@ -28,6 +28,9 @@ public final class HeldRecords {
     public interface Lateness {
         /** The event time before this epoch. In a replay nothing is late, since lineage has the dead letter instead. */
         long lateBefore(int clock);
+
+        /** A key's records are near their limit. This changes no row, so a replay need not say it. */
+        void keyCrowded();
     }
 
     /** A record's packed fields, among the row's bytes. */
@@ -35,6 +38,10 @@ public final class HeldRecords {
 
     private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
     private static final int MOST_BYTES = 990_000;
+
+    /** Streams that run ahead are pushed back on from here. The rest is for their input that is already under way. */
+    private static final int CROWDED_BYTES = MOST_BYTES / 4;
+
     private static final ThreadLocal<Buffer> PACKED = ThreadLocal.withInitial(Buffer::new);
 
     final DeclaredTable table;
@@ -77,7 +84,9 @@ public final class HeldRecords {
         Buffer packed = PACKED.get();
         packed.truncate(0);
         ((Slots) record).encode(packed);
-        if (row.length(records) + HEADER_BYTES + packed.size() > MOST_BYTES)
+        int bytes = row.length(records) + HEADER_BYTES + packed.size();
+        if (bytes > CROWDED_BYTES) ((Lateness) context).keyCrowded();
+        if (bytes > MOST_BYTES)
             throw new MalformedException("the key's records that wait for event time would pass " + MOST_BYTES
                     + " bytes; combine them in an earlier stage");
         ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + packed.size());

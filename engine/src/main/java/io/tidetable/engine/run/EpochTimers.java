@@ -27,9 +27,15 @@ final class EpochTimers {
     final EventTimes eventTimes;
     final long stepsPerTask;
     final LongAdder fired = new LongAdder();
+    final LongAdder waitingBytes = new LongAdder();
 
     /** Set before the first round. */
-    List<EpochRun.Hold> holds = List.of();
+    List<EpochRun.StreamHash> holds = List.of();
+
+    /** Set in the first round, by the task that has the clocks. */
+    volatile List<EpochRun.StreamHash> ahead = List.of();
+
+    volatile boolean keyCrowded;
 
     private final Plan plan;
     private final Set<String> stranded = new ConcurrentSkipListSet<>();
@@ -77,6 +83,7 @@ final class EpochTimers {
                 notes.add("the event time of source '%s' stands at %s, %d s behind batch time"
                         .formatted(clock.source(), Instant.ofEpochMilli(time), (timeMillis - time) / 1000));
         }
-        return new EpochRun.Timers(fired.sum(), overdueMillis.get(), notes);
+        return new EpochRun.Timers(
+                fired.sum(), overdueMillis.get(), notes, new EpochRun.Waiting(waitingBytes.sum(), keyCrowded, ahead));
     }
 }

@@ -52,7 +52,7 @@ final class RunningEpoch implements EpochRun {
     }
 
     @Override
-    public void hold(List<Hold> holds) {
+    public void hold(List<StreamHash> holds) {
         timers.holds = holds;
     }
 

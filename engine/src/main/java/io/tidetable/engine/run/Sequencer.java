@@ -59,6 +59,7 @@ final class Sequencer {
             timers.queue(taken.timer).moved((int) Partitioning.hash(taken.key, 0, taken.key.length), 0, left);
             if (left != 0 && left <= now) timers.epoch.leftOver(now - Math.max(0, left));
         }
+        timers.epoch.waitingBytes.add(task.partition.rowBytes(sequence.release().table()));
     }
 
     private static void take(TaskTimers timers, Timing.Timer timer, long now, List<Taken> due) {

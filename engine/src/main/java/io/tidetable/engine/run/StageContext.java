@@ -77,6 +77,11 @@ final class StageContext extends Pipe implements Context, HeldRecords.Lateness {
     }
 
     @Override
+    public void keyCrowded() {
+        if (timers != null) timers.epoch.keyCrowded = true;
+    }
+
+    @Override
     public RandomGenerator random() {
         return random;
     }

@@ -46,7 +46,7 @@ final class StreamProgress {
     void report(String stream, Shuffle shuffle) {
         if (clock == NO_CLOCK) return;
         long time = newestPast > 0 ? newestPast : newest;
-        shuffle.send(stages.get(clock), fill(reports.get(clock), EpochRun.Hold.hash(stream), time));
+        shuffle.send(stages.get(clock), fill(reports.get(clock), EpochRun.StreamHash.hash(stream), time));
         clock = NO_CLOCK;
         newest = newestPast = 0;
     }

@@ -4,9 +4,12 @@ import io.tidetable.core.port.EpochRun;
 import io.tidetable.engine.job.EventClock;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Timing;
+import io.tidetable.engine.table.RowEditor;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Partitioning;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Runs what has fallen due in a partition, on one thread, after each round's input. Only a live epoch comes here. */
 final class Timekeeper {
@@ -32,8 +35,8 @@ final class Timekeeper {
         if (round == 0) {
             long[] before = eventTimes(task);
             if (!timing.paused()) {
-                if (before.length > 0) holdClocks(task, timers.epoch.holds);
-                fireOnBatchTime(task, timers);
+                if (before.length > 0) fireWithClocks(task, timers);
+                else fireOnBatchTime(task, timers);
             }
             long[] now = eventTimes(task);
             for (int clock = 0; clock < now.length; clock++)
@@ -44,11 +47,38 @@ final class Timekeeper {
         timers.epoch.fired.add(made.takeFired());
     }
 
+    /** The clocks tick among the timers on batch time. The streams that they leave far ahead go to the controller. */
+    private void fireWithClocks(TaskState task, TaskTimers timers) {
+        holdClocks(task, timers.epoch.holds);
+        List<Map<Long, Long>> streams = timing.clocks().stream()
+                .map(clock -> clock.row().streamsIn(rowOf(clock, task)))
+                .toList();
+        fireOnBatchTime(task, timers);
+        List<EpochRun.StreamHash> ahead = new ArrayList<>();
+        for (int number = 0; number < streams.size(); number++) {
+            Timing.Clock clock = timing.clocks().get(number);
+            int source = sourceOf(clock);
+            long time = clock.row().timeIn(rowOf(clock, task));
+            streams.get(number).forEach((stream, newest) -> {
+                if (clock.row().isAhead(newest, time)) ahead.add(new EpochRun.StreamHash(source, stream));
+            });
+        }
+        timers.epoch.ahead = ahead;
+    }
+
+    private int sourceOf(Timing.Clock clock) {
+        return plan.inlets().stream().map(Plan.Inlet::name).toList().indexOf(clock.source());
+    }
+
+    private RowEditor rowOf(Timing.Clock clock, TaskState task) {
+        return made.row(task, plan.stages().get(clock.stage()).table(), StreamProgress.CLOCK_KEY);
+    }
+
     /** Reports for the streams that have a backlog. As made-up records they get into lineage, so a replay holds the clock too. */
-    private void holdClocks(TaskState task, List<EpochRun.Hold> holds) {
+    private void holdClocks(TaskState task, List<EpochRun.StreamHash> holds) {
         for (Timing.Clock clock : timing.clocks()) {
             Slots report = new Slots(plan.stages().get(clock.stage()).input());
-            for (EpochRun.Hold hold : holds)
+            for (EpochRun.StreamHash hold : holds)
                 if (plan.inlets().get(hold.source()).name().equals(clock.source()))
                     made.add(clock.stage(), StreamProgress.fill(report, hold.stream(), EventClock.BACKLOG));
         }
@@ -71,8 +101,7 @@ final class Timekeeper {
                 || Partitioning.ofHash(Partitioning.hash(key, 0, key.length), partitions) != task.partition.partition())
             return new long[0];
         return timing.clocks().stream()
-                .mapToLong(clock -> clock.row()
-                        .timeIn(made.row(task, plan.stages().get(clock.stage()).table(), key)))
+                .mapToLong(clock -> clock.row().timeIn(rowOf(clock, task)))
                 .toArray();
     }
 }

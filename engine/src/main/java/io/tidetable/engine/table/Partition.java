@@ -205,6 +205,12 @@ public final class Partition implements Rows {
         return rows != null && rows.rows() > 0;
     }
 
+    /** The memory that a table's rows take. For the writer. */
+    public long rowBytes(int table) {
+        VersionedTable rows = existing(table);
+        return rows == null ? 0 : rows.heap.pageBytes();
+    }
+
     /** The keys of a watched table's expired rows that the last {@link #prepareFor} came across. For the writer. */
     public List<byte[]> expired(int table) {
         VersionedTable rows = existing(table);

@@ -63,6 +63,7 @@ final class RowHeap {
 
     private int nextNumber = 1;
     private int drainingPages;
+    private long pageBytes;
 
     /** Whether {@link #shrink} would change nothing, which spares most epochs its cache misses. */
     private boolean settled;
@@ -142,6 +143,11 @@ final class RowHeap {
 
     void closePage(int reference) {
         remove(pages[reference >>> SLOT_BITS]);
+    }
+
+    /** With their free slots and old versions. */
+    long pageBytes() {
+        return pageBytes;
     }
 
     boolean isDraining() {
@@ -239,6 +245,7 @@ final class RowHeap {
         }
         Page page = new Page(number, bytes, size);
         pages[number] = page;
+        pageBytes += bytes;
         places[number] = address >>> 8 << 24 | size.slotBytes;
         return page;
     }
@@ -252,6 +259,7 @@ final class RowHeap {
     private void remove(Page page) {
         pool.free(address(page.number << SLOT_BITS), page.bytes);
         pages[page.number] = null;
+        pageBytes -= page.bytes;
         used[page.number] = 0;
         spareNumbers.add(page.number);
     }

@@ -112,7 +112,7 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
-        public void hold(List<Hold> holds) {
+        public void hold(List<StreamHash> holds) {
             real.hold(holds);
         }
 
