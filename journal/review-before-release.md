@@ -73,7 +73,7 @@ Its own fixes have had no second reader.
 | --- | --- | --- |
 | The Java client rationed a retry by the node of its last try. If an owner had refused one call, and over a second later lost its partitions while other calls waited there, those stayed under a ration that no answer would end. They left up to a second apart, and the rest ran out of time beside a healthy new owner. | Mended: a retry uses the ration of the node that it will go to. | In `UpdateTest`, 100 updates had not ended after 20 s. |
 | With `SoftMaxHeapSize=2g` among its options, a node with a smaller `-Xmx` does not start. The last release did. [The same fault](independent-check.md#findings) had been met before. | The node now sets that aim itself, unless an option gives one. The fault ends when the option leaves `bin/node.options`. | `java @bin/node.options -Xmx1g -version`. Without the option, the aim was 2 GiB under heaps of 3 and 8 GiB, and 1 GiB under one of 1 GiB. No test holds this. |
-| Nothing slowed a stream that ran ahead in event time. Memory was bounded, and no record was dropped in silence. But a busy key's records past 990,000 bytes became dead letters, so its row depended on the streams' speeds. And a full node stopped the slow stream too, so the clock never freed the memory. Since a backlog holds the clock, a broker's outage or a bulk producer that was left open got there under live load. | Mended: [streams that are ahead are refused](streams-that-run-ahead.md) once waiting records run short of room. A key can still pass its limit with the few epochs under way, and a node that fills all the same still stops all input. The manual has both. The mend has had no second reader. | `StreamAheadTest`: three of its four cases fail without the mend. |
+| Nothing slowed a stream that ran ahead in event time. Memory was bounded, and no record was dropped in silence. But a busy key's records past 990,000 bytes became dead letters, so its row depended on the streams' speeds. And a full node stopped the slow stream too, so the clock never freed the memory. Since a backlog holds the clock, a broker's outage or a bulk producer that was left open got there under live load. | Mended: [streams that are ahead are refused](streams-that-run-ahead.md) once waiting records run short of room. A key can still pass its limit with the few epochs under way, and a node that fills all the same still stops all input. The manual has both. [The third review](#the-third-review) read the mend. | `StreamAheadTest`: three of its four cases fail without the mend. |
 | The rest between two standbys is three times the last load's whole time, with no limit. A load that waited a minute for a piece leaves the node's other partitions without standbys for three more. | Open. It costs a slower failover, and no data. | |
 | Workers keep their normal priority until reads have first been fresh. A node that starts beside a long backlog, or while Kafka is down, has slower reads for that long. | Open, and in the manual. | |
 
@@ -95,3 +95,25 @@ No assertion was dropped without one as strict. These tests changed:
 | `RequestLedgerTest` counts entries in place of bytes | As strict about expiry. The bytes are no longer counted. |
 | `TimersOnClusterTest` is in two parts, and it and `BackupCommandTest` start nodes without the optimising compiler | Each part has the 180 s that both had. That limit guards against a hang, and checks no promise. |
 | The timetables' nodes now start after `bin/cache-classes` | That step is optional, so a pass says nothing of an install without it. |
+
+## The third review
+
+A reader who wrote none of it read `9a052f4a`, which [pushes back on streams that run ahead](streams-that-run-ahead.md). It ran `StreamAheadTest`, `SpoolTest` and `IngestCommandTest`, and no broker and no seeds.
+It found no way to lose or double an event, no unmarked old read and no lasting deadlock. Its own fixes have had no second reader.
+
+| fault | state | shown by |
+| --- | --- | --- |
+| A node kept each refused batch on its heap for the half interval until the refusal, and counted it against no limit. So all that the streams ahead could send in that time piled up, on a node that was short of memory. | Mended: only the refusal waits. | `StreamAheadTest`: the events were not freed. |
+| After its producer's timeout, `ingest` could read the whole rest of its file into the failed producer, because it looked for the failure before the network thread had reported it. Nothing holds event time for the stream meanwhile. After three seconds the clock forgets it, so it can be passed, or gets in again for some epochs. | Mended: it looks at the batch before. | `SpoolTest`, with a scripted producer: 20 batches of 20 were sent. It also holds the new start, and the end on a dead cluster. |
+| While the clock waits for streams to start, every stream is ahead of it. So a single stream with a crowded key is refused for up to ten seconds, and with a `waitForStreams` of over two minutes a Java producer can time out. | Open, and now in the manual. | |
+| `ingest` starts again only if the last trouble before its timeout was this refusal. A failover at just that moment ends it, with the advice to run it again. | Open, and now in the manual. | |
+| A Kafka partition in event time is paused after any two intervals without a commit, and a reader that gives up waiting fetches its records again. Under overload that may slow a replay. | Open, and not timed. | |
+| A reader that must stop a partition or skip expired offsets still blocks on that partition's producer. If it is pushed back on, the thread's other partitions wait for the producer's timeout. | Open. It is rare, and ends after two minutes. | |
+
+| found sound, by reading | why it holds |
+| --- | --- |
+| Once | A refusal comes before the batch touches the stream. The Kafka reader drops the batch that it gave up on, and seeks to its producer's next offset. `ingest` goes on from its last commit. |
+| A dead cluster | Each new producer starts with no trouble on record, so `ingest` fails after two timeouts at most. |
+| Failover, deploy and paused timers | Each tick replaces a node's whole set, and each commit keeps only streams that are still ahead. |
+| A partition that changes nodes | Its new reader starts as behind, and a question for a position is never refused. |
+| A job without event time | It pays a test for an empty set for each batch, and a few empty lists for each epoch. Its Kafka reader blocks as before. |

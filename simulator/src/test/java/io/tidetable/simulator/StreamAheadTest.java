@@ -14,6 +14,8 @@ import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.ByteArrayOutputStream;
+import java.lang.ref.WeakReference;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,6 +115,22 @@ class StreamAheadTest extends Script {
         batchEvents = SMALL;
         sendFast(20, () -> {});
         assertThat(committedBatches).isEqualTo(BATCHES);
+    }
+
+    /** Such batches count against no backlog, so nothing would bound the memory that they take. */
+    @Test
+    void aNodeKeepsNoBatchWhileItsRefusalWaits() {
+        batchEvents = LARGE;
+        sendFast(10, () -> {});
+        var next = new ArrayDeque<>(List.of(nextBatch()));
+        var events = new WeakReference<>(next.element().events());
+        List<Reply> answers = ask(taker, next.remove());
+        world.timeline.runFor(50 * MILLI);
+        System.gc();
+        assertThat(answers).isEmpty();
+        assertThat(events.refersTo(null)).as("the events are freed").isTrue();
+        world.timeline.runFor(SECOND);
+        assertThat(answers).singleElement().isInstanceOf(Reply.Refused.class);
     }
 
     private void sendSlow(long offset, long time) {

@@ -13,6 +13,7 @@ final class Lane implements AutoCloseable {
     private final Producer producer;
     private final EventBatch batch;
     private long toSkip;
+    private CompletableFuture<Long> lastSent = CompletableFuture.completedFuture(0L);
 
     Lane(Tidetable client, ProducerOptions options, int batchBytes) {
         this.batchBytes = batchBytes;
@@ -29,11 +30,14 @@ final class Lane implements AutoCloseable {
 
     /** Sends what it holds, without waiting for the commit. */
     void send() {
-        // A batch that could not be compared is no reason to stop, since the end of the stream may still prove it.
-        if (batch.count() > 0 && failedForGood(producer.send(batch))) producer.flush();
+        CompletableFuture<Long> before = lastSent;
+        if (batch.count() > 0) lastSent = producer.send(batch);
         batch.clear();
+        // A producer fails a batch only after its send has returned, so the batch before shows whether it has failed.
+        if (failedForGood(before)) producer.flush();
     }
 
+    /** A batch that could not be compared is no reason to stop, since the end of the stream may still prove it. */
     private static boolean failedForGood(CompletableFuture<Long> sent) {
         return sent.isCompletedExceptionally()
                 && !(sent.exceptionNow() instanceof OverlapException overlap && !overlap.differs());

@@ -73,7 +73,7 @@ public final class Intake {
             return;
         }
         if (runsAhead(request, position)) {
-            pushBack(submission, position.stream());
+            pushBack(submission, caller, position.stream());
             return;
         }
         stream.compare(submission, position);
@@ -105,15 +105,17 @@ public final class Intake {
      * The batch waits at its sender. Here it would take the room that the slow streams need, and would hold up every
      * question for a stream's position, which waits for all earlier input.
      */
-    private void pushBack(Submission submission, StreamId stream) {
+    private void pushBack(Submission submission, Caller caller, StreamId stream) {
         Request.Produce request = submission.request();
         var refusal = new Reply.Refused(
                 request.id(), Refusal.BUSY, "stream '" + request.stream() + "' " + Request.Produce.RUNS_AHEAD);
         long waitNanos = state.intervalNanos() / PUSH_BACK_DIVISOR;
-        lag.pushedBack(stream, submission.queuedNanos());
+        long queuedNanos = submission.queuedNanos();
+        lag.pushedBack(stream, queuedNanos);
+        // The timer must not keep the submission, because no limit counts its events.
         context.host().after(waitNanos, () -> {
-            lag.pushedBack(stream, submission.queuedNanos() + waitNanos);
-            submission.reply(refusal);
+            lag.pushedBack(stream, queuedNanos + waitNanos);
+            caller.reply(refusal);
         });
     }
 
