@@ -126,3 +126,26 @@ No uncommon traps cost workers 15%. G1 on huge pages, and less inlining, changed
 
 Two small cuts in the protocol thread went in with this, and were not measured apart. The pause meter no longer opens a file and reads the thread's clock fifty times a second, which was 3% of the thread.
 And a commit no longer files all its request ids at once, which was a quarter of the longest task.
+
+## Relief that starved the next node
+
+At 1x most bad seconds began with a burst of compiling, at the load's first checkpoints or the store's first compaction. A trace of the scheduler showed an idle worker waiting behind one compiler thread for up to 144 ms, while other cores stood idle.
+Its node then called all its workers at nice 10, which displaced the next node's idle worker, and so on round the machine. The disk was not the limit.
+
+These are runs of 60 s at 1x on one quiet virtual machine a group, with 6.3 to 6.8 cores in use. Single runs show only large differences.
+
+| option | held | update p99, ms | so |
+| --- | --- | --- | --- |
+| as it was | no, with 1% stale | 26.8 | |
+| no relief for a starved worker | yes | 19.5 | It shows the cause, but a worker may then starve for good. |
+| that, with rounds of 4 ms; two commits an interval; all code optimised; or one worker | no, each | | Two commits took 7.4 cores. |
+| **relief by the steady workers only, which ends at the same moment on all nodes** | one of two | 23.7, 18.7 | Kept. |
+| that, and [moving a displaced worker to a free core](../experiments/moving-workers) | neither of two | 28.9, 25.1 | Dropped. |
+| **that, and a heap that may grow to 2 GB in place of 1** | both of two | 19.2, 16.8 | Kept. Pauses of the JVMs fell from 280 to 120. It costs a gigabyte a node, so the aim for memory is missed. |
+
+Three more changes followed from the same traces, and were not measured apart. Relief waits for four starved samples in a row, which outlasts a burst of compiling. The store's bookkeeping is kept from the optimising compiler.
+And a client sends updates with the step that takes them, a millisecond sooner, for some more packets. A trial of pinning threads to cores was drowned by other work on the machine.
+
+`bench` caused one burst itself: its first request for the nodes' costs came at the first timed second, and ran cold code. It now asks once during the warm-up too.
+
+A later profile of all three kinds of thread was as flat as before. The largest entries were workers' cache misses on rows (18% of their time), and the kernel's sends (36% of the client loops).
