@@ -64,3 +64,12 @@ times its live bytes, where one had held 2.5.
 The journal's crash property failed for one random seed after thousands had passed. One life's first write was torn so that no frame of its
 generation was whole. The next life saw none, took the same number, and was torn too: its marker completed the old frame, and a record that had never been
 acknowledged came back in place of another. Each opening now leaps a random distance ahead. The seed is kept as a test, and 150,000 others pass.
+
+## Copying lineage that was about to die
+
+Two runs of 1x on a Milan were stale for five and ten seconds, some 50 s into the timed part, and hardly otherwise. We logged each compaction in a run on a Turin. From that second on, every node copied the small files
+from its first seconds, since the wait applied only if the emptiest file itself was large. Half a minute later the first cycle of checkpoints was ending. The live bytes fell from 1.5 GB to 1.1, the ratio passed 3, and for ten seconds
+each node copied files that were 2 to 11% full and about to die. Epochs' lineage waits for those small reads.
+
+The limit for lineage that is still emptying is now three times the most that has been live, which the disk had to be sized for anyway, and it covers a large store's small files too.
+On the Turin the lag did not rise while files were copied, so **it is not shown that this caused the Milan's stale seconds.**

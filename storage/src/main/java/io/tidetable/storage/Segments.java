@@ -35,6 +35,7 @@ final class Segments {
     private long lastNumber;
     private long sealedSinceDeletion;
     private long liveBytes;
+    private long mostLiveBytes;
     private volatile long diskBytes;
 
     Segments(Folder folder, PieceId.Kind kind) {
@@ -82,6 +83,7 @@ final class Segments {
     void tidy() {
         liveBytes = active == null ? 0 : active.liveBytes;
         for (Segment segment : sealed) liveBytes += segment.liveBytes;
+        mostLiveBytes = Math.max(mostLiveBytes, liveBytes);
         long fileBytes = fileBytes();
         long full = Math.clamp(activeRecycledBytes, fileBytes, 2 * fileBytes);
         boolean largeAndDead = active != null && active.liveBytes == 0 && active.diskBytes > fileBytes;
@@ -128,8 +130,9 @@ final class Segments {
 
     /**
      * The emptiest file, if sealed files take over 1.75 times their live bytes. Lineage dies evenly and settles at twice by
-     * itself, and copying its small pieces keeps the disk from the journal. So a large lineage file is left alone while it is
-     * still emptying, up to three times.
+     * itself, and epochs wait while its small pieces are copied. So a large file or store is left alone while it is still
+     * emptying, up to three times the most that has been live. The present live bytes would not do: they dip as a cycle of
+     * checkpoints ends, just before the old files die.
      */
     @Nullable
     Segment toCompact() {
@@ -140,9 +143,11 @@ final class Segments {
             if (segment.dense || segment.liveBytes == 0 || fill(segment) > 4.0 / 7) continue;
             if (emptiest == null || fill(segment) < fill(emptiest)) emptiest = segment;
         }
-        boolean waits = kind == PieceId.Kind.LINEAGE && emptiest != null && emptiest.emptying && isLarge(emptiest);
-        double mostGrowth = waits ? 3 : 1.75;
-        return diskBytes(sealed) > sealedLiveBytes * mostGrowth + fileBytes() ? emptiest : null;
+        if (emptiest == null) return null;
+        boolean large = isLarge(emptiest) || fileBytes() >= folder.sizes().largeFileBytes();
+        boolean waits = kind == PieceId.Kind.LINEAGE && large && emptiest.emptying;
+        double mostBytes = waits ? 3.0 * mostLiveBytes : 1.75 * sealedLiveBytes;
+        return diskBytes(sealed) > mostBytes + fileBytes() ? emptiest : null;
     }
 
     /** A file that holds the bytes of a dropped piece of that epoch or an earlier one. Spares come first, or they would be reused. */

@@ -45,6 +45,19 @@ class LargeFilesTest {
                 .isBetween(2.9, 3.2);
     }
 
+    /** The first cycle of checkpoints is late, and nothing dies whole until its end. The live bytes fall to a third meanwhile. */
+    @Test
+    void lineageIsNotCopiedJustBeforeALateCycleOfCheckpointsEnds() throws IOException {
+        var rig = new Rig(1, 8, LARGE);
+        long before = rig.disk.writtenBytes();
+        long epoch = fill(rig, 64);
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+            rig.storage.pieces().drop(partition, _ -> true);
+            if (partition % 4 == 3) put(rig, PieceId.Kind.LINEAGE, ++epoch);
+        }
+        assertThat(rig.disk.writtenBytes() - before).isLessThanOrEqualTo(epoch * PARTITIONS * PIECE_BYTES);
+    }
+
     @Test
     void lineageThatHasStoppedEmptyingDoesNotWait() throws IOException {
         assertThat(growthAtFirstCopy(LARGE, PieceId.Kind.LINEAGE, partition -> partition % 2 == 0 ? 1 : NEVER)
