@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -232,6 +234,23 @@ class ReadTest {
             assertThat(snapshot.epoch()).isEqualTo(21);
         }
         assertThat(rows).isEqualTo(Map.of(0, 3L, 1, 3L));
+    }
+
+    /** One node knows of epoch 21 already. Epoch 22 is aborted, so 23 may lack an update that was acknowledged before. */
+    @Test
+    void aSnapshotBehindABacklogTakesTheSecondEpochThatCommitsAfterIt() {
+        NavigableSet<Long> committed = new TreeSet<>(List.of(20L, 21L, 23L, 24L, 25L));
+        cluster.script = got -> {
+            if (got.request() instanceof Request.Sync) got.refuse(Refusal.UNAVAILABLE);
+            else if (got.request() instanceof Request.GetEpoch)
+                got.reply(id -> new Reply.AtEpoch(id, got.node() == 1 ? 21 : 20));
+            else if (got.request() instanceof Request.AwaitEpoch wait)
+                got.reply(id -> new Reply.AtEpoch(id, committed.ceiling(wait.epoch())));
+            else got.reply(Reply.Done::new);
+        };
+        try (Snapshot snapshot = client.snapshot()) {
+            assertThat(snapshot.epoch()).isEqualTo(24);
+        }
     }
 
     @Test

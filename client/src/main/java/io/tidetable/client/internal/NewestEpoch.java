@@ -23,9 +23,18 @@ final class NewestEpoch {
 
     /** Fails unless every member answers at once. */
     static CompletableFuture<Long> poll(Dispatcher dispatcher) {
+        return poll(dispatcher, MOST_NODES, PATIENCE);
+    }
+
+    /** For a caller that needs every node anyway. */
+    static CompletableFuture<Long> pollPatiently(Dispatcher dispatcher) {
+        return poll(dispatcher, Integer.MAX_VALUE, dispatcher.options().timeout());
+    }
+
+    private static CompletableFuture<Long> poll(Dispatcher dispatcher, int mostNodes, Duration patience) {
         Topology topology = dispatcher.view().topology();
         List<String> nodes = topology.addresses();
-        if (nodes.isEmpty() || nodes.size() > MOST_NODES)
+        if (nodes.isEmpty() || nodes.size() > mostNodes)
             return CompletableFuture.failedFuture(
                     new RefusedException(Refusal.UNAVAILABLE, "cannot poll " + nodes.size() + " nodes"));
         LongFunction<Request> request =
@@ -34,7 +43,7 @@ final class NewestEpoch {
         for (String node : nodes) {
             var call = new NodeCall<>(dispatcher, Reply.AtEpoch.class, request).onceTo(node);
             newest = newest.thenCombine(
-                    dispatcher.submit(call, PATIENCE, false), (epoch, reply) -> Math.max(epoch, reply.epoch()));
+                    dispatcher.submit(call, patience, false), (epoch, reply) -> Math.max(epoch, reply.epoch()));
         }
         return newest.whenComplete((epoch, failure) -> {
             if (failure != null) dispatcher.loop().execute(() -> dispatcher.doubtMap(System.nanoTime()));
