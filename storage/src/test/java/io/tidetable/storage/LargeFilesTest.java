@@ -7,7 +7,7 @@ import io.tidetable.core.port.PieceId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalDouble;
+import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +24,9 @@ class LargeFilesTest {
     /** A piece on disk, with its frame. */
     private static final int PIECE_BYTES = 128;
 
+    /** The files' size, as a multiple of the live bytes and of the most that have been live. */
+    private record Growth(double ofLive, double ofMostLive) {}
+
     @Test
     void lineageThatDiesEvenlyIsNotCopied() throws IOException {
         assertThat(growthAtFirstCopy(LARGE, PieceId.Kind.LINEAGE, _ -> 64)).isEmpty();
@@ -31,9 +34,13 @@ class LargeFilesTest {
 
     @Test
     void checkpointsAndSmallFilesDoNotWait() throws IOException {
-        assertThat(growthAtFirstCopy(LARGE, PieceId.Kind.CHECKPOINT, _ -> 64).orElseThrow())
+        assertThat(growthAtFirstCopy(LARGE, PieceId.Kind.CHECKPOINT, _ -> 64)
+                        .orElseThrow()
+                        .ofLive())
                 .isBetween(1.7, 1.9);
-        assertThat(growthAtFirstCopy(SMALL, PieceId.Kind.LINEAGE, _ -> 64).orElseThrow())
+        assertThat(growthAtFirstCopy(SMALL, PieceId.Kind.LINEAGE, _ -> 64)
+                        .orElseThrow()
+                        .ofLive())
                 .isBetween(1.7, 1.9);
     }
 
@@ -41,7 +48,8 @@ class LargeFilesTest {
     @Test
     void lineageThatEmptiesTooSlowlyIsCopiedAtThreeTimes() throws IOException {
         assertThat(growthAtFirstCopy(LARGE, PieceId.Kind.LINEAGE, partition -> partition % 2 == 0 ? 1 : 64)
-                        .orElseThrow())
+                        .orElseThrow()
+                        .ofMostLive())
                 .isBetween(2.9, 3.2);
     }
 
@@ -61,7 +69,8 @@ class LargeFilesTest {
     @Test
     void lineageThatHasStoppedEmptyingDoesNotWait() throws IOException {
         assertThat(growthAtFirstCopy(LARGE, PieceId.Kind.LINEAGE, partition -> partition % 2 == 0 ? 1 : NEVER)
-                        .orElseThrow())
+                        .orElseThrow()
+                        .ofLive())
                 .isBetween(1.7, 2.1);
     }
 
@@ -109,28 +118,30 @@ class LargeFilesTest {
     /**
      * Each epoch adds a piece to every partition. A partition loses all of them once a period, each at another time.
      *
-     * @return the files' size over the live bytes, just before the store first writes more than it was given
+     * @return as it is just before the store first writes more than it was given
      */
-    private static OptionalDouble growthAtFirstCopy(Sizes sizes, PieceId.Kind kind, LongUnaryOperator periodOfPartition)
-            throws IOException {
+    private static Optional<Growth> growthAtFirstCopy(
+            Sizes sizes, PieceId.Kind kind, LongUnaryOperator periodOfPartition) throws IOException {
         var rig = new Rig(1, 8, sizes);
         long before = rig.disk.writtenBytes();
+        int mostPieces = 0;
         for (long epoch = 1; epoch <= 256; epoch++) {
             put(rig, kind, epoch);
+            mostPieces = Math.max(mostPieces, rig.held(PARTITIONS).size());
             for (int partition = 0; partition < PARTITIONS; partition++) {
                 long period = periodOfPartition.applyAsLong(partition);
                 if (epoch % period == partition * period / PARTITIONS)
                     rig.storage.pieces().drop(partition, _ -> true);
             }
-            double growth = growth(rig);
+            var growth = new Growth(growth(rig), (double) rig.disk.usedBytes() / (mostPieces * PIECE_BYTES));
             rig.settle();
             if (rig.disk.writtenBytes() - before > epoch * PARTITIONS * PIECE_BYTES) {
                 List<PieceId> held = rig.held(PARTITIONS);
                 assertThat(rig.read(held)).hasSameSizeAs(held);
-                return OptionalDouble.of(growth);
+                return Optional.of(growth);
             }
         }
-        return OptionalDouble.empty();
+        return Optional.empty();
     }
 
     private static long fill(Rig rig, int epochs) {
