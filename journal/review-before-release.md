@@ -117,3 +117,25 @@ It found no way to lose or double an event, no unmarked old read and no lasting 
 | Failover, deploy and paused timers | Each tick replaces a node's whole set, and each commit keeps only streams that are still ahead. |
 | A partition that changes nodes | Its new reader starts as behind, and a question for a position is never refused. |
 | A job without event time | It pays a test for an empty set for each batch, and a few empty lists for each epoch. Its Kafka reader blocks as before. |
+
+## The fourth review
+
+A reader who wrote none of it read `22d2047c`, `a5d871ad` and `235a124b`: lineage that waits to be copied, and a snapshot behind a backlog. It built and ran nothing of the product, so **all of this is by reading.**
+It found no way for a snapshot to miss an acknowledged update or event.
+
+| fault | fix | state |
+| --- | --- | --- |
+| Opening indexes dropped pieces again, those in spares too, and `tidy` runs before they are dropped. So "the most that has been live" starts at about the size of all the files. The limit is then some six times the true peak or more, and each restart can raise it. | Count only files written since opening, and take the sealed live bytes if they are more. | Open. |
+| `storage.md` still allows three times the *live* bytes for lineage. `deploying.md` allows 2.5 times three `lineage-size`, which was too little for three times already. The peak includes any time when checkpoints fell behind. | Say "the most that has been live", and size lineage at three times. | Open. |
+| A listing's later pages use `catchUpAsync`. With over 16 nodes, or one that takes 250 ms, that is a sync, which still fails behind a backlog. | Fall back to the patient poll. | Open. |
+| If the sync times out and the cluster then falls idle, two more epochs never come. A stale map fails the poll too. `withSnapshot` tries again, but `snapshot()` and a listing do not. | End with another sync. | Open. |
+| A backup's keys and pages are background work, which yields to all input. One that waits out the timeout starts the backup again, as does an epoch that takes that long. | Time a backup behind a real backlog. The new test has scripted nodes. | Not measured. |
+| No test has a large store with small lineage files. | Add one. | Open. |
+
+| found sound | why it holds |
+| --- | --- |
+| No owner is two epochs ahead | `Runner` cuts only its own state's `nextEpoch`, so a stamp is at most one above that. The first commit after the owner's is at least `nextEpoch`, and the second at least the stamp. Aborts only raise both. |
+| Failovers | Owners change only with the generation, and all who answer confirm it. So either the owner that acknowledged answers, or all have applied the later record that replaced it. |
+| Nodes that are not polled | They own nothing, so they stamp nothing. One may acknowledge events of a commit that no polled node knows yet, but every owner knew its parent, so it is the first of the two. |
+| Unacknowledged input | No document promises it. An erasure, and a restore that replaces the job, sync by themselves first, and so still fail behind a backlog. |
+| `lineageThatEmptiesTooSlowlyIsCopiedAtThreeTimes` | As strict for the new rule: the same window, around about 3.1 by arithmetic, and 3.8 if nothing were copied. The old rule would give about 2.9 and may pass it too. The new test of a late cycle tells them apart. |
