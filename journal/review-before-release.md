@@ -125,10 +125,10 @@ It found no way for a snapshot to miss an acknowledged update or event.
 
 | fault | fix | state |
 | --- | --- | --- |
-| Opening indexes dropped pieces again, those in spares too, and `tidy` runs before they are dropped. So "the most that has been live" starts at about the size of all the files. The limit is then some six times the true peak or more, and each restart can raise it. | Count only files written since opening, and take the sealed live bytes if they are more. | Open. |
-| `storage.md` still allows three times the *live* bytes for lineage. `deploying.md` allows 2.5 times three `lineage-size`, which was too little for three times already. The peak includes any time when checkpoints fell behind. | Say "the most that has been live", and size lineage at three times. | Open. |
-| A listing's later pages use `catchUpAsync`. With over 16 nodes, or one that takes 250 ms, that is a sync, which still fails behind a backlog. | Fall back to the patient poll. | Open. |
-| If the sync times out and the cluster then falls idle, two more epochs never come. A stale map fails the poll too. `withSnapshot` tries again, but `snapshot()` and a listing do not. | End with another sync. | Open. |
+| Opening indexes dropped pieces again, those in spares too, and `tidy` runs before they are dropped. So "the most that has been live" starts at about the size of all the files. The limit is then some six times the true peak or more, and each restart can raise it. | Count only files written since opening, and take the sealed live bytes if they are more. | Mended otherwise: the peak is taken only when a file is sealed. No test. |
+| `storage.md` still allows three times the *live* bytes for lineage. `deploying.md` allows 2.5 times three `lineage-size`, which was too little for three times already. The peak includes any time when checkpoints fell behind. | Say "the most that has been live", and size lineage at three times. | Mended. |
+| A listing's later pages use `catchUpAsync`. With over 16 nodes, or one that takes 250 ms, that is a sync, which still fails behind a backlog. | Fall back to the patient poll. | Mended. |
+| If the sync times out and the cluster then falls idle, two more epochs never come. A stale map fails the poll too. `withSnapshot` tries again, but `snapshot()` and a listing do not. | End with another sync. | Mended. |
 | A backup's keys and pages are background work, which yields to all input. One that waits out the timeout starts the backup again, as does an epoch that takes that long. | Time a backup behind a real backlog. The new test has scripted nodes. | Not measured. |
 | No test has a large store with small lineage files. | Add one. | Open. |
 

@@ -83,7 +83,6 @@ final class Segments {
     void tidy() {
         liveBytes = active == null ? 0 : active.liveBytes;
         for (Segment segment : sealed) liveBytes += segment.liveBytes;
-        mostLiveBytes = Math.max(mostLiveBytes, liveBytes);
         long fileBytes = fileBytes();
         long full = Math.clamp(activeRecycledBytes, fileBytes, 2 * fileBytes);
         boolean largeAndDead = active != null && active.liveBytes == 0 && active.diskBytes > fileBytes;
@@ -91,6 +90,8 @@ final class Segments {
             sealed.add(active);
             active = null;
             sealedSinceDeletion++;
+            // Only now, since pieces that were dropped before a restart count as live until they are dropped again.
+            mostLiveBytes = Math.max(mostLiveBytes, liveBytes);
             for (Segment segment : sealed) {
                 segment.emptying = segment.liveBytes != segment.earlierLiveBytes;
                 segment.earlierLiveBytes = segment.liveBytes;
@@ -146,7 +147,7 @@ final class Segments {
         if (emptiest == null) return null;
         boolean large = isLarge(emptiest) || fileBytes() >= folder.sizes().largeFileBytes();
         boolean waits = kind == PieceId.Kind.LINEAGE && large && emptiest.emptying;
-        double mostBytes = waits ? 3.0 * mostLiveBytes : 1.75 * sealedLiveBytes;
+        double mostBytes = waits ? 3.0 * Math.max(mostLiveBytes, sealedLiveBytes) : 1.75 * sealedLiveBytes;
         return diskBytes(sealed) > mostBytes + fileBytes() ? emptiest : null;
     }
 

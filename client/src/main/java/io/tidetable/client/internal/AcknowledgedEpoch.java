@@ -11,7 +11,7 @@ import java.time.Duration;
  * Finds an epoch that holds everything acknowledged so far, also in a cluster that lags.
  *
  * <p>A sync does it even when no epoch runs. But it waits for all input that has arrived, acknowledged or not, and so
- * times out behind a backlog. Epochs do run then, and two more of them are enough. Acknowledged events are committed
+ * times out behind a backlog. Two more epochs are enough then. Acknowledged events are committed
  * already. An acknowledged update may have missed the epoch that is open now, but the next one applies it (R6).
  */
 final class AcknowledgedEpoch {
@@ -24,10 +24,16 @@ final class AcknowledgedEpoch {
         } catch (RefusedException e) {
             if (e.reason() != Refusal.UNAVAILABLE) throw e;
         }
-        dispatcher.await(client::refresh);
-        long newest = dispatcher.await(() -> NewestEpoch.pollPatiently(dispatcher));
-        // Commits are counted one by one, since aborted epochs use up numbers too.
-        return committedAfter(dispatcher, committedAfter(dispatcher, newest));
+        try {
+            dispatcher.await(client::refresh);
+            long newest = dispatcher.await(() -> NewestEpoch.pollPatiently(dispatcher));
+            // Commits are counted one by one, since aborted epochs use up numbers too.
+            return committedAfter(dispatcher, committedAfter(dispatcher, newest));
+        } catch (RefusedException e) {
+            if (!Call.passes(e.reason())) throw e;
+        }
+        // The backlog may have ended meanwhile, and an idle cluster commits nothing.
+        return client.session().sync();
     }
 
     private static long committedAfter(Dispatcher dispatcher, long epoch) {

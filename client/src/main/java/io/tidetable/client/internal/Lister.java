@@ -79,7 +79,9 @@ final class Lister {
 
     /** A node that has joined since has no pin to renew, which matters only if it is asked for rows. */
     private static long resume(Tidetable client, Dispatcher dispatcher, long lowBits) {
-        long newest = dispatcher.await(client.session()::catchUpAsync);
+        long newest = dispatcher.await(() -> client.session()
+                .catchUpAsync()
+                .exceptionallyCompose(behindBacklog -> NewestEpoch.pollPatiently(dispatcher)));
         long epoch = newest - ((newest - lowBits) & EPOCH_MASK);
         var unused = pin(dispatcher, epoch);
         return epoch;
