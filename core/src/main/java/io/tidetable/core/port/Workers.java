@@ -12,9 +12,14 @@ public interface Workers {
         BARRIER,
         /** Read tasks, and other work that the next epoch would wait for. */
         INPUT,
+        /**
+         * Pages of scans and backups. A caller waits for each and has few under way, so they delay little. Under overload
+         * the work below never ends, and a page behind it would time out.
+         */
+        SCAN,
         /** Standbys that fold an epoch. Only a read whose owner is late waits for it. */
         STANDBY,
-        /** Checkpoints, scans, and the loading of standbys. */
+        /** Checkpoints, bulk input, and the loading of standbys. */
         BACKGROUND
     }
 

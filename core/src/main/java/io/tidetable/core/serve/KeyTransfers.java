@@ -47,7 +47,7 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
             double beatMillis = beatMillis();
             long keyEpochs = context.tuning().keyEpochs(context.state().intervalNanos());
             context.workers()
-                    .run(Workers.Urgency.BACKGROUND, () -> page(request, slices, keyEpochs, beatMillis), caller::reply);
+                    .run(Workers.Urgency.SCAN, () -> page(request, slices, keyEpochs, beatMillis), caller::reply);
         });
     }
 

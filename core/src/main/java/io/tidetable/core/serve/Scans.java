@@ -233,7 +233,7 @@ public final class Scans {
                 return Optional.empty();
             }
         };
-        gate.pass(() -> context.workers().run(Workers.Urgency.BACKGROUND, read, result -> {
+        gate.pass(() -> context.workers().run(Workers.Urgency.SCAN, read, result -> {
             scan.reading--;
             result.ifPresentOrElse(then, () -> caller.reply(Reads.gone(request.id(), scan.epoch.epoch())));
         }));
