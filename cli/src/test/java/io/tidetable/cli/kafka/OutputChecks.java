@@ -55,6 +55,17 @@ abstract class OutputChecks {
                 "kafka.output-activity.topic", TOPIC, "kafka.output-activity.bootstrap.servers", broker.address());
         var activity = new Activity(client, "a");
         try (activity) {
+            // The broker dies first. A sink that moved back to its revived node meanwhile could not know its backlog.
+            awaitWritten(activity);
+            try {
+                broker.kill();
+                activity.awaitMore();
+                activity.awaitMore();
+                soon().until(() -> metrics().stream().anyMatch(line -> line.matches(BACKLOG + ".* [1-9].*")));
+            } finally {
+                broker.start();
+            }
+
             awaitWritten(activity);
             LocalNode writer = cluster.node(sinkNode().orElseThrow());
             LocalNode other = cluster.nodes().stream()
@@ -64,13 +75,6 @@ abstract class OutputChecks {
             LocalNode.kill(List.of(writer, other));
             cluster.revive();
             awaitWritten(activity);
-
-            broker.kill();
-            activity.awaitMore();
-            activity.awaitMore();
-            soon().until(() -> metrics().stream().anyMatch(line -> line.matches(BACKLOG + ".* [1-9].*")));
-        } finally {
-            broker.start();
         }
         soon().until(() -> metrics().stream().anyMatch(line -> line.matches(BACKLOG + ".* 0.0")));
 
