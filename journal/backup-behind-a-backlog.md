@@ -20,3 +20,5 @@ We took that for the whole fix. On five real nodes, offered more events than the
 It finished after 83 s, as the load ended, and in a second run not within 50. Pages now go before those folds. The same backup of 220,000 rows then took 35 s beside 24 s of lag, of which 14 went to finding the epoch.
 
 `session.sync()`, `erase`, and a `restore` that replaces the job still need a cluster that lags by under four intervals.
+
+A review noted the price. Checkpoints, bulk input and a standby's last fold before a takeover now wait behind pages, and nothing bounds how many listings have one under way. The `bulk` scenario was not run again.

@@ -103,3 +103,9 @@ A third reviewer read the changes that came with timers, outputs and erasure. It
 | `Run` stops the clients before it settles; `Model` leaves out the tables after `LATELY` | As strict: those tables are new, and `OnTime` and `Announced` were added. | |
 | `WorkerPoolTest` checks the order of urgencies on one thread of normal priority | The same assertions, but no longer at low priority. | |
 | `test_probe.py` expects `timers` to fail too when a restore loses or doubles entries | As strict. | |
+
+## The sink's backlog on two cores
+
+`eachRecordReachesKafkaAndAFollowerOnceThoughNodesAndTheBrokerDie` timed out once, on two cores of a starved host, waiting for a backlog to show while the broker was dead. The nodes' logs were not kept.
+The likely cause is that a node which had just been revived was passed over. Its sink then moves, and the gauge is NaN until a broker answers, as the manual says. The test now kills the broker before the nodes.
+A reader who did not write that change found it weaker: it no longer showed the same sink's gauge return to zero without new input. That step was put back as the reader proposed.

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -26,12 +27,16 @@ final class Activity implements AutoCloseable {
     private final ExecutorService thread = Executors.newSingleThreadExecutor();
     private final Future<?> sending;
     private final AtomicLong committed = new AtomicLong();
+    private volatile boolean paused;
     private volatile boolean stopped;
 
     Activity(Tidetable client, String name) {
         this.name = name;
         sending = thread.submit(() -> {
-            while (!stopped) send(client);
+            while (!stopped) {
+                if (paused) LockSupport.parkNanos(1_000_000);
+                else send(client);
+            }
         });
     }
 
@@ -51,6 +56,10 @@ final class Activity implements AutoCloseable {
 
     private String viewer(long number) {
         return name + "-" + number % VIEWERS;
+    }
+
+    void setPaused(boolean now) {
+        paused = now;
     }
 
     long committed() {

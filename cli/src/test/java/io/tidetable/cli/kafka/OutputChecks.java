@@ -55,16 +55,20 @@ abstract class OutputChecks {
                 "kafka.output-activity.topic", TOPIC, "kafka.output-activity.bootstrap.servers", broker.address());
         var activity = new Activity(client, "a");
         try (activity) {
-            // The broker dies first. A sink that moved back to its revived node meanwhile could not know its backlog.
+            // The broker dies first: a node that has just started may be passed over, and a sink that moves while
+            // the broker is dead cannot know its backlog.
             awaitWritten(activity);
             try {
                 broker.kill();
                 activity.awaitMore();
                 activity.awaitMore();
-                soon().until(() -> metrics().stream().anyMatch(line -> line.matches(BACKLOG + ".* [1-9].*")));
+                awaitBacklog("[1-9].*");
+                activity.setPaused(true);
             } finally {
                 broker.start();
             }
+            awaitBacklog("0.0");
+            activity.setPaused(false);
 
             awaitWritten(activity);
             LocalNode writer = cluster.node(sinkNode().orElseThrow());
@@ -76,7 +80,7 @@ abstract class OutputChecks {
             cluster.revive();
             awaitWritten(activity);
         }
-        soon().until(() -> metrics().stream().anyMatch(line -> line.matches(BACKLOG + ".* 0.0")));
+        awaitBacklog("0.0");
 
         List<Activity.Seen> followed = follow(activity.committed());
         assertThat(followed).extracting(Activity.Seen::epoch).isSorted();
@@ -154,6 +158,10 @@ abstract class OutputChecks {
     }
 
     /** So that the next fault meets a sink which is at work. */
+    private static void awaitBacklog(String pattern) {
+        soon().untilAsserted(() -> assertThat(metrics()).anyMatch(line -> line.matches(BACKLOG + ".* " + pattern)));
+    }
+
     private static void awaitWritten(Activity activity) {
         activity.awaitMore();
         consume(activity.committed());
