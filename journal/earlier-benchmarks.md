@@ -176,3 +176,36 @@ The other loads and the peer were run on a Milan. There, Tidetable is commit `28
 
 At 1x an event takes 112 bytes of disk over all its copies, against 207 in the last release. The largest node holds 3.4 GB, or 2.5 GB without standbys.
 The median epoch commits about 390 ms after its tick. Of the 7.4 cores, workers take 2.8, client connections 2.0, the protocol and its journal 1.3, links and files 0.5, and the compilers 0.4.
+
+## Before relief was kept from starving other nodes
+
+These six runs were made in this order on one machine. Tidetable is commit `f629a60`. It keeps standbys, which the last release does not have.
+
+| system | load | seconds | held | read p99, p99.9 | update p99 | readable p99.9 | worst 10 s: read, update p99 | stale reads | cores used | generator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| last release | standard, 1x | 60 | **no** | 10.6, stale | 21.0 | 946 | stale, 28.9 | 0.35% | 6.0 | 43% |
+| Tidetable | standard, 1x | 180 | **no** | 10.6, stale | 22.9 | 1,073 | stale, 36.1 | 0.54% | 6.7 | 48% |
+| last release | standard, 1x | 60 | **no** | stale, stale | 49.2 | 1,081 | stale, 85.0 | 2.5% | 6.2 | 44% |
+| Tidetable | standard, 1x | 180 | **no** | 8.3, stale | 19.5 | 979 | stale, 26.5 | 0.11% | 6.5 | 44% |
+| last release | standard, 1x | 60 | **no** | 10.4, 31.2 | 22.3 | 926 | 24.6, 35.6 | 0.04% | 6.1 | 45% |
+| Tidetable | standard, 1x | 180 | **no** | 8.3, 26.9 | 21.5 | 959 | stale, 35.6 | 0.09% | 6.5 | 44% |
+
+The last release's runs are shorter, so the first minute, which is the worst, weighs more in them. They do not show which of the two holds more.
+
+An event takes 111 to 114 bytes of disk over all its copies, against 206 to 210 in the last release. The largest node holds 3.3 GB, and the median epoch commits 265 to 301 ms after its tick.
+Of the 6.5 cores, workers take 2.4, client connections 1.95, the protocol and its journal 1.2, links and files 0.5, and the compilers 0.15.
+
+## The gateways of the last release
+
+**The table is from the last release**, which had no standbys and held requests for up to 3 ms. This version has not been timed on quiet cores. Whole rows are read in an open loop, on 256 HTTP or 64 Redis connections. A stale or failed read counts as 10 s. One reply in 101 is compared with the model; over the Redis protocol
+that read is a `TT.GET`, and the others are `HGETALL`. Each row is one run of 20 to 60 s after 60 to 80 s of warm-up, on a 32-core AMD EPYC Turin virtual machine whose other cores were busy.
+Rows without updates have `--viewers 2000000`. No run had a wrong answer.
+
+| protocol | `--events` | `--updates` | p50, ms | p99, ms | stale or failed | cores used |
+| --- | --- | --- | --- | --- | --- | --- |
+| Redis | 20,000 | 0 | 4.4 | **8.0** | 0 | 3.8 |
+| Redis, `--tls` | 20,000 | 0 | 5.2 | 11.0 | 0 | 4.8 |
+| Redis | 500,000 | 0 | 5.0 | 10.9 | 0 | 4.7 |
+| Redis | 2,000,000 | 50,000 | 5.5 | stale | 2.3% | |
+| HTTP | 20,000 | 0 | 4.5 | **8.0** | 0 | 3.9 |
+| HTTP | 2,000,000 | 50,000 | 5.3 | 14.0 | 0.6% | |
