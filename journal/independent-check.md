@@ -354,6 +354,38 @@ The machines were given up before the records were copied. Only the verdicts and
 | **D: an update through a cut-off node was acknowledged.** It was sent 61 ms before the end of the cut as recorded, and answered before that end. | Probably the runner's mistake. The `cut` line gave the planned times, counted from the recorder's own start, and the two nodes whose starts are known began at least 25 and 100 ms sooner. The cut-off node's start is not known. The other 27 tries were not acknowledged. A `cut` line should give the measured times. |
 | D's earlier failure did not recur: `bench` finished with every answer right, at 163,574 of 200,000 events a second. | Nodes still dropped standbys for lack of memory, and three recorded statuses named a memory limit. |
 
+## Between the seventh round and the eighth
+
+This is as it was reported to the eighth round's checker, who saw no records of it. D passed once on `0849acf9`, with measured times in its `cut` lines.
+A failed twice and passed once on [builds in between](restart-of-all.md#where-30-s-go-on-machines-with-two-nodes-each), and the power cuts of the run that passed had drifted from their times. The result of one further pair of runs of A was lost.
+
+## The eighth round: the final commit
+
+A model that wrote none of the code ran each timetable once on `079c810e`, side by side, on machines of their own. The nodes ran from the release archive, after `bin/cache-classes`.
+The four starts were offset, so that no power cut or slow disk came within 2 s of another. Every power cut struck within 0.2 s of its time and ended within 0.6 s, and the machines' own faults were within 0.1 s.
+The hosts withheld 1 to 5% of the processors' time. D's power cuts again reached only the control log. No run lost three machines, and the check of standbys had nothing to judge.
+
+Before, the scripts were tried on `e5363c0b` with five faults in a minute, which passed. On those machines D's rows took 0.2 for 30 s, but with 70% of the reads stale. So 0.1 is still at least half of what they keep up with.
+
+| timetable | faults | harmed disks | longest times without a commit | reads marked stale | `bench`'s slowest event | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| A | 46 | 5 of 12 | 51 s, 45 s | 76% | 197 s | passed |
+| B | 49 | 7 of 14 | 32 s, 31 s | 78% | 80 s | **failed**: the second `backup` drill ran out of time |
+| C | 6 | 1 of 1 | 79 s, 33 s | 65% | 80 s | passed |
+| D at 0.1 | 6 | 0 of 1 | 70 s, 14 s | 50% | 73 s | passed |
+
+All other checks held, over 141,502 updates, 417,653 reads, 2,683 races, 363 writes through cut-off nodes, 114,968 timers, 470,084 changes from outputs and three restores.
+`bench` checked 1.8 million more reads and all its rows, and found no old read that was not marked. Both retirements struck as plain kills, since status was not whole.
+
+| finding | state |
+| --- | --- |
+| **B: no backup succeeded in 125 s.** The drill began at 479 s. Its first try fell among seven faults, and failed at 549 s. The second ran wholly after the last fault, and failed at 604 s, saying that a node "did not answer". That node answered over 20 reads a second meanwhile. | Open. The cause is read from the record and the code, and was not reproduced. The audit log shows that this try never got its snapshot. A snapshot begins with a sync, which needs an epoch that holds all input up to the moment of asking. Each try waits four intervals, and the next asks from a new moment. So none can succeed while input lags by over 2 s, and five snapshots of 10 s each make the 50 s that were seen. The message should name the lag, and a sync should keep its moment. |
+| **B was first healthy 85 s after its last fault.** The faults had left 1.8 million of `bench`'s events waiting. Only 20 epochs committed in the next minute, and nodes often said that they reached no controller. | Open. It is within the two minutes, but it is what kept the backup from starting. |
+| **A's pass owes something to the order of its drills.** Its one `dice` drill ran from 46 to 234 s, before any power cut of all. In the seventh round a second one met those cuts, and failed. | A power cut of all still costs 27 to 51 s without a commit under A to C, and 70 s under D, against a target of 12. |
+| D took all 200,000 events a second. | Nodes still dropped standbys for lack of memory, and eight recorded statuses named a memory limit. |
+
+On the same commit, the simulator's seeds 0 to 99,999 all passed. All 46 mutants applied as they were, and were caught, the last by seed 256. [The hour's soak](soak.md) has a page of its own.
+
 ## What this does not show
 
 - **Torn or reordered writes.** These power cuts drop unsynced buffered writes, but keep direct ones and tear no block. So the store's own fsyncs were tested only
