@@ -359,7 +359,7 @@ The machines were given up before the records were copied. Only the verdicts and
 This is as it was reported to the eighth round's checker, who saw no records of it. D passed once on `0849acf9`, with measured times in its `cut` lines.
 A failed twice and passed once on [builds in between](restart-of-all.md#where-30-s-go-on-machines-with-two-nodes-each), and the power cuts of the run that passed had drifted from their times. The result of one further pair of runs of A was lost.
 
-## The eighth round: the final commit
+## The eighth round: before the release
 
 A model that wrote none of the code ran each timetable once on `079c810e`, side by side, on machines of their own. The nodes ran from the release archive, after `bin/cache-classes`.
 The four starts were offset, so that no power cut or slow disk came within 2 s of another. Every power cut struck within 0.2 s of its time and ended within 0.6 s, and the machines' own faults were within 0.1 s.
@@ -379,12 +379,31 @@ All other checks held, over 141,502 updates, 417,653 reads, 2,683 races, 363 wri
 
 | finding | state |
 | --- | --- |
-| **B: no backup succeeded in 125 s.** The drill began at 479 s. Its first try fell among seven faults, and failed at 549 s. The second ran wholly after the last fault, and failed at 604 s, saying that a node "did not answer". That node answered over 20 reads a second meanwhile. | Open. The cause is read from the record and the code, and was not reproduced. The audit log shows that this try never got its snapshot. A snapshot begins with a sync, which needs an epoch that holds all input up to the moment of asking. Each try waits four intervals, and the next asks from a new moment. So none can succeed while input lags by over 2 s, and five snapshots of 10 s each make the 50 s that were seen. The message should name the lag, and a sync should keep its moment. |
-| **B was first healthy 85 s after its last fault.** The faults had left 1.8 million of `bench`'s events waiting. Only 20 epochs committed in the next minute, and nodes often said that they reached no controller. | Open. It is within the two minutes, but it is what kept the backup from starting. |
-| **A's pass owes something to the order of its drills.** Its one `dice` drill ran from 46 to 234 s, before any power cut of all. In the seventh round a second one met those cuts, and failed. | A power cut of all still costs 27 to 51 s without a commit under A to C, and 70 s under D, against a target of 12. |
+| **B: no backup succeeded in 125 s.** The drill began at 479 s. Its first try fell among seven faults, and failed at 549 s. The second ran wholly after the last fault, and failed at 604 s, saying that a node "did not answer". That node answered over 20 reads a second meanwhile. | [Changed in `0fb32b7d`](backup-behind-a-backlog.md). The checker read the cause from the record and the code. The audit log shows that this try never got its snapshot. A snapshot begins with a sync, which needs an epoch that holds all input up to the moment of asking. Each try waits four intervals, and the next asks from a new moment. So none can succeed while input lags by over 2 s, and five snapshots of 10 s each make the 50 s that were seen. |
+| **B was first healthy 66 s after its last fault.** The faults had left 1.8 million of `bench`'s events waiting. Only 20 epochs committed in the next minute, and nodes often said that they reached no controller. | Open. It is within the two minutes, but it is what kept the backup from starting. |
+| **A's pass may owe something to the order of its drills.** Its one `dice` drill ran from 46 to 234 s, before any power cut of all. In the seventh round a second one met those cuts, and failed. | A power cut of all still costs 27 to 51 s without a commit under A to C, and 70 s under D, against a target of 12. |
 | D took all 200,000 events a second. | Nodes still dropped standbys for lack of memory, and eight recorded statuses named a memory limit. |
 
 On the same commit, the simulator's seeds 0 to 99,999 all passed. All 46 mutants applied as they were, and were caught, the last by seed 256. [The hour's soak](soak.md) has a page of its own.
+
+### After the fix
+
+A and B then ran once each on `0fb32b7d`, on new machines, with nothing changed in the timetables or the checks. The budget did not reach to C and D.
+Power cuts struck within 0.3 s of their times, and other faults within 0.6 s. In each run one pause found no controller to strike.
+
+| timetable | faults | harmed disks | longest times without a commit | reads marked stale | `bench`'s slowest event | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| A | 45 | 9 of 12 | 25 s, 24 s | 59% | 77 s | passed |
+| B | 48, with a retirement | 8 of 14 | 39 s, 33 s | 85% | 63 s | passed |
+
+They judged 105,324 updates, 282,753 reads, 1,865 races, 352 writes through cut-off nodes, 97,572 timers, 398,114 changes from outputs, six backups and two restores.
+A's shorter outages are probably the hosts' doing, since the change does not touch a start.
+Seeds 0 to 99,999 passed again, and all 46 mutants were caught. The traces were those of `079c810e`, hash for hash, so the simulator does not reach what changed in the compaction of lineage.
+
+| finding | state |
+| --- | --- |
+| B's pass does not show that the fix works. Its drills came at other times, and its last backup ended at 253 s, so none met the backlog after the last faults. | The fix has its own test and trial. Here, all six backups ran partly while status said that input was behind, and passed the check of their epoch. |
+| **Under B, every read stayed marked stale until 669 s, which is 125 s after the last fault.** From 568 s on, two epochs committed a second, `bench` had no backlog, and status named only that input was behind. `bench` exited at 634 s. The run passes since its last wait begins only then. | Open. No answer was wrong, but for 100 s callers were told of a lag that did not exist. The cause is inferred: it ended 120 s after the last node was readmitted, which is how long a node counts a producer that fell silent while behind. A producer tells a node that it has left only once, and not at all if its map lacks that node. |
 
 ## What this does not show
 
