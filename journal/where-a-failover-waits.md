@@ -79,3 +79,83 @@ A standby answers an account's reads from its copy of the log. One that was move
 
 They still wait for up to two intervals if an owner stops between its prepare and the commit. The gateway could go on sooner if that owner were sure to hold back its own answers when it wakes. It would have to do so after a fixed silence,
 and heartbeats are 100 ms apart, so the wait would still be 200 ms or more, and the target of 50 would still be missed. Not built.
+
+## Deaths at a twentieth of Tidewater, with the load on the same processors
+
+    bin/tidetable scenario dead-node --server-cores 0-7 --scale 0.05 --viewers 1000000 --videos 250000 --seconds 32
+
+Each scenario ran once on each of three virtual machines, where seven nodes **and the load** shared all eight processors. That is a twentieth of Tidewater, and not peak load.
+The machines differed widely: before the fault, read p99 was 3 to 13 ms on the fastest and 18 to 32 on the slowest. Misses are in bold.
+
+| | longest time without a new epoch, s | its target | reads of all keys, p99 of the worst second, ms | three copies exist again, s |
+| --- | --- | --- | --- | --- |
+| `dead-node` | 1.3, **1.9**, 1.4 | 1.5 | **54**, **156**, **78** | 6, 13, 4 |
+| `dead-controller` | 1.9, **2.1**, 1.2 | 2 | **57**, **107**, 36 | 7, 10, 4 |
+| `paused-node` | **3.1**, **2.2**, 1.4 | 2 | **73**, **169**, 30 | 25, 26, 20 |
+| `paused-controller` | **4.0**, **5.1**, 1.8 | 2 | **778**, **569**, **101** | 22, 25, 23 |
+| `dead-pair` | 2.5, 2.4, 1.8 | 3 | 1,507, 1,516, 1,139 | 12, 18, 11 |
+
+The target for reads is 50 ms when one node is lost, and the one for copies is 120 s. **Only the fastest machine met every target for epochs.**
+When two nodes die, some partitions lose their standby too, and are loaded from disk while their reads wait.
+
+## Slow nodes on the slowest of those machines
+
+These are single runs on the slowest of the machines above, at the same load, which missed its p99s before the fault too. **Both miss their targets**, which are reads that hold p99 throughout and updates that hold it again within 10 s.
+
+| | `stuttering-node` | [`slow-node`](../docs/scenarios/slow-node.svg) |
+| --- | --- | --- |
+| passed over after | 14 s | 4.4 s |
+| longest time without a new epoch | 2.0 s | 2.1 s |
+| read p99 of a second: usual before the fault, and the worst | 43, 279 ms | 11, 73 ms |
+
+## Resizing at a twentieth of Tidewater
+
+| | `resize` | [`rolling-restart`](../docs/scenarios/rolling-restart.svg) |
+| --- | --- | --- |
+| `--seconds` | 70 | 120 |
+| steps | even 37 s after two were added; drained and retired in 19 s | about 20 s a node |
+| longest time without a new epoch | 1.3 s | 1.3 s |
+| reads marked stale | **18%** | **6.5%** |
+| update p99 (limit: 20 ms) | **144 ms** | **109 ms** |
+
+These are single runs on the machines and at the load of [dead nodes](#deaths-at-a-twentieth-of-tidewater-with-the-load-on-the-same-processors). Reads turn stale on and off while partitions move.
+
+## Pauses, overload and bulk work on machines with eight processors
+
+    taskset -c 6-7 bin/tidetable scenario pauses --server-cores 0-5 --scale 0.375 --warmup 50 --viewers 1000000 --videos 250000 --readers 8 --moderators 4
+
+These ran on virtual machines with eight processors: six for five nodes, and two for the load. So 0.375x is half of Tidewater for each core, but with an eighth of the rows and far fewer clients, which costs the nodes less.
+The machines' speed changed by half from run to run. Each figure is one run. No answer was wrong, and no read was old and unmarked. Misses are in bold.
+
+| `pauses` | `commits-per-interval` | stale reads (target: under 1%) | tick to commit, median | cores | disk bytes an event |
+| --- | --- | --- | --- | --- | --- |
+| 0.375x | 1 | 0.11%, 0.63% | 161, 188 ms | 3.4, 3.8 | 104, 105 |
+| 0.375x | 2 | 0 | 93 ms | 3.4 | 120 |
+| 0.2x | 1 | 0.22% | 134 ms | 3.1 | 125 |
+| 0.2x | 2 | 0, 0 | 89, 99 ms | 3.4, 3.4 | 166, 169 |
+
+The target of 120 ms from tick to commit is for all of Tidewater. **The default misses it even at these loads.**
+
+| `bulk` | | rate | stale reads (target: none) | read p99 (target: 10 ms) |
+| --- | --- | --- | --- | --- |
+| beside 0.2x, three runs | ingest | 510,000 to 580,000 events/s | **0.05%, 0.09%, 0.14%** | **13 to 18 ms** |
+| | import | 87 to 97 MB/s | 0, 0, **0.33%** | **12 to 30 ms** |
+| | scans | 50 to 83 MB/s | 0, 0, **3.8%** | 8 ms, 9 ms, **stale** |
+| beside 0.375x | ingest | 270,000 events/s | **1.4%** | **stale** |
+| | import | 45 MB/s | 0 | **37 ms** |
+| | scans | 32 MB/s | **4.8%** | **stale** |
+
+In `overload`, 12 million events a second are offered for two minutes, beside the requests of 0.05x. The load's senders were kept to one core, and its readers to the other.
+
+| `overload`, by ten seconds | Tidetable, two runs | last release |
+| --- | --- | --- |
+| events a second in the first ten | **1.7 million** | 1.6 million |
+| and in the others | 2.1 to 3.2 million; **1.5** to 4.0 million | 0.3 to 0.9 million until 40 s, and then 3.8 to 4.5 million |
+| the least and the most that a stream got, of the mean | **0.06 to 2.29; 0.09 to 2.24** | one got nothing for 120 s, which ended the run |
+| read p99, stale reads counted as served (target: 10 ms) | **28 and 22 ms** | |
+| the largest node's memory | 2.1 GB | |
+
+So **throughput does not stay within 90% of its best**, and is about a third below the last release's once that has settled. Standbys take a quarter of the workers' time, and epochs are smaller.
+The uneven shares were probably the load's own, whose client shared one core with 20 senders. With three cores for the load and five for the nodes, streams got 0.71 to 1.14 of the mean,
+the cluster took 1.3 million events a second and then 2.3 to 4.0 million, and read p99 was **44 ms**. No node was expelled or passed over in the three runs.
+With `--memory-limit 1536MiB`, a minute of it took the largest node to 1,464 MiB.
