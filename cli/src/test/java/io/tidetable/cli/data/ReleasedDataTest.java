@@ -1,18 +1,18 @@
 package io.tidetable.cli.data;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.tidetable.cli.data.Fixtures.export;
+import static io.tidetable.cli.data.Fixtures.rows;
+import static io.tidetable.cli.data.Fixtures.unpack;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.wire.Catalog;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,22 +30,20 @@ class ReleasedDataTest {
     Path folder;
 
     static List<Path> archives() throws IOException {
-        try (Stream<Path> files = Files.list(Path.of("src/test/fixtures"))) {
-            return files.filter(file -> file.toString().endsWith(".tar.xz")).toList();
-        }
+        return Fixtures.archives("src/test/fixtures");
     }
 
     @ParameterizedTest
     @MethodSource("archives")
     void theNodesFoldersOpenWholeAndGoOn(Path archive) throws Exception {
-        unpack(archive);
+        unpack(archive, folder);
         try (var cluster = LocalCluster.start(folder, LocalCluster.Options.DEFAULTS)) {
             for (String key : List.of("in-base", "in-delta", "in-lineage", "in-journal"))
                 Run.on(cluster, "update", "customers", key, "--add", "spent=5", "--id", "once-" + key, "--no-wait")
                         .json();
             assertNothingIsLeftToIngest(cluster);
             for (String table : TABLES)
-                assertThat(export(cluster, table))
+                assertThat(export(cluster, folder, table))
                         .as(table)
                         .isEqualTo(rows(Files.newInputStream(folder.resolve("rows/" + table + ".jsonl"))));
 
@@ -62,7 +60,7 @@ class ReleasedDataTest {
                             .asInt())
                     .as("5 from before, and 10 that the second edition of the job doubles")
                     .isEqualTo(25);
-            assertThat(export(cluster, "products"))
+            assertThat(export(cluster, folder, "products"))
                     .containsAll(rows(Files.newInputStream(folder.resolve("rows/products.jsonl"))));
         }
     }
@@ -70,7 +68,7 @@ class ReleasedDataTest {
     @ParameterizedTest
     @MethodSource("archives")
     void theBackupIsRestoredWhole(Path archive) throws Exception {
-        unpack(archive);
+        unpack(archive, folder);
         Path backup = folder.resolve("backup");
         try (var cluster =
                 LocalCluster.start(folder.resolve("new"), LocalCluster.Options.DEFAULTS.with("partitions", 7))) {
@@ -81,7 +79,7 @@ class ReleasedDataTest {
             // The rows of the last table last for a second only.
             for (int table = 0; table < TABLES.size() - 1; table++) {
                 Set<JsonNode> saved = backedUp(backup, TABLES.get(table));
-                assertThat(export(cluster, TABLES.get(table))).isEqualTo(withoutDeadlines(saved));
+                assertThat(export(cluster, folder, TABLES.get(table))).isEqualTo(withoutDeadlines(saved));
                 // Only a backup shows deadlines, and only from format 2 on.
                 if (manifest(backup).get("format").asInt() >= 2)
                     assertThat(backedUp(again, TABLES.get(table))).isEqualTo(saved);
@@ -107,29 +105,5 @@ class ReleasedDataTest {
     private void assertNothingIsLeftToIngest(LocalCluster cluster) {
         Run again = Run.on(cluster, "ingest", folder.resolve("orders.jsonl"), "--stream", "orders");
         assertThat(again.json().get("applied").asInt()).isZero();
-    }
-
-    private void unpack(Path archive) throws IOException, InterruptedException {
-        Process tar = new ProcessBuilder("tar", "-xf", archive.toString(), "-C", folder.toString())
-                .redirectErrorStream(true)
-                .start();
-        String output = new String(tar.getInputStream().readAllBytes(), UTF_8);
-        assertThat(tar.waitFor()).as(output).isZero();
-    }
-
-    private Set<JsonNode> export(LocalCluster cluster, String table) throws IOException {
-        Path file = folder.resolve("export.jsonl");
-        Run.on(cluster, "export", table, "-o", file).json();
-        return rows(Files.newInputStream(file));
-    }
-
-    private static Set<JsonNode> rows(InputStream export) throws IOException {
-        try (export) {
-            return new String(export.readAllBytes(), UTF_8)
-                    .lines()
-                    .<JsonNode>map(line ->
-                            JsonMapper.shared().readTree(line).asObject().without("epoch"))
-                    .collect(Collectors.toSet());
-        }
     }
 }

@@ -1,0 +1,51 @@
+package io.tidetable.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.cli.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Reads the archives of what releases stored, and the rows to compare with them. */
+final class Fixtures {
+    private Fixtures() {}
+
+    static List<Path> archives(String folder) throws IOException {
+        try (Stream<Path> files = Files.list(Path.of(folder))) {
+            return files.filter(file -> file.toString().endsWith(".tar.xz")).toList();
+        }
+    }
+
+    static void unpack(Path archive, Path folder) throws IOException, InterruptedException {
+        Process tar = new ProcessBuilder("tar", "-xf", archive.toString(), "-C", folder.toString())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(tar.getInputStream().readAllBytes(), UTF_8);
+        assertThat(tar.waitFor()).as(output).isZero();
+    }
+
+    static Set<JsonNode> export(LocalCluster cluster, Path scratch, String table) throws IOException {
+        Path file = scratch.resolve("export.jsonl");
+        Run.on(cluster, "export", table, "-o", file).json();
+        return rows(Files.newInputStream(file));
+    }
+
+    static Set<JsonNode> rows(InputStream export) throws IOException {
+        try (export) {
+            return new String(export.readAllBytes(), UTF_8)
+                    .lines()
+                    .<JsonNode>map(line ->
+                            JsonMapper.shared().readTree(line).asObject().without("epoch"))
+                    .collect(Collectors.toSet());
+        }
+    }
+}
