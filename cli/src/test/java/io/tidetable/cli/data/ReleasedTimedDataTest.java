@@ -44,8 +44,7 @@ class ReleasedTimedDataTest {
         try (var cluster = LocalCluster.start(folder, LocalCluster.Options.DEFAULTS)) {
             Run.on(cluster, "get", "sessions", "p1", "--sync").json();
             assertTheRowsAreTheReleases(cluster);
-            assertThat(leavers(cluster))
-                    .isEqualTo(Files.readString(folder.resolve("leavers.jsonl")));
+            assertThat(leavers(cluster)).isEqualTo(Files.readString(folder.resolve("leavers.jsonl")));
             assertTheWaitingRecordsAreFolded(cluster);
 
             // What this version wrote on top of the old files must open too.
