@@ -8,10 +8,13 @@ import java.util.List;
 
 /** A machine whose state is one line per record: its text, or the size and checksum of a long one. */
 public final class Lines implements ControlLog.Machine {
+    /** A record that starts with this is kept whole, however long it is. */
+    static final byte KEPT = '=';
+
     private final List<String> lines = new ArrayList<>();
 
     static String line(byte[] record) {
-        if (record.length < 100) return new String(record, StandardCharsets.UTF_8);
+        if (record.length < 100 || record[0] == KEPT) return new String(record, StandardCharsets.UTF_8);
         return record.length + " bytes, " + Arrays.hashCode(record);
     }
 

@@ -33,6 +33,19 @@ final class RegroupTest {
     }
 
     @Test
+    void aStateThatFitsInNoCallOutlivesARestartOfAll() throws IOException {
+        try (TestCluster cluster = TestCluster.formed(root, 5)) {
+            cluster.largestCall = 9 << 20;
+            byte[] large = new byte[10 << 20];
+            Arrays.fill(large, Lines.KEPT);
+            cluster.commit(large);
+            cluster.kill(ALL);
+            cluster.start(ALL);
+            cluster.commit("regrouped");
+        }
+    }
+
+    @Test
     void allRestartWithOneDiskOldAndOneEmpty() throws IOException {
         try (TestCluster cluster = TestCluster.formed(root, 5)) {
             cluster.kill(3, 4);

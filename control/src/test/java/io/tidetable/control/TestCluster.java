@@ -45,6 +45,8 @@ final class TestCluster implements AutoCloseable {
     /** Of all nodes together. */
     final DamageLog damage = new DamageLog();
 
+    volatile int largestCall = Integer.MAX_VALUE;
+
     private final Path root;
     private final List<String> addresses;
     private final Map<Integer, TestNode> nodes = new ConcurrentHashMap<>();
@@ -109,6 +111,7 @@ final class TestCluster implements AutoCloseable {
                             dialer -> (to, kind, body, timeout) -> {
                                 if (cutOff.contains(i) != cutOff.contains(addresses.indexOf(to)))
                                     throw new IOException("the link is cut");
+                                if (body.length > largestCall) throw new IOException("the call is too large");
                                 return dialer.call(to, kind, body, timeout);
                             },
                             this::saw));

@@ -88,7 +88,7 @@ public final class Node {
         switch (message) {
             case ToMember.Invite invite -> membership.invited(invite);
             case ToMember.Decided decided -> membership.decided(from, decided);
-            case ToMember.State state -> membership.received(state);
+            case ToMember.State state -> membership.received(from, state);
             case ToMember.Answer(long ticket, Reply reply) -> forwarder.answered(ticket, reply);
             case ToMember.Expelled expelled -> {
                 if (expelled.incarnation() == incarnation) context.host().restart("expelled from the cluster");

@@ -77,6 +77,7 @@ final class Roles {
         List<String> problems = Stream.of(
                         rows.replicas.problems(),
                         log.logs.problems(),
+                        upkeep.scrub.problems(),
                         context.ports().engine().problems(),
                         context.ports().sources().problems())
                 .flatMap(List::stream)

@@ -28,7 +28,7 @@ final class Handover {
         deadlineNanos = System.nanoTime() + limit.toNanos();
     }
 
-    /** Returns when the node is in no trio and does not lead, when the cluster cannot take its partitions, or at the deadline. */
+    /** Returns when no partition needs the node's copy and it does not lead, when the cluster cannot take its partitions, or at the deadline. */
     void run() throws InterruptedException {
         LOG.info("handing partitions over");
         Reply reply = ask(new Request.HandOver(0, id));
@@ -57,7 +57,8 @@ final class Handover {
     private boolean needs(Status status) {
         return status.controller().equals(id)
                 || status.nodes().stream()
-                        .anyMatch(member -> member.id().equals(id) && member.owned() + member.inherited() > 0);
+                        .anyMatch(member ->
+                                member.id().equals(id) && !member.state().equals("drained"));
     }
 
     private Reply ask(Request request) {

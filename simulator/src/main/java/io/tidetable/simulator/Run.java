@@ -71,7 +71,8 @@ public final class Run {
     }
 
     private void playFaults() {
-        Nemesis nemesis = new Nemesis(world, trial.clients, trial.operator, mode == Mode.BEYOND_PROMISE);
+        Nemesis nemesis =
+                new Nemesis(world, trial.epochs.state(), trial.clients, trial.operator, mode == Mode.BEYOND_PROMISE);
         long nanos = dice.between(5, 14) * SECOND;
         if (dice.chance(0.4)) {
             for (Server server : world.servers)

@@ -206,6 +206,13 @@ abstract class Script {
         return setup(nodes, partitions, 2, true, 1 << 20, true, 30, 1);
     }
 
+    /** Checkpoints wait for ten minutes, and a file takes many pieces. */
+    static Setup withLargeFiles(int nodes, int partitions) {
+        Setup small = setup(nodes, partitions, 2, false, 1 << 26, false, 600, 1);
+        var sizes = new Sizes(1 << 20, 1 << 22, 1 << 16);
+        return new Setup(nodes, nodes, partitions, 500, small.tuning(), sizes, 64, small.delays(), false);
+    }
+
     static Setup committing(int commitsPerInterval) {
         return setup(5, 5, 2, false, 1 << 20, true, 3, commitsPerInterval);
     }

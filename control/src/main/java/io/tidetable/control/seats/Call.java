@@ -1,5 +1,6 @@
 package io.tidetable.control.seats;
 
+import io.tidetable.core.port.SnapshotPart;
 import java.util.List;
 
 /**
@@ -15,8 +16,8 @@ public record Call(Seat from, long cluster, List<String> retiring, Request reque
     /** Asks for a durable promise to a new group. It is valid only for the id under which the node reported. */
     public record Plan(long seat, View group, View known) implements Request {}
 
-    /** Every witness has promised: the group starts from this state. */
-    public record Start(long seat, byte[] image) implements Request {}
+    /** Every witness has promised: the group starts from this state, once its last part has come. */
+    public record Start(long seat, SnapshotPart part) implements Request {}
 
     /** The leader is about to add this seat to the committed configuration. */
     public record Invite(long seat, View known) implements Request {}

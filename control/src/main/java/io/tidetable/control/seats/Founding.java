@@ -1,34 +1,42 @@
 package io.tidetable.control.seats;
 
+import io.tidetable.core.port.SnapshotPart;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to found a group: first every witness promises, then the seats start.
+ * One attempt to found a group: first every witness promises, then the seats get the state part by part, and start.
  *
  * <p>A witness spends the very offer under which it reported, so its log has not changed since. Any two attempts share
  * a witness; the later one sees the earlier one's promise, and its founders can start only one of the two.
  */
 final class Founding {
     private static final int ROUNDS_PER_STEP = 3;
+    static final int PART_BYTES = 8 << 20;
 
     private final View group;
     private final View known;
-    private final byte[] image;
+    private final Deque<SnapshotPart> unsent;
     private final List<Seat> pending;
     private final List<Seat> starters;
-    private boolean starting;
+
+    /** What the pending seats are being sent; none while they are asked for their promises. */
+    private @Nullable SnapshotPart part;
+
     private int rounds;
 
     Founding(View group, View known, List<Seat> witnesses, byte[] image) {
         this.group = group;
         this.known = known;
-        this.image = image;
+        this.unsent = new ArrayDeque<>(SnapshotPart.cut(image, PART_BYTES));
         this.pending = new ArrayList<>(witnesses);
-        this.starters =
-                witnesses.stream().filter(seat -> group.roster().has(seat.id())).toList();
+        this.starters = new ArrayList<>(witnesses);
+        starters.removeIf(seat -> !group.roster().has(seat.id()));
     }
 
     long generation() {
@@ -40,7 +48,7 @@ final class Founding {
         for (Seat seat : pending) {
             requests.put(
                     seat.address(),
-                    starting ? new Call.Start(seat.id(), image) : new Call.Plan(seat.id(), group, known));
+                    part != null ? new Call.Start(seat.id(), part) : new Call.Plan(seat.id(), group, known));
         }
         return requests;
     }
@@ -53,15 +61,18 @@ final class Founding {
             boolean promised = report.holding(seat.id())
                     .filter(held -> held.under().equals(group))
                     .isPresent();
-            if (!starting && !promised) return false;
+            if (part == null && !promised) return false;
             pending.remove(seat);
         }
-        if (pending.isEmpty() && !starting) {
-            starting = true;
-            rounds = 0;
-            pending.addAll(starters);
-            return true;
+        if (!pending.isEmpty()) {
+            if (++rounds < ROUNDS_PER_STEP) return true;
+            if (part == null) return false;
+            starters.removeAll(pending);
+            pending.clear();
         }
-        return !pending.isEmpty() && ++rounds < ROUNDS_PER_STEP;
+        part = unsent.poll();
+        rounds = 0;
+        pending.addAll(starters);
+        return part != null;
     }
 }

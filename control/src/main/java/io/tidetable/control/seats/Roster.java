@@ -1,5 +1,6 @@
 package io.tidetable.control.seats;
 
+import io.tidetable.core.port.ControlLog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
  * @param former the seats before a change that is under way, which need a majority of their own; otherwise empty
  */
 public record Roster(List<Seat> seats, List<Seat> former) {
-    public static final int SEATS = 5;
+    public static final int SEATS = ControlLog.SEATS;
     public static final int MAJORITY = 3;
     public static final Roster NONE = of(List.of());
 

@@ -1,5 +1,6 @@
 package io.tidetable.control.seats;
 
+import io.tidetable.core.port.SnapshotPart;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +16,7 @@ final class Tenure {
     private Seat founder;
     private Phase phase = Phase.FREE;
     private View under = View.NONE;
+    private SnapshotPart.Joiner arriving = new SnapshotPart.Joiner();
 
     Tenure(String node, String address, SeatHost host, Shelf shelf, RandomGenerator random) {
         this.host = host;
@@ -54,7 +56,8 @@ final class Tenure {
     }
 
     void start(Call.Start start) {
-        if (phase == Phase.PROMISED && start.seat() == self.id()) vote(() -> host.found(self, under, start.image()));
+        if (phase == Phase.PROMISED && start.seat() == self.id())
+            arriving.add(start.part()).ifPresent(image -> vote(() -> host.found(self, under, image)));
     }
 
     void join(Call.Invite invite) {
@@ -69,6 +72,7 @@ final class Tenure {
         self = new Seat(self.node(), self.address(), random.nextLong());
         phase = Phase.FREE;
         under = View.NONE;
+        arriving = new SnapshotPart.Joiner();
         if (shelf.fault().isEmpty()) shelf.reload();
         // A leader adds only a seat that has caught up, so no configuration can name this one.
         if (invited)

@@ -38,20 +38,18 @@ final class Balancer {
     private final Roster roster;
     private final TaskTimes tasks;
     private final PartitionCosts costs;
-    private final PlannedMoves planned;
     private final Map<Integer, Long> namedNanos = new HashMap<>();
     private @Nullable PlacesSeen level;
     private boolean levelling;
     private long lookedNanos;
     private long roomNanos;
 
-    Balancer(LeaderContext context, Roster roster, TaskTimes tasks, PartitionCosts costs, PlannedMoves planned) {
+    Balancer(LeaderContext context, Roster roster, TaskTimes tasks, PartitionCosts costs) {
         this.context = context;
         this.state = context.state();
         this.roster = roster;
         this.tasks = tasks;
         this.costs = costs;
-        this.planned = planned;
         lookedNanos = context.now();
         roomNanos = lookedNanos;
     }
@@ -133,7 +131,6 @@ final class Balancer {
 
     private void note(Decision move) {
         if (!(move instanceof Decision.Assign assign)) return;
-        planned.begin(assign);
         if (assign.trio()
                 .getFirst()
                 .equals(state.placement(assign.partition()).assigned().owner().name())) return;

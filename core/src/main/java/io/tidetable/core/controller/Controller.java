@@ -4,6 +4,7 @@ import io.tidetable.core.NodeConfig;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.SnapshotPart;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Grouping;
@@ -36,7 +37,6 @@ final class Controller {
     private final Leases leases;
     private final Sidelines sidelines;
     private final Admissions admissions;
-    private final PlannedMoves planned;
     private final Barrier barrier;
     private final Balancer balancer;
     private final Resignation resignation;
@@ -48,7 +48,7 @@ final class Controller {
     private final List<Decision> activations = new ArrayList<>();
     private final List<Decision> checkpoints = new ArrayList<>();
     private ToMember.@Nullable Decided inFlight;
-    private ToMember.@Nullable State image;
+    private List<ToMember.State> image = List.of();
     private long activationsDueNanos;
     private long proposedNanos;
     private boolean installed;
@@ -64,18 +64,17 @@ final class Controller {
         sidelines = new Sidelines(context, roster, detector);
         admissions = new Admissions(context, roster, sidelines);
         resignation = new Resignation(context, roster);
-        planned = new PlannedMoves(state);
         var tasks = new TaskTimes(state, detector);
         var costs = new PartitionCosts(state);
         barrier = new Barrier(context, freshness, leases, tasks, costs, this::step);
-        balancer = new Balancer(context, roster, tasks, costs, planned);
+        balancer = new Balancer(context, roster, tasks, costs);
         planner = new Planner(
                 context.tuning().heirSpread(),
                 context.tuning().standbys(),
                 Math.max(Planner.LEAST_NODES, context.config().seeds().size()));
         admin = new AdminDesk(context, barrier::acceptClock, this::step);
         damaged = new DamagedCopies(state);
-        board = new StatusBoard(context, roster, freshness, planned);
+        board = new StatusBoard(context, roster, freshness);
         outage = new Outage(context);
     }
 
@@ -177,7 +176,7 @@ final class Controller {
         if (!state.isMember(from)) return;
         switch (message) {
             case ToController.Join _ -> {}
-            case ToController.WantState _ -> context.send(from, image());
+            case ToController.WantState _ -> image().forEach(part -> context.send(from, part));
             case ToController.Heartbeat heartbeat -> {
                 boolean urgent = heard(from, heartbeat);
                 leases.renew(from);
@@ -216,9 +215,11 @@ final class Controller {
         step();
     }
 
-    private ToMember.State image() {
-        if (image == null || image.version() != state.version())
-            image = new ToMember.State(state.version(), state.snapshot());
+    private List<ToMember.State> image() {
+        if (image.isEmpty() || image.getFirst().version() != state.version())
+            image = SnapshotPart.cut(state.snapshot(), context.tuning().chunkBytes()).stream()
+                    .map(part -> new ToMember.State(state.version(), part))
+                    .toList();
         return image;
     }
 

@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Chooses heirs to move: off nodes that are unfit, and from nodes with more than their quota to those with less. */
+/** Chooses heirs to move: off nodes that are unfit, into failure domains that their trio lacks, and from nodes with more than their quota to those with less. */
 record HeirMoves(ClusterState state, Placer placer, List<Member> fit, boolean forLoad, boolean standbys) {
     private static final int LEAST_FROM_STOPPING = 64;
 
@@ -98,8 +98,9 @@ record HeirMoves(ClusterState state, Placer placer, List<Member> fit, boolean fo
                 trio.subList(1, Trio.SIZE),
                 Comparator.comparingDouble(node -> quota.containsKey(node) ? surplus(node, quota) : Double.MAX_VALUE));
         boolean unfit = !quota.containsKey(giver);
-        if (!unfit && !forLoad) return Optional.empty();
-        List<String> staying = trio.stream().filter(node -> !node.equals(giver)).toList();
+        Optional<List<String>> wider = unfit ? Optional.empty() : widen(trio, takers, quota);
+        if (wider.isPresent() || (!unfit && !forLoad)) return wider;
+        List<String> staying = without(trio, giver);
         for (Member taker : takers) {
             double margin = Math.max(2, quota.getOrDefault(taker.name(), 0.0) / 10);
             if (!unfit && surplus(giver, quota) - surplus(taker.name(), quota) < margin) break;
@@ -110,6 +111,22 @@ record HeirMoves(ClusterState state, Placer placer, List<Member> fit, boolean fo
             return Optional.of(List.of(staying.get(0), staying.get(1), taker.name()));
         }
         return Optional.empty();
+    }
+
+    /** The trio with a heir in a domain that it lacks, in place of one that shares its domain. This comes before load. */
+    private Optional<List<String>> widen(List<String> trio, List<Member> takers, Map<String, Double> quota) {
+        return trio.subList(1, Trio.SIZE).stream()
+                .filter(heir -> placer.sharesDomain(placer.member(heir), without(trio, heir)))
+                .max(Comparator.comparingDouble(heir -> surplus(heir, quota)))
+                .map(giver -> without(trio, giver))
+                .flatMap(staying -> takers.stream()
+                        .filter(taker -> !trio.contains(taker.name()) && !placer.sharesDomain(taker, staying))
+                        .min(Comparator.comparing(taker -> !placer.near(trio.getFirst(), taker.name())))
+                        .map(taker -> List.of(staying.get(0), staying.get(1), taker.name())));
+    }
+
+    private static List<String> without(List<String> trio, String heir) {
+        return trio.stream().filter(node -> !node.equals(heir)).toList();
     }
 
     private double surplus(String node, Map<String, Double> quota) {

@@ -16,7 +16,7 @@ import java.util.Map;
  */
 record PartitionCounts(
         long version, Map<String, int[]> places, List<Integer> owners, int recovering, int shortOfCopies, int moving) {
-    static PartitionCounts of(ClusterState state, PlannedMoves planned) {
+    static PartitionCounts of(ClusterState state) {
         Map<String, int[]> places = new HashMap<>();
         int recovering = 0;
         int shortOfCopies = 0;
@@ -26,7 +26,7 @@ record PartitionCounts(
             List<Peer> trio = placement.assigned().peers();
             for (int place = 0; place < trio.size(); place++)
                 places.computeIfAbsent(trio.get(place).name(), _ -> new int[Trio.SIZE])[place]++;
-            boolean moves = planned.underWay(partition);
+            boolean moves = state.movesAsPlanned(partition);
             if (moves || placement.hasSuccessor()) moving++;
             if (moves) continue;
             boolean settled = state.settled(partition);

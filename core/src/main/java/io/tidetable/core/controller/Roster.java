@@ -25,6 +25,7 @@ final class Roster {
     private final Set<Peer> inDoubt = new HashSet<>();
     private final boolean survivor;
     private List<Peer> members = List.of();
+    private List<Peer> candidates = List.of();
     private StalledLinks stalledLinks = StalledLinks.NONE;
 
     Roster(LeaderContext context, Detector detector) {
@@ -40,12 +41,17 @@ final class Roster {
     /** Call after each decision. */
     void follow() {
         detector.follow();
+        nominate(state.seatCandidates());
         List<Peer> now = state.members().stream().map(Member::peer).toList();
         if (now.equals(members)) return;
         members = now;
         latest.keySet().removeIf(peer -> !state.isMember(peer));
         inDoubt.removeIf(peer -> !state.isMember(peer));
-        context.ports().controlLog().candidates(members);
+    }
+
+    private void nominate(List<Peer> now) {
+        if (!now.equals(candidates)) context.ports().controlLog().candidates(now);
+        candidates = now;
     }
 
     void heard(Peer from, ToController.Heartbeat heartbeat) {

@@ -27,27 +27,24 @@ public final class StatusBoard {
     private final LeaderContext context;
     private final Roster roster;
     private final Freshness freshness;
-    private final PlannedMoves planned;
 
     /** Kept, since many ask during a recovery, when the controller has no time for passes over the partitions. */
     private @Nullable PartitionCounts counts;
 
-    StatusBoard(LeaderContext context, Roster roster, Freshness freshness, PlannedMoves planned) {
+    StatusBoard(LeaderContext context, Roster roster, Freshness freshness) {
         this.context = context;
         this.roster = roster;
         this.freshness = freshness;
-        this.planned = planned;
     }
 
     Status status(List<String> barrier, Set<String> awaited, List<String> otherProblems) {
         ClusterState state = context.state();
         Map<Peer, ToController.Heartbeat> heartbeats = roster.heartbeats();
-        if (counts == null || counts.version() != state.version()) counts = PartitionCounts.of(state, planned);
+        if (counts == null || counts.version() != state.version()) counts = PartitionCounts.of(state);
         ControlLog controlLog = context.ports().controlLog();
         List<Status.NodeStatus> nodes = nodes(
                 state,
                 controlLog.voters(),
-                planned,
                 counts,
                 peer -> Optional.ofNullable(heartbeats.get(peer))
                         .map(ToController.Heartbeat::load)
@@ -111,9 +108,8 @@ public final class StatusBoard {
     /** What a node can say when it reaches no controller. */
     public static Status lastKnown(
             ClusterState state, Tuning tuning, List<String> voters, List<String> problems, long lagNanos) {
-        var planned = new PlannedMoves(state);
-        var counts = PartitionCounts.of(state, planned);
-        List<Status.NodeStatus> nodes = nodes(state, voters, planned, counts, _ -> NO_LOAD);
+        var counts = PartitionCounts.of(state);
+        List<Status.NodeStatus> nodes = nodes(state, voters, counts, _ -> NO_LOAD);
         return new Status(
                 Long.toHexString(state.cluster()),
                 false,
@@ -135,11 +131,7 @@ public final class StatusBoard {
 
     /** The members, and then the nodes that have left. */
     private static List<Status.NodeStatus> nodes(
-            ClusterState state,
-            List<String> voters,
-            PlannedMoves planned,
-            PartitionCounts counts,
-            Function<Peer, Status.NodeLoad> load) {
+            ClusterState state, List<String> voters, PartitionCounts counts, Function<Peer, Status.NodeLoad> load) {
         List<Status.NodeStatus> nodes = new ArrayList<>();
         for (Member member : state.members()) {
             String name = member.name();
@@ -147,9 +139,7 @@ public final class StatusBoard {
             int owned = held[0];
             int inherited = held[1] + held[2];
             String condition = member.draining()
-                    ? (owned + inherited == 0 && !planned.needs(member.peer()) && !state.passedOver(name)
-                            ? "drained"
-                            : "draining")
+                    ? (state.needsCopyOn(name) || state.owesSeat(member, voters) ? "draining" : "drained")
                     : state.sidelined().contains(name) ? "slow" : "up";
             nodes.add(new Status.NodeStatus(
                     name,

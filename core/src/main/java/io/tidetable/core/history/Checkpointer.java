@@ -24,6 +24,9 @@ import java.util.concurrent.TimeUnit;
 public final class Checkpointer {
     private static final int MOST_WRITING = 4;
 
+    /** Every node holds the old jars several times over. Past this size, the lineage that names them is checkpointed at once. */
+    private static final long MOST_OLD_JAR_BYTES = 32 << 20;
+
     private static final class Job {
         final Replica replica;
         final Decision.Checkpoint checkpoint;
@@ -123,6 +126,8 @@ public final class Checkpointer {
         Tuning tuning = context.tuning();
         long now = context.now();
         boolean settled = state.layout().settled();
+        long lastOldJarEpoch =
+                state.oldJarBytes() > MOST_OLD_JAR_BYTES ? state.job().firstEpoch() - 1 : 0;
         Replica costliest = null;
         Replica largest = null;
         Replica aged = null;
@@ -144,7 +149,8 @@ public final class Checkpointer {
                 if (newest < state.acceptedEpoch()) return Optional.of(replica);
                 continue;
             }
-            if (replica.debt.ageNanos(now) > tuning.checkpointAge().toNanos()) aged = replica;
+            if (replica.debt.ageNanos(now) > tuning.checkpointAge().toNanos() || newest < lastOldJarEpoch)
+                aged = replica;
             if (costliest == null || replica.debt.nanos() > costliest.debt.nanos()) costliest = replica;
             if (largest == null || replica.debt.bytes() > largest.debt.bytes()) largest = replica;
         }

@@ -7,6 +7,7 @@ import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Placement;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -20,14 +21,26 @@ import org.slf4j.LoggerFactory;
 public final class CopyAudit {
     private static final Logger LOG = LoggerFactory.getLogger(CopyAudit.class);
 
-    /** Each look walks a partition's history, on the protocol thread. */
-    private static final int LOOKS_PER_BEAT = 64;
+    /** Each look walks a partition's history, on the protocol thread. So a beat walks about this many pieces at most. */
+    private static final int PIECES_PER_BEAT = 1 << 16;
+
+    /** What a look costs apart from its pieces, in pieces. */
+    private static final int PIECES_PER_LOOK = 64;
 
     private final Context context;
     private final ClusterState state;
     private final Keeper keeper;
     private final BitSet everHarmed = new BitSet();
+
+    /** What the present round has yet to look at. Nothing is added to a round, so each one ends and is reported. */
+    private final BitSet round = new BitSet();
+
+    /** What the next round is to look at. */
     private final BitSet suspects = new BitSet();
+
+    /** The partitions that have lost a piece here, until a later look finds this copy and the trio whole. */
+    private final BitSet doubted = new BitSet();
+
     private final BitSet repairing = new BitSet();
 
     /** By partition, the term in which its copy was found not to be whole. */
@@ -69,6 +82,7 @@ public final class CopyAudit {
     void suspect(BitSet harmed) {
         everHarmed.or(harmed);
         suspects.or(harmed);
+        doubted.or(harmed);
     }
 
     /** A piece that was lost before its epoch or checkpoint was recorded is missed only afterwards. */
@@ -84,25 +98,43 @@ public final class CopyAudit {
         });
         rotation = (rotation + 1) % state.partitions();
         look(rotation);
-        for (int looks = 0; looks < LOOKS_PER_BEAT && !suspects.isEmpty(); looks++) {
-            int partition = suspects.nextSetBit(0);
-            suspects.clear(partition);
+        if (round.isEmpty()) {
+            round.or(suspects);
+            suspects.clear();
+        }
+        for (int pieces = 0; pieces < PIECES_PER_BEAT && !round.isEmpty(); ) {
+            int partition = round.nextSetBit(0);
+            round.clear(partition);
             look(partition);
+            pieces += PIECES_PER_LOOK + keeper.own(partition).size();
         }
         // New terms abort an epoch, so they are asked for together.
-        if (suspects.isEmpty()) report();
+        if (round.isEmpty()) report();
+    }
+
+    /** For the status. The control log still counts these copies, so it alone would call the cluster healthy. */
+    List<String> problems() {
+        return doubted.isEmpty()
+                ? List.of()
+                : List.of("its copies of " + doubted.cardinality()
+                        + " partitions may be damaged, and are not repaired yet");
     }
 
     private void look(int partition) {
         Placement placement = state.placement(partition);
-        if (!counted(partition)
-                || !placement.activated()
-                || !placement.active().peers().contains(context.self())
-                || lacking.containsKey(partition)
-                || keeper.holdsWhole(partition)) return;
-        lacking.put(partition, placement.active().term());
-        repairing.set(partition);
-        newlyLacking++;
+        if (lacking.containsKey(partition)) return;
+        if (counted(partition)
+                && placement.activated()
+                && placement.active().peers().contains(context.self())
+                && !keeper.holdsWhole(partition)) {
+            lacking.put(partition, placement.active().term());
+            doubted.set(partition);
+            repairing.set(partition);
+            newlyLacking++;
+        } else if (placement.complete()) doubted.clear(partition);
+        // A term that is starting takes this copy's word unseen, and a planned move counts on a copy that has left the
+        // trio.
+        else if (doubted.get(partition)) suspects.set(partition);
     }
 
     private void report() {

@@ -214,9 +214,7 @@ public final class Keeper {
         Checkpoints recorded = state.checkpoints(partition);
         if (placement == cleanedIn[partition] && recorded == cleanedFor[partition]) return;
         cleanedIn[partition] = placement;
-        if (placement.activated()
-                && placement.fullyCopied()
-                && !placement.whole().contains(context.self().name())) {
+        if (placement.complete() && !placement.whole().contains(context.self().name())) {
             store.drop(partition, _ -> true);
             emptied.set(partition);
         } else if (!recorded.equals(cleanedFor[partition])) {

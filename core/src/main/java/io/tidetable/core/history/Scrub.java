@@ -68,6 +68,10 @@ public final class Scrub {
                         .allMatch(partition -> state.placement(partition).fullyCopied());
     }
 
+    public List<String> problems() {
+        return copies.problems();
+    }
+
     /** For the status. They do not make it unhealthy, since a copy that is still lacking is a problem of its own. */
     public List<String> notices() {
         List<String> notices = new ArrayList<>();

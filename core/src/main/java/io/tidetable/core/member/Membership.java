@@ -7,15 +7,18 @@ import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.ClusterMark;
 import io.tidetable.core.port.Lane;
 import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.SnapshotPart;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Member;
 import io.tidetable.core.state.Proposal;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -39,6 +42,10 @@ public final class Membership {
     private final Set<Peer> linked = new LinkedHashSet<>();
     private final Set<String> retiring = new TreeSet<>();
     private final Map<String, Long> knockedNanos = new TreeMap<>();
+
+    /** By sender, since a former controller may still be sending its state when the next one begins. */
+    private final Map<Peer, SnapshotPart.Joiner> arriving = new HashMap<>();
+
     private ToMember.Invite invite = new ToMember.Invite(0, "");
     private final DiskProbe disk;
     private @Nullable Peer askedForState;
@@ -102,10 +109,14 @@ public final class Membership {
         }
     }
 
-    public void received(ToMember.State newer) {
+    public void received(Peer from, ToMember.State newer) {
+        Optional<byte[]> snapshot =
+                arriving.computeIfAbsent(from, _ -> new SnapshotPart.Joiner()).add(newer.part());
+        if (snapshot.isEmpty()) return;
+        arriving.remove(from);
         askedForState = null;
         if (newer.version() <= state.version()) return;
-        state.restore(newer.snapshot());
+        state.restore(snapshot.get());
         advanced();
     }
 
@@ -113,6 +124,7 @@ public final class Membership {
         invited(new ToMember.Invite(state.version(), state.controller().address()));
 
         askedForState = null;
+        arriving.keySet().removeIf(state::wasExpelled);
         ClusterMark mark = context.ports().mark();
         if (mark.cluster() != 0 && mark.cluster() != state.cluster()) {
             context.host().halt(foreignDisk(mark.cluster(), state.cluster()));

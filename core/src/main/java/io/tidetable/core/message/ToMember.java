@@ -1,5 +1,6 @@
 package io.tidetable.core.message;
 
+import io.tidetable.core.port.SnapshotPart;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Proposal;
 import io.tidetable.wire.Reply;
@@ -28,7 +29,8 @@ public sealed interface ToMember extends Message {
         }
     }
 
-    record State(long version, byte[] snapshot) implements ToMember {}
+    /** The parts of one version follow one another, in order. */
+    record State(long version, SnapshotPart part) implements ToMember {}
 
     /**
      * Both times are on the receiver's clock, and err on the early side.

@@ -5,6 +5,8 @@ import java.util.concurrent.Executor;
 
 /** The replicated log of decisions. It runs for the life of the process, across incarnations. */
 public interface ControlLog {
+    int SEATS = 5;
+
     /** What a voter applies the log to, so that it can take snapshots. Called by one thread at a time. */
     interface Machine {
         void apply(byte[] record);

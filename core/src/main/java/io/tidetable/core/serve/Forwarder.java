@@ -72,9 +72,11 @@ public final class Forwarder {
 
     private Reply retire(Request.Retire request) {
         String node = request.node();
-        if (lease.held() && state.member(node) != null && state.placed(node)) {
+        if (lease.held() && state.member(node) != null && state.needsCopyOn(node)) {
             return new Reply.Refused(
-                    request.id(), Refusal.INVALID, "node '" + node + "' is up and holds partitions: drain it first");
+                    request.id(),
+                    Refusal.INVALID,
+                    "node '" + node + "' is up and holds partitions or needed copies: drain it first");
         }
         if (membership.stranger(node))
             return new Reply.Refused(request.id(), Refusal.INVALID, "no node named '" + node + "' has ever joined");

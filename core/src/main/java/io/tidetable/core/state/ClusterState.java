@@ -7,6 +7,7 @@ import io.tidetable.wire.Reply;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -151,7 +152,7 @@ public final class ClusterState implements ControlLog.Machine {
     }
 
     public boolean isMember(Peer peer) {
-        return nodes.incarnations.contains(peer.incarnation());
+        return nodes.isMember(peer);
     }
 
     /** Whether the member is to be given partitions. */
@@ -178,6 +179,43 @@ public final class ClusterState implements ControlLog.Machine {
         for (Placement placement : partitions.placements)
             for (Peer peer : placement.assigned().peers()) if (peer.name().equals(node)) return true;
         return false;
+    }
+
+    /**
+     * Whether some partition counts on the node's disk: the node is in its trio, or has left a trio that is not complete
+     * yet. The loss of such a node is one of the two failures that the promises allow.
+     */
+    public boolean needsCopyOn(String node) {
+        return placed(node) || partitions.moves.countOn(node);
+    }
+
+    /**
+     * Whether the partition is on its way to another trio, and no node has been lost on the way. It is then not short of
+     * copies: a replaced heir keeps the old history (R14), and its successor gets all that is new.
+     */
+    public boolean movesAsPlanned(int partition) {
+        return partitions.moves.planned(partition, placement(partition), nodes);
+    }
+
+    /** The members that may have the control log's seats. One that an operator drains is among them only to fill the seats. */
+    public List<Peer> seatCandidates() {
+        long staying = members().stream().filter(member -> !vacated(member)).count();
+        return members().stream()
+                .sorted(Comparator.comparing(this::vacated))
+                .limit(Math.max(ControlLog.SEATS, staying))
+                .map(Member::peer)
+                .toList();
+    }
+
+    /** Whether the member has a seat in the control log that another node is yet to take, because of an operator's drain. */
+    public boolean owesSeat(Member member, List<String> voters) {
+        return vacated(member)
+                && voters.contains(member.name())
+                && !seatCandidates().stream().map(Peer::name).allMatch(voters::contains);
+    }
+
+    private boolean vacated(Member member) {
+        return nodes.vacated.contains(member.name());
     }
 
     public List<Member> fitMembers() {
@@ -253,6 +291,14 @@ public final class ClusterState implements ControlLog.Machine {
     /** The current job, after those that some lineage may still name. */
     public List<JobVersion> jobs() {
         return jobs;
+    }
+
+    /** The size of the jars that are kept only because some lineage may name them. */
+    public long oldJarBytes() {
+        long bytes = 0;
+        for (int index = 0; index < jobs.size() - 1; index++)
+            bytes += jobs.get(index).spec().jar().length;
+        return bytes;
     }
 
     public JobVersion job() {

@@ -55,6 +55,10 @@ final class Nodes {
         silent.clear();
     }
 
+    boolean isMember(Peer peer) {
+        return incarnations.contains(peer.incarnation());
+    }
+
     void admit(Member member) {
         add(member);
         absent.remove(member.name());
@@ -92,8 +96,7 @@ final class Nodes {
 
     /** Whether that incarnation's old history still counts: it is passed over, or is about to get its places back. */
     boolean keepsHistory(Peer peer) {
-        return incarnations.contains(peer.incarnation())
-                && (passedOver.contains(peer.name()) || !sidelined.contains(peer.name()));
+        return isMember(peer) && (passedOver.contains(peer.name()) || !sidelined.contains(peer.name()));
     }
 
     private void add(Member member) {

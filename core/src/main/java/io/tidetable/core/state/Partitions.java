@@ -14,6 +14,7 @@ final class Partitions {
     final Checkpoints[] checkpoints;
     final long[] heads;
     final StandIns standIns = new StandIns();
+    final Moves moves = new Moves();
 
     Partitions(int count) {
         placements = Collections.nCopies(count, Placement.NONE).toArray(Placement[]::new);
@@ -26,12 +27,14 @@ final class Partitions {
         checkpoints = image.checkpoints().toArray(Checkpoints[]::new);
         heads = image.heads().stream().mapToLong(Long::longValue).toArray();
         standIns.restore(image.standIns());
+        moves.restore(image);
     }
 
     /** Starts the partition's next term. */
     void assign(int partition, List<Peer> peers, Nodes nodes) {
         Placement old = placements[partition];
         standIns.assign(partition, old, peers, nodes);
+        moves.assign(partition, old, peers, nodes);
         List<String> whole = new ArrayList<>(Trio.SIZE);
         for (Peer peer : peers)
             if (old.whole().contains(peer.name()) && old.assigned().peers().contains(peer)) whole.add(peer.name());
@@ -53,6 +56,7 @@ final class Partitions {
         List<String> whole = basedInTerm ? old.assigned().names() : activate.whole();
         placements[activate.partition()] = new Placement(old.assigned(), old.assigned(), whole, old.successor());
         standIns.nowWhole(activate.partition(), whole);
+        moves.endIfComplete(activate.partition(), placements[activate.partition()]);
         return true;
     }
 
@@ -73,6 +77,7 @@ final class Partitions {
                     placement.assigned().names(),
                     placement.successor());
             standIns.nowWhole(partition, placement.assigned().names());
+            moves.endIfComplete(partition, placements[partition]);
         }
     }
 

@@ -22,6 +22,11 @@ public record Placement(Trio assigned, Trio active, List<String> whole, String s
         return whole.size() == Trio.SIZE;
     }
 
+    /** Whether the assigned trio holds both the update log and the whole history, so that no other node's copy is needed. */
+    public boolean complete() {
+        return activated() && fullyCopied();
+    }
+
     /** Whether that incarnation is the owner or the successor, which need the rows in memory. */
     public boolean loadedOn(Peer node) {
         return assigned.ownedBy(node)

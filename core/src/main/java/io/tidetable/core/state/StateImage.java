@@ -33,9 +33,14 @@ record StateImage(
         List<String> sidelined,
         List<String> passedOver,
         List<StandIn> standIns,
-        List<Purges.Image> purges) {
-    static final int FORMAT = 3;
-    private static final int LISTS_SINCE_FORMAT_2 = 3;
+        List<Purges.Image> purges,
+        List<Moves.Move> moves) {
+    static final int FORMAT = 4;
+    static final int FORMAT_WITH_MOVES = 4;
+
+    /** By format, from 1 on: how many lists at the end it lacks. An empty list is one zero. */
+    private static final int[] LISTS_LACKING = {6, 4, 1, 0};
+
     private static final Codec<StateImage> CODEC = Codec.of(StateImage.class);
 
     static StateImage of(ClusterState state) {
@@ -63,7 +68,8 @@ record StateImage(
                 List.copyOf(state.nodes.sidelined),
                 List.copyOf(state.nodes.passedOver),
                 state.partitions.standIns.all(),
-                state.purges.image());
+                state.purges.image(),
+                state.partitions.moves.all());
     }
 
     void restore(ClusterState state) {
@@ -89,12 +95,9 @@ record StateImage(
 
     static StateImage decode(byte[] bytes) {
         int format = ByteBuffer.wrap(bytes).getInt();
-        // Older formats lack the last lists, and an empty list is one zero.
-        if (format == 1) return CODEC.decode(Arrays.copyOf(bytes, bytes.length + 2 + LISTS_SINCE_FORMAT_2));
-        if (format == 2) return CODEC.decode(Arrays.copyOf(bytes, bytes.length + LISTS_SINCE_FORMAT_2));
-        if (format != FORMAT)
+        if (format < 1 || format > FORMAT)
             throw new MalformedException(
                     "the control state has format " + format + ", and this version reads up to " + FORMAT);
-        return CODEC.decode(bytes);
+        return CODEC.decode(format == FORMAT ? bytes : Arrays.copyOf(bytes, bytes.length + LISTS_LACKING[format - 1]));
     }
 }

@@ -11,6 +11,7 @@ import io.tidetable.core.state.Proposal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -197,6 +198,28 @@ class PlannerTest {
         decide(planner.repairs(state, StalledLinks.NONE));
 
         assertThat(members).allMatch(member -> ownedBy(member.name()).size() < PARTITIONS / 5);
+    }
+
+    @Test
+    void aZoneThatComesBackGetsACopyOfEveryPartitionAgain() {
+        found(5, node -> "zone" + node / 2);
+        decideWithRepairs(new Decision.Expel(state.member("n4").peer()));
+        decide(List.of(new Decision.Admit(new Member(new Peer("n4", 100, "n4"), 1, "zone2", false))));
+        Map<Integer, Decision> moves = new TreeMap<>();
+        int rounds = 0;
+        do {
+            decide(List.copyOf(moves.values()));
+            decide(IntStream.range(0, PARTITIONS)
+                    .mapToObj(p -> new Decision.Activate(
+                            p, state.placement(p).assigned().term(), trio(p)))
+                    .toList());
+            moves.clear();
+            new HeirMoves(state, new Placer(state, SPREAD), state.fitMembers(), true, true).plan(moves);
+            assertThat(++rounds).as("the moves end").isLessThan(100);
+        } while (!moves.isEmpty());
+        for (int p = 0; p < PARTITIONS; p++)
+            assertThat(trio(p).stream().map(node -> state.member(node).domain()))
+                    .doesNotHaveDuplicates();
     }
 
     @Test

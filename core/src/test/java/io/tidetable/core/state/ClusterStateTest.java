@@ -3,6 +3,9 @@ package io.tidetable.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.port.Peer;
+import io.tidetable.wire.Codec;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -55,6 +58,54 @@ AAAAAAMBAAAAAAAAAAAAAAAAAAAAAwAAAAAAAAAE
         assertThat(state.needsRepair(0))
                 .as("in a later term, the members' word counts")
                 .isTrue();
+    }
+
+    private void moveAHeirFromN3ToN4() {
+        state.restore(Base64.getMimeDecoder().decode(FORMAT_1));
+        for (int node = 2; node <= 5; node++)
+            decide(new Decision.Admit(new Member(new Peer("n" + node, 10 + node, "a" + node), 1, "", false)));
+        decide(new Decision.Assign(0, List.of("n1", "n2", "n3")));
+        decide(new Decision.Activate(0, 1, List.of("n1", "n2", "n3")));
+        decide(new Decision.Assign(0, List.of("n1", "n2", "n4")));
+        decide(new Decision.Activate(0, 2, List.of("n1", "n2")));
+    }
+
+    @Test
+    void aReplacedHeirIsNeededThroughFaultsUntilANewTrioIsWhole() {
+        moveAHeirFromN3ToN4();
+        assertThat(state.movesAsPlanned(0)).isTrue();
+        assertThat(state.needsCopyOn("n5")).isFalse();
+        decide(new Decision.Expel(state.member("n2").peer()));
+        decide(new Decision.Assign(0, List.of("n1", "n4", "n5")));
+        decide(new Decision.Activate(0, 3, List.of("n1")));
+        assertThat(state.movesAsPlanned(0)).isFalse();
+        assertThat(state.needsCopyOn("n3")).isTrue();
+        decide(new Decision.Checkpoint(0, 3, 5, true));
+        assertThat(state.needsCopyOn("n3")).isFalse();
+    }
+
+    @Test
+    void aMoveThatAnOlderFormatDidNotRecordNeedsEveryNode() {
+        moveAHeirFromN3ToN4();
+        byte[] newest = state.snapshot();
+        int moveBytes =
+                Codec.of(Moves.Move.class).size(state.partitions.moves.all().getFirst());
+        byte[] older = Arrays.copyOf(newest, newest.length - 1 - moveBytes);
+        state.restore(ByteBuffer.wrap(older).putInt(3).array());
+        assertThat(state.needsCopyOn("n3")).isTrue();
+        decide(new Decision.Checkpoint(0, 2, 5, true));
+        assertThat(state.needsCopyOn("n3")).isFalse();
+    }
+
+    @Test
+    void aDrainedVoterOwesItsSeatWhileAnotherNodeCanTakeIt() {
+        moveAHeirFromN3ToN4();
+        List<String> voters = List.of("n1", "n2", "n3", "n4", "n5");
+        decide(new Decision.Vacate("n3", true));
+        assertThat(state.owesSeat(state.member("n3"), voters)).isFalse();
+        decide(new Decision.Admit(new Member(new Peer("n6", 16, "a6"), 1, "", false)));
+        assertThat(state.owesSeat(state.member("n3"), voters)).isTrue();
+        assertThat(state.seatCandidates()).extracting(Peer::name).containsExactly("n1", "n2", "n4", "n5", "n6");
     }
 
     @Test

@@ -68,6 +68,16 @@ final class DiskFaults {
         return () -> losses.revive(victim);
     }
 
+    Runnable wipeIfAllowed(Server victim) {
+        return harm(victim, this::wipe);
+    }
+
+    /** For a disk that the cluster has said that it can do without. */
+    Runnable wipeUncounted(Server victim) {
+        wipe(victim);
+        return () -> losses.revive(victim);
+    }
+
     private Runnable harmSeveral(Server victim, int others, Consumer<Server> how) {
         List<Runnable> undo = new ArrayList<>(List.of(harm(victim, how)));
         for (Server other : world.dice.shuffled(world.servers).subList(0, others)) undo.add(harm(other, how));

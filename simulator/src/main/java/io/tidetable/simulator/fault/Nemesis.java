@@ -5,6 +5,7 @@ import static io.tidetable.simulator.time.Timeline.SECOND;
 
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToMember;
+import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.simulator.client.Clients;
 import io.tidetable.simulator.client.Operator;
@@ -49,7 +50,7 @@ public final class Nemesis implements Watcher {
     private final Set<Runnable> active = new LinkedHashSet<>();
     private boolean healed;
 
-    public Nemesis(World world, Clients clients, Operator operator, boolean beyondPromise) {
+    public Nemesis(World world, ClusterState state, Clients clients, Operator operator, boolean beyondPromise) {
         this.world = world;
         this.dice = world.dice;
         this.losses = new Losses(world, operator, beyondPromise);
@@ -68,6 +69,9 @@ public final class Nemesis implements Watcher {
         } else {
             // Three old disks look just like a cluster that stopped earlier, so they stay within the promise.
             kinds.addAll(disks.subtle());
+            kinds.add(new Fault(
+                    "removal of a drained node",
+                    (victim, _) -> new Removal(world, state, operator, disks, victim).begin()));
             world.timeline.every(300 * MILLI, () -> {
                 if (!healed) disks.backUp();
             });

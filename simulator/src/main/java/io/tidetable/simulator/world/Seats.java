@@ -80,11 +80,12 @@ final class Seats {
         for (int i = 0; i < seats.size(); i++) {
             Seat seat = seats.get(i);
             if (reaches(leader, seat.server) && !retired.contains(seat.server)) {
-                seat.heardAt = world.now();
+                if (candidates.contains(seat.server)) seat.heardAt = world.now();
                 ControlMember process = Objects.requireNonNull(seat.server.member());
-                if (seat.filled() || world.now() - process.startedAt < REJOIN_NANOS) continue;
-                seat.holder = process;
-                return;
+                if (!seat.filled() && world.now() - process.startedAt >= REJOIN_NANOS) {
+                    seat.holder = process;
+                    return;
+                }
             }
             if (world.now() - seat.heardAt > REPLACE_NANOS && seatAnother(leader)) {
                 seats.remove(i);

@@ -1,0 +1,75 @@
+package io.tidetable.simulator.fault;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.simulator.client.Operator;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.World;
+import io.tidetable.wire.Status;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * An operator drains a node, and empties its disk as soon as status calls it drained. That is none of the two losses that
+ * the promises allow, so one other disk is lost as the node leaves its last trio, and another with the removal.
+ */
+final class Removal {
+    private final World world;
+    private final ClusterState state;
+    private final Operator operator;
+    private final DiskFaults disks;
+    private final Server node;
+    private final List<Runnable> undo = new ArrayList<>();
+    private boolean unplaced;
+    private boolean over;
+
+    Removal(World world, ClusterState state, Operator operator, DiskFaults disks, Server node) {
+        this.world = world;
+        this.state = state;
+        this.operator = operator;
+        this.disks = disks;
+        this.node = node;
+    }
+
+    /** Returns what ends it. */
+    Runnable begin() {
+        operator.drain(node, true);
+        undo.add(() -> operator.drain(node, false));
+        watch();
+        return () -> {
+            over = true;
+            undo.forEach(Runnable::run);
+        };
+    }
+
+    private void watch() {
+        if (over) return;
+        world.timeline.after(20 * MILLI, this::watch);
+        if (state.cluster() == 0 || state.placed(node.name)) return;
+        if (!unplaced) loseAnother();
+        unplaced = true;
+        long generation = state.generation();
+        operator.status(status -> {
+            // With too few other nodes left, a new term may have put it to use again since it was asked.
+            if (!over && generation == state.generation() && drained(status)) remove();
+        });
+    }
+
+    private boolean drained(Status status) {
+        return status.nodes().stream()
+                .anyMatch(each -> each.id().equals(node.name) && each.state().equals("drained"));
+    }
+
+    private void remove() {
+        over = true;
+        world.trace.count("drained nodes removed", 1);
+        undo.add(disks.wipeUncounted(node));
+        loseAnother();
+    }
+
+    private void loseAnother() {
+        undo.add(disks.wipeIfAllowed(world.dice.pick(
+                world.servers.stream().filter(other -> !other.equals(node)).toList())));
+    }
+}

@@ -1,0 +1,58 @@
+package io.tidetable.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToMember;
+import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The control state keeps the jar of each version that some lineage names. */
+class OldJarsTest extends Script {
+    OldJarsTest() {
+        super(Mode.FAULTS, withLargeFiles(5, 5));
+    }
+
+    private void deploy(int version, int jarBytes) {
+        answer(leader(), move(version - 2));
+        var job = new JobSpec(new byte[jarBytes], LedgerJob.version(version).parameters());
+        assertThat(answer(leader(), new Request.Deploy(0, job))).isInstanceOf(Reply.Done.class);
+    }
+
+    @Test
+    void aJoiningNodeGetsThemInParts() {
+        serve();
+        deploy(2, 100_000);
+        List<Integer> sizes = new ArrayList<>();
+        world.watch(new Watcher() {
+            @Override
+            public void sent(Server from, Server to, Message message) {
+                if (message instanceof ToMember.State part)
+                    sizes.add(part.part().bytes().length);
+            }
+        });
+        Server restarted = follower();
+        restarted.kill();
+        restarted.start();
+        within(20, restarted::ready);
+        assertThat(sizes)
+                .hasSizeGreaterThan(20)
+                .allMatch(bytes -> bytes <= world.setup.tuning().chunkBytes());
+    }
+
+    @Test
+    void checkpointsFreeThemOnceTheyAreLarge() {
+        serve();
+        for (int version = 2; version <= 4; version++) deploy(version, 12 << 20);
+        assertThat(state.jobs()).hasSize(4);
+        deploy(5, 0);
+        within(10, () -> state.jobs().size() == 1);
+    }
+}
