@@ -34,7 +34,7 @@ final class DeadLetters {
      * @throws VirtualMachineError if that is what it was, since the machine is then at fault and not the record
      */
     static String describe(Throwable cause) {
-        if (cause instanceof VirtualMachineError fault && !(cause instanceof StackOverflowError)) throw fault;
+        throwIfMachineFault(cause);
         if (cause instanceof MalformedException) return String.valueOf(cause.getMessage());
         try {
             return cause
@@ -49,6 +49,10 @@ final class DeadLetters {
         } catch (RuntimeException | StackOverflowError brokenToo) {
             return cause.getClass().getName();
         }
+    }
+
+    static void throwIfMachineFault(Throwable cause) {
+        if (cause instanceof VirtualMachineError fault && !(cause instanceof StackOverflowError)) throw fault;
     }
 
     /** Gives a letter its time, and returns its key. */

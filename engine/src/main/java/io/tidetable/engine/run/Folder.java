@@ -12,12 +12,14 @@ import io.tidetable.engine.tuple.Sums;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a partition's updates and input against its rows, on one thread. Epochs and replays both come through here.
  *
  * <p>A record that fails is replaced in the input by its dead letter. So a replay does not depend on failing in the same
- * way again, which a stack overflow or the text of an exception need not.
+ * way again, which a stack overflow or the text of an exception need not. Every other record in lineage is known to have
+ * succeeded, so a replay never makes a dead letter of its own.
  */
 final class Folder {
     private final Shuffle shuffle;
@@ -164,9 +166,14 @@ final class Folder {
             if (!task.replaying && untilCheck-- == 0) check(stage, record, row, context, probe, seed);
             if (feed != null) feed.opening(row, probe, record.address(stage.key()), record.length(stage.key()));
             Throwable failure = context.attempt(record, row, probe, seed);
+            if (failure != null && task.replaying) failure = attemptOnDeepStack(context, record, row, probe, seed);
             if (failure == null) {
                 if (feed != null) feed.written(row, Changes.Cause.FOLD);
                 row.commit();
+            } else if (task.replaying) {
+                undo(row);
+                DeadLetters.throwIfMachineFault(failure);
+                watchdog.notDeterministic(version, activity.describe(), stage, task.epoch);
             } else {
                 record(task, stage, unrecorded, i);
                 unrecorded = i + 1;
@@ -174,6 +181,13 @@ final class Folder {
             }
         }
         record(task, stage, unrecorded, end);
+    }
+
+    /** A fold may wrap a stack overflow in an exception of its own, so any failure in a replay gets this second try. */
+    private @Nullable Throwable attemptOnDeepStack(
+            StageContext context, Slots record, RowEditor row, long probe, long seed) {
+        undo(row);
+        return DeepStack.attempt(() -> context.attempt(record, row, probe, seed));
     }
 
     private void record(TaskState task, Plan.Stage stage, int from, int end) {
@@ -197,8 +211,8 @@ final class Folder {
     private void reject(TaskState task, Plan.Stage stage, Slots record, Throwable failure) {
         undo(editors.of(task, stage.table()));
         Slots letter = letters.of(stage, record, failure);
-        if (!task.replaying) recorded.add(deadLetterStage, letter);
-        if (!task.replaying) timekeeper.made.failed(stage, record);
+        recorded.add(deadLetterStage, letter);
+        timekeeper.made.failed(stage, record);
         keep(task, letter);
     }
 
