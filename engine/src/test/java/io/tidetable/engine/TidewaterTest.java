@@ -86,7 +86,7 @@ class TidewaterTest {
 
     @Test
     void loadsFromAJarWithItsParameters() throws IOException {
-        byte[] jar = jar(Tidewater.class.getName());
+        byte[] jar = Jars.of(Tidewater.class, Tidewater.class.getName());
         try (OffHeapEngine engine = new OffHeapEngine()) {
             JobSpec spec = new JobSpec(
                     jar, List.of(new JobSpec.Parameter("N", "7"), new JobSpec.Parameter("kafka.topic", "t")));
@@ -105,7 +105,7 @@ class TidewaterTest {
                     .hasMessage("the job has no parameter 'n'; it has [N, activity_percent, output_seconds]");
             assertThatThrownBy(() -> engine.describe(new JobSpec(Packing.utf8("text"), List.of()), null))
                     .hasMessageContaining("not a jar");
-            assertThatThrownBy(() -> engine.describe(new JobSpec(jar("no.Such"), List.of()), null))
+            assertThatThrownBy(() -> engine.describe(new JobSpec(Jars.of(Tidewater.class, "no.Such"), List.of()), null))
                     .isInstanceOf(IllegalArgumentException.class)
                     .hasMessageContaining("no.Such");
         }
@@ -113,21 +113,5 @@ class TidewaterTest {
 
     private static byte[] event(String viewer, String video, int type, long watchMs, long ts) {
         return Packing.pack(viewer, video, type, watchMs, ts);
-    }
-
-    private static byte[] jar(String service) throws IOException {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        try (ZipOutputStream jar = new ZipOutputStream(bytes)) {
-            jar.putNextEntry(new ZipEntry("META-INF/services/" + Job.class.getName()));
-            jar.write(Packing.utf8(service));
-            for (Class<?> member : Tidewater.class.getNestMembers()) {
-                String path = member.getName().replace('.', '/') + ".class";
-                jar.putNextEntry(new ZipEntry(path));
-                try (InputStream code = member.getResourceAsStream("/" + path)) {
-                    code.transferTo(jar);
-                }
-            }
-        }
-        return bytes.toByteArray();
     }
 }

@@ -24,18 +24,26 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Loads a job's jar from memory. The jar's classes come before the node's, so a job may bring its own libraries. */
+/**
+ * Loads a job's jar from memory. The jar's classes come before the node's, so a job may bring its own libraries. Each
+ * instance of a job has classes of its own, so defining one cannot change the static fields of another that is running.
+ */
 public final class JarLoader extends ClassLoader {
     private static final int MOST_UNPACKED_BYTES = 256 << 20;
     private static final int CACHED_JARS = 8;
 
-    /** By content, so that code compiled for a job outlives a restart or a rollback. */
-    private static final LinkedHashMap<ByteBuffer, JarLoader> CACHE = new LinkedHashMap<>(16, 0.75f, true);
+    /** By the jar's content, so that the versions which differ only in their parameters share one unpacked copy. */
+    private static final LinkedHashMap<ByteBuffer, Map<String, byte[]>> UNPACKED = new LinkedHashMap<>(16, 0.75f, true);
 
-    private final Map<String, byte[]> files = new HashMap<>();
+    private final Map<String, byte[]> files;
 
     private JarLoader(byte[] jar) {
         super("job", Job.class.getClassLoader());
+        files = filesOf(jar);
+    }
+
+    private static Map<String, byte[]> unpack(byte[] jar) {
+        Map<String, byte[]> files = new HashMap<>();
         int room = MOST_UNPACKED_BYTES;
         try (ZipInputStream in = new ZipInputStream(new ByteArrayInputStream(jar))) {
             for (ZipEntry entry; (entry = in.getNextEntry()) != null; ) {
@@ -49,22 +57,23 @@ public final class JarLoader extends ClassLoader {
             throw new IllegalArgumentException("the jar is damaged: " + e.getMessage(), e);
         }
         if (files.isEmpty()) throw new IllegalArgumentException("the job's file is not a jar");
+        return files;
     }
 
     /** A new instance of the one job that the jar names as a service. */
     public static Job instantiate(JobSpec spec) {
         List<ServiceLoader.Provider<Job>> jobs =
-                ServiceLoader.load(Job.class, of(spec.jar())).stream().toList();
+                ServiceLoader.load(Job.class, new JarLoader(spec.jar())).stream().toList();
         if (jobs.size() != 1)
             throw new IllegalArgumentException(
                     "the jar must name one class in META-INF/services/" + Job.class.getName() + ", not " + jobs.size());
         return jobs.getFirst().get();
     }
 
-    private static synchronized JarLoader of(byte[] jar) {
-        JarLoader loader = CACHE.computeIfAbsent(ByteBuffer.wrap(jar), _ -> new JarLoader(jar));
-        if (CACHE.size() > CACHED_JARS) CACHE.pollFirstEntry();
-        return loader;
+    private static synchronized Map<String, byte[]> filesOf(byte[] jar) {
+        Map<String, byte[]> files = UNPACKED.computeIfAbsent(ByteBuffer.wrap(jar), _ -> unpack(jar));
+        if (UNPACKED.size() > CACHED_JARS) UNPACKED.pollFirstEntry();
+        return files;
     }
 
     @Override

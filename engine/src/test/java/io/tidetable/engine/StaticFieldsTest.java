@@ -1,0 +1,44 @@
+package io.tidetable.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.api.Job;
+import io.tidetable.api.JobBuilder;
+import io.tidetable.engine.job.JarLoader;
+import io.tidetable.wire.JobSpec;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StaticFieldsTest {
+    public static final class Fees implements Job {
+        private static long fee;
+
+        @Override
+        public void define(JobBuilder job) {
+            fee += job.intParameter("fee", 1);
+            var events = job.source("events");
+            var accounts = job.table("accounts");
+            var paid = accounts.integer("paid");
+            events.keyBy(events.key("key")).fold("pay", accounts, (_, row, _) -> row.add(paid, fee));
+        }
+    }
+
+    @Test
+    void definingTheSameJarAgainLeavesTheRunningJobAlone() throws IOException {
+        byte[] jar = Jars.of(Fees.class, Fees.class.getName());
+        JobSpec running = new JobSpec(jar, List.of());
+        JobSpec misspelt =
+                new JobSpec(jar, List.of(new JobSpec.Parameter("fee", "1000"), new JobSpec.Parameter("feee", "3")));
+        try (Rig rig = new Rig(job -> JarLoader.instantiate(running).define(job), 1, 1);
+                OffHeapEngine controller = new OffHeapEngine()) {
+            assertThatThrownBy(() -> controller.describe(misspelt, rig.catalog)).hasMessageContaining("feee");
+            controller.describe(running, rig.catalog);
+
+            rig.send("events", Packing.pack("ann")).commit();
+
+            assertThat(rig.read("accounts", "ann")).containsExactly(1L);
+        }
+    }
+}
