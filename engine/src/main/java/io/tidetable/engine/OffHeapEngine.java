@@ -52,8 +52,8 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
 
     @Override
     public Program load(JobSpec job, Catalog catalog, int partitions) {
-        Plan plan = Planner.plan(Definition.of(job, jobs), catalog);
         store.learn(catalog);
+        Plan plan = Planner.plan(Definition.of(job, jobs), catalog);
         return new CompiledProgram(plan, partitions, store, watchdog, timers);
     }
 

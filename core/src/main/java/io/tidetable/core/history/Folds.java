@@ -89,7 +89,8 @@ final class Folds {
         if (replica.ahead != null || replica.spoiled) return true;
         List<Piece> next = replica.arrivals.after(replica.head);
         if (!next.isEmpty()) {
-            if (programs.ready()) fold(replica, next, owned);
+            // Lineage can come before this node has loaded its job, or has even heard of the deploy.
+            if (programs.has(Lineage.jobVersion(next.getLast()))) fold(replica, next, owned);
             return true;
         }
         if (replica.head == state.head(replica.partition())) return true;

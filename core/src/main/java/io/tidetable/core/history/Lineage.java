@@ -4,6 +4,7 @@ import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.PieceId;
 import io.tidetable.wire.Codec;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,6 +24,11 @@ public record Lineage(int jobVersion, long timeMillis, List<LogEntry> updates, L
 
     static Lineage of(Piece piece) {
         return CODEC.decode(piece.sections().getFirst());
+    }
+
+    /** Reads only that field, which is the first. */
+    static int jobVersion(Piece piece) {
+        return ByteBuffer.wrap(piece.sections().getFirst()).getInt();
     }
 
     static List<byte[]> inputs(Piece piece) {

@@ -71,10 +71,12 @@ final class Loads {
     }
 
     void start() {
-        if ((awaited.isEmpty() && standbys.isEmpty()) || !programs.ready()) return;
+        if (awaited.isEmpty() && standbys.isEmpty()) return;
         // Lineage that came late may have done a load's work since the last decision.
-        awaited.removeIf(this::needless);
-        while (!standbys.isEmpty() && needless(standbys.getFirst())) standbys.removeFirst();
+        // Those that lack a job version are added again when one has loaded.
+        awaited.removeIf(replica -> needless(replica) || lacksJob(replica));
+        while (!standbys.isEmpty() && (needless(standbys.getFirst()) || lacksJob(standbys.getFirst())))
+            standbys.removeFirst();
         long room = (long) context.tuning().chunkBytes()
                 * (CHUNKS_AHEAD + CHUNKS_PER_WORKER * context.workers().count());
         if (heldBytes > room / 2) return;
@@ -108,6 +110,12 @@ final class Loads {
                 || replica.spoiled
                 || replica.ahead != null
                 || replica.head == state.head(replica.partition());
+    }
+
+    private boolean lacksJob(Replica replica) {
+        int partition = replica.partition();
+        long from = replica.head > 0 ? replica.head : state.checkpoints(partition).newest();
+        return !programs.canReplay(from, state.head(partition));
     }
 
     private void start(Replica replica, Runnable then) {

@@ -38,6 +38,7 @@ public final class Replicas {
     private final StandbyRoom room;
     private final Loads loads;
     private final Folds folds;
+    private final Programs programs;
     private final Lifecycle lifecycle;
     private final @Nullable Replica[] replicas;
     private final @Nullable Placement[] reconciledIn;
@@ -54,6 +55,7 @@ public final class Replicas {
         this.context = context;
         this.state = context.state();
         this.changed = changed;
+        this.programs = programs;
         room = new StandbyRoom(context, lease);
         loads = new Loads(context, keeper, programs, room, this::loaded);
         folds = new Folds(context, programs, this::stepped);
@@ -241,11 +243,11 @@ public final class Replicas {
     }
 
     public List<String> problems() {
-        return unserved.stream()
+        Stream<String> ofReplicas = unserved.stream()
                 .filter(replica -> !replica.problem.isEmpty())
                 .limit(8)
-                .map(Replicas::problem)
-                .toList();
+                .map(Replicas::problem);
+        return Stream.concat(programs.problems().stream(), ofReplicas).toList();
     }
 
     private static String problem(Replica replica) {

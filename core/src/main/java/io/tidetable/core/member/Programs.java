@@ -1,62 +1,129 @@
 package io.tidetable.core.member;
 
 import io.tidetable.core.port.Program;
-import io.tidetable.core.port.Workers;
+import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.JobVersion;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The loaded job versions. Loading runs user code, so it is done on a worker. */
+/**
+ * The loaded job versions. Only the controller has tried a job before it is deployed, so loading may fail or hang here.
+ * That holds up only the work which needs that very version, and a rollback ends it.
+ */
 public final class Programs {
+    private static final Logger LOG = LoggerFactory.getLogger(Programs.class);
+
+    private record Outcome(@Nullable Program program, String problem) {}
+
     private final Context context;
+    private final ClusterState state;
     private final Runnable loaded;
-    private final Set<Integer> loading = new HashSet<>();
+
+    /** The versions that are loaded, are loading, or have just failed to. */
+    private final Set<Integer> tried = new HashSet<>();
+
+    private final Map<Integer, String> failures = new TreeMap<>();
     private Map<Integer, Program> programs = Map.of();
 
     public Programs(Context context, Runnable loaded) {
         this.context = context;
         this.loaded = loaded;
+        state = context.state();
     }
 
     public void reconcile() {
-        int partitions = context.state().partitions();
-        for (JobVersion job : context.state().jobs()) {
-            if (programs.containsKey(job.number()) || !loading.add(job.number())) continue;
-            context.workers()
-                    .run(
-                            Workers.Urgency.BARRIER,
-                            () -> context.ports().engine().load(job.spec(), job.catalog(), partitions),
-                            program -> {
-                                Map<Integer, Program> next = new HashMap<>(programs);
-                                next.put(job.number(), program);
-                                next.keySet()
-                                        .removeIf(number -> number
-                                                < context.state()
-                                                        .jobs()
-                                                        .getFirst()
-                                                        .number());
-                                programs = Map.copyOf(next);
-                                loaded.run();
-                            });
-        }
+        List<JobVersion> jobs = state.jobs();
+        for (JobVersion job : jobs) if (tried.add(job.number())) load(job);
+        if (tried.size() > jobs.size()) forgetUnlisted();
     }
 
-    /** Whether every version that lineage may name is loaded. */
+    private void load(JobVersion job) {
+        int partitions = state.partitions();
+        context.workers()
+                .runApart(
+                        () -> {
+                            try {
+                                return new Outcome(
+                                        context.ports().engine().load(job.spec(), job.catalog(), partitions), "");
+                            } catch (IllegalArgumentException e) {
+                                return new Outcome(null, String.valueOf(e.getMessage()));
+                            }
+                        },
+                        outcome -> ended(job.number(), outcome));
+    }
+
+    private void ended(int version, Outcome outcome) {
+        if (!tried.contains(version)) return;
+        if (outcome.program == null) {
+            if (failures.put(version, outcome.problem) == null)
+                LOG.error("job version {} cannot be loaded: {}", version, outcome.problem);
+            // The job may read a file, which an operator can put in place.
+            context.host().after(context.tuning().stallAfter().toNanos(), () -> {
+                if (tried.remove(version)) reconcile();
+            });
+        } else {
+            failures.remove(version);
+            Map<Integer, Program> next = new HashMap<>(programs);
+            next.put(version, outcome.program);
+            programs = Map.copyOf(next);
+        }
+        loaded.run();
+    }
+
+    private void forgetUnlisted() {
+        tried.retainAll(state.jobs().stream().map(JobVersion::number).collect(Collectors.toSet()));
+        failures.keySet().retainAll(tried);
+        Map<Integer, Program> next = new HashMap<>(programs);
+        next.keySet().retainAll(tried);
+        programs = Map.copyOf(next);
+    }
+
+    /** Whether the current version is loaded, so that epochs can run. */
     public boolean ready() {
-        return context.state().jobs().stream().allMatch(job -> programs.containsKey(job.number()));
+        return !state.jobs().isEmpty() && has(state.job().number());
+    }
+
+    public boolean has(int version) {
+        return programs.containsKey(version);
+    }
+
+    /** Whether the engine knows the current catalog, and has every version that ran in an epoch of that range. */
+    public boolean canReplay(long afterEpoch, long lastEpoch) {
+        if (!ready() && !failures.containsKey(state.job().number())) return false;
+        long end = lastEpoch;
+        for (JobVersion job : state.jobs().reversed()) {
+            if (Math.max(job.firstEpoch(), afterEpoch + 1) <= end && !has(job.number())) return false;
+            end = Math.min(end, job.firstEpoch() - 1);
+        }
+        return true;
     }
 
     public Program current() {
-        return Objects.requireNonNull(programs.get(context.state().job().number()));
+        return Objects.requireNonNull(programs.get(state.job().number()));
     }
 
     /** By version. It never changes, so a worker may keep it. */
     public Map<Integer, Program> all() {
         return programs;
+    }
+
+    public List<String> problems() {
+        return state.jobs().stream()
+                .filter(job -> failures.containsKey(job.number()))
+                .filter(job -> job.number() == state.job().number() || job.firstEpoch() <= state.committed())
+                .map(job -> "job version %d cannot be loaded on this node: %s"
+                        .formatted(job.number(), failures.get(job.number())))
+                .toList();
     }
 
     /** Call when a job has been replaced while its code was running: only a new incarnation gets rid of code that hangs. */

@@ -14,7 +14,12 @@ public interface Engine {
      */
     Catalog describe(JobSpec job, @Nullable Catalog previous);
 
-    /** Loads a job that {@link #describe} accepted, with the catalog that it gave. Any thread. */
+    /**
+     * Loads a job that {@link #describe} accepted, with the catalog that it gave. Rows can be restored under that catalog
+     * afterwards, whatever the outcome. Any thread.
+     *
+     * @throws IllegalArgumentException with the cause, if the job fails here, or declares other things than it did then
+     */
     Program load(JobSpec job, Catalog catalog, int partitions);
 
     /** An empty partition, which costs next to nothing until it has rows. Any thread. */

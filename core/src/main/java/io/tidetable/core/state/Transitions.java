@@ -80,6 +80,9 @@ final class Transitions {
         if (epoch != state.nextEpoch)
             throw new IllegalStateException("epoch " + epoch + " commits in place of " + state.nextEpoch);
         state.nextEpoch++;
+        // No lineage names a version that was replaced before an epoch committed under it. It may be one that nodes
+        // cannot load, and must not stand between them and a replay of the epochs around it.
+        state.jobs.subList(0, state.jobs.size() - 1).removeIf(job -> job.firstEpoch() > state.committed());
         state.recent.add(commit.epoch());
         if (state.recent.size() > RECENT_EPOCHS) state.recent.removeFirst();
         state.partitions.commit(epoch, BitSet.valueOf(commit.touched()));

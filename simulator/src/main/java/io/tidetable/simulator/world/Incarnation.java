@@ -35,7 +35,7 @@ public final class Incarnation {
         this.side = new SideThreads(server, protocol);
         this.mount = server.drive().mount();
         this.storage = open(server, mount, protocol, side);
-        this.engine = new SteadyEngine(world.software.code());
+        this.engine = new SteadyEngine(world.software.code(), server.handicaps.unloadableJobs);
         world.trace.note(peer + " starts");
         this.node = new Node(
                 config(world, peer, server.index),

@@ -9,8 +9,10 @@ import io.tidetable.core.port.Sources;
 import io.tidetable.simulator.disk.Drive;
 import io.tidetable.simulator.disk.Mount;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A machine, and the process on it. The process runs one {@link Incarnation} at a time, and one {@link ControlMember}. */
@@ -67,6 +69,9 @@ public final class Server {
         public final long[] laneDelayNanos = new long[Lane.values().length];
         /** Others are told that it is gone, though it is not. */
         public boolean slandered;
+
+        /** The numbers of the job versions that fail to load on it. */
+        public final Set<Integer> unloadableJobs = new HashSet<>();
 
         /** Nobody is told that an incarnation of it is gone, so only its silence shows that. */
         public boolean firewalled;

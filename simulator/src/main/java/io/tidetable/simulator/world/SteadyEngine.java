@@ -14,6 +14,7 @@ import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,11 @@ final class SteadyEngine implements Engine {
 
     private final OffHeapEngine real;
 
-    SteadyEngine(Job job) {
+    private final Set<Integer> unloadableJobs;
+
+    SteadyEngine(Job job, Set<Integer> unloadableJobs) {
         this.real = new OffHeapEngine(_ -> job, FOLD_TWICE_EVERY);
+        this.unloadableJobs = unloadableJobs;
     }
 
     @Override
@@ -36,7 +40,9 @@ final class SteadyEngine implements Engine {
 
     @Override
     public Program load(JobSpec job, Catalog catalog, int partitions) {
-        return new SteadyProgram(real.load(job, catalog, partitions), LedgerJob.hangs(job));
+        Program program = real.load(job, catalog, partitions);
+        if (unloadableJobs.contains(catalog.version())) throw new IllegalArgumentException("a file is missing");
+        return new SteadyProgram(program, LedgerJob.hangs(job));
     }
 
     @Override

@@ -1,0 +1,94 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A job that the controller accepts, and other nodes cannot load. No checkpoint covers the first job's lineage meanwhile. */
+class UnloadableJobTest extends Script {
+    private static final String PROBLEM = "job version 2 cannot be loaded on this node: a file is missing";
+
+    private long offset;
+
+    UnloadableJobTest() {
+        super(Mode.FAULTS, withRareCheckpoints(5, 5));
+    }
+
+    @BeforeEach
+    void commitUnderTheFirstJob() {
+        serve();
+        commitAnEvent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void statusNamesItAndARollbackEndsIt(boolean restartFirst) {
+        deployUnloadableOn(world.servers);
+        assertThat(status().problems()).anyMatch(problem -> problem.contains(PROBLEM));
+        if (restartFirst) restartUnserved();
+
+        deploy(1);
+        commitAnEvent();
+        restartAll();
+        commitAnEvent();
+
+        assertThat(status().problems()).noneMatch(problem -> problem.contains(PROBLEM));
+    }
+
+    @Test
+    void aNodeGoesOnOnceItCanLoadIt() {
+        deployUnloadableOn(List.of(follower()));
+
+        world.servers.forEach(server -> server.handicaps.unloadableJobs.clear());
+
+        commitAnEvent();
+        within(30, () -> world.servers.stream().allMatch(Server::ready));
+        assertThat(status().problems()).noneMatch(problem -> problem.contains(PROBLEM));
+    }
+
+    @Test
+    void itsLineageWaitsUntilItLoadsAgain() {
+        deploy(2);
+        commitAnEvent();
+        world.servers.forEach(server -> server.handicaps.unloadableJobs.add(2));
+        restartUnserved();
+        deploy(1);
+        world.timeline.runFor(2 * SECOND);
+        assertThat(status().problems()).anyMatch(problem -> problem.contains(PROBLEM));
+
+        world.servers.forEach(server -> server.handicaps.unloadableJobs.clear());
+
+        within(30, () -> world.servers.stream().allMatch(Server::ready));
+        commitAnEvent();
+    }
+
+    private void deployUnloadableOn(List<Server> servers) {
+        servers.forEach(server -> server.handicaps.unloadableJobs.add(2));
+        deploy(2);
+        world.timeline.runFor(3 * SECOND);
+    }
+
+    private void restartUnserved() {
+        world.servers.forEach(Server::cutPower);
+        world.servers.forEach(Server::start);
+        world.timeline.runFor(10 * SECOND);
+    }
+
+    private void deploy(int edition) {
+        assertThat(answer(leader(), new Request.Deploy(0, LedgerJob.version(edition))))
+                .isInstanceOf(Reply.Done.class);
+    }
+
+    private void commitAnEvent() {
+        assertThat(answer(leader(), move(offset++))).isInstanceOf(Reply.Committed.class);
+    }
+}
