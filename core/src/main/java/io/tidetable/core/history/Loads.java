@@ -114,7 +114,8 @@ final class Loads {
 
     private boolean lacksJob(Replica replica) {
         int partition = replica.partition();
-        long from = replica.head > 0 ? replica.head : state.checkpoints(partition).newest();
+        long from =
+                replica.head > 0 ? replica.head : state.checkpoints(partition).newest();
         return !programs.canReplay(from, state.head(partition));
     }
 
