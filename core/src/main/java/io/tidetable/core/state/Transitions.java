@@ -82,7 +82,7 @@ final class Transitions {
         state.nextEpoch++;
         // No lineage names a version that was replaced before an epoch committed under it. It may be one that nodes
         // cannot load, and must not stand between them and a replay of the epochs around it.
-        state.jobs.subList(0, state.jobs.size() - 1).removeIf(job -> job.firstEpoch() > state.committed());
+        state.jobs.removeIf(job -> job.firstEpoch() > state.committed() && job.number() < state.job().number());
         state.recent.add(commit.epoch());
         if (state.recent.size() > RECENT_EPOCHS) state.recent.removeFirst();
         state.partitions.commit(epoch, BitSet.valueOf(commit.touched()));
