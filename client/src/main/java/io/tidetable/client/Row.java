@@ -32,6 +32,7 @@ public record Row(Schema schema, byte[] packed) {
         return get(field, String.class);
     }
 
+    /** Bytes, or a string's bytes as they are stored, which need not be UTF-8. */
     public byte[] getBytes(String field) {
         return get(field, byte[].class);
     }
@@ -48,12 +49,20 @@ public record Row(Schema schema, byte[] packed) {
         return values;
     }
 
+    /** As {@link #values}, but with each string as its bytes, which need not be UTF-8. */
+    public List<Object> exactValues() {
+        PackedReader in = new PackedReader(packed, 0, packed.length);
+        List<Object> values = new ArrayList<>(schema.fields().size());
+        for (Catalog.Field field : schema.fields()) values.add(Values.readExact(field, packed, in));
+        return values;
+    }
+
     private <T> T get(String name, Class<T> type) {
         int number = schema.field(name);
         PackedReader in = new PackedReader(packed, 0, packed.length);
         for (int i = 0; i < number; i++) Values.read(schema.fields().get(i), packed, in);
         Catalog.Field field = schema.fields().get(number);
-        Object value = Values.read(field, packed, in);
+        Object value = type == byte[].class ? Values.readExact(field, packed, in) : Values.read(field, packed, in);
         if (!type.isInstance(value)) throw Values.wrongType(field, "a " + type.getSimpleName());
         return type.cast(value);
     }

@@ -1,5 +1,6 @@
 package io.tidetable.client;
 
+import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Packed;
@@ -27,10 +28,7 @@ public final class Values {
                 int length = present ? in.length() : 0;
                 yield new String(bytes, in.skip(length), length, StandardCharsets.UTF_8);
             }
-            case BYTES -> {
-                int from = in.skip(present ? in.length() : 0);
-                yield Arrays.copyOfRange(bytes, from, in.position());
-            }
+            case BYTES -> run(bytes, in);
             case FLOATS -> {
                 int count = present ? in.length() : 0;
                 float[] floats = new float[Math.max(count, field.size())];
@@ -38,6 +36,16 @@ public final class Values {
                 yield floats;
             }
         };
+    }
+
+    /** As {@link #read}, but a string is given as its bytes, which need not be UTF-8. */
+    public static Object readExact(Catalog.Field field, byte[] bytes, PackedReader in) {
+        return field.type() == FieldType.STRING ? run(bytes, in) : read(field, bytes, in);
+    }
+
+    private static byte[] run(byte[] bytes, PackedReader in) {
+        int from = in.skip(in.hasMore() ? in.length() : 0);
+        return Arrays.copyOfRange(bytes, from, in.position());
     }
 
     /**

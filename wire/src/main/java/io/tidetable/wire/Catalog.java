@@ -13,11 +13,17 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     /** Each table has a source of this prefix and its name. A record is a key and the table's fields; it replaces the row. */
     public static final String IMPORT_PREFIX = "import:";
 
+    /** The source that imports dead letters. */
+    public static final String LETTER_SOURCE = IMPORT_PREFIX + DEAD_LETTERS;
+
     /** A stage that no source of the job feeds alone has a source of this prefix, which takes its dead letters again. */
     public static final String RETRY_PREFIX = "retry:";
 
     /** A timer's stage has a source of this prefix and its name for that. */
     public static final String TIMER_PREFIX = RETRY_PREFIX + "timer:";
+
+    /** Before a table's name, in that of the stage which removes its expired rows if the job takes its changes. */
+    public static final String EXPIRY_PREFIX = "expiry:";
 
     /** Follows a source's name, in that of the timer's stage which works out its event time. */
     public static final String TICK_SUFFIX = "_tick";
@@ -59,6 +65,12 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     public boolean hasTimers() {
         return sources.stream()
                 .anyMatch(source -> source.live() && source.name().startsWith(TIMER_PREFIX));
+    }
+
+    /** Whether the current job takes the changes of the table of that number, and so is told of each expiry. */
+    public boolean isWatched(int table) {
+        int expiries = sourceIndex(RETRY_PREFIX + EXPIRY_PREFIX + tables.get(table).name());
+        return expiries >= 0 && sources.get(expiries).live();
     }
 
     /** Whether the current job keeps an event time for the source of that number. */

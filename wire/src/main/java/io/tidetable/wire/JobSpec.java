@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import java.util.Optional;
 import java.util.List;
 
 /** A job's jar, which names its job class as a service, and the parameters to run it with. */
@@ -7,5 +8,19 @@ public record JobSpec(byte[] jar, List<Parameter> parameters) {
     /** While this parameter is true, no timer fires. Every job that has timers takes it. */
     public static final String TIMERS_PAUSED = "timers.paused";
 
+    /**
+     * Holds a backup's id from the first step of its restore until the last. Meanwhile none of the job's code runs, no expiry
+     * is reported, and the cluster takes no event, update or deploy: any of those would meet tables that are partly loaded.
+     */
+    public static final String RESTORING = "tidetable.restoring";
+
     public record Parameter(String name, String value) {}
+
+    /** The id of the backup that is being restored, if one is. */
+    public Optional<String> restoring() {
+        return parameters.stream()
+                .filter(parameter -> parameter.name().equals(RESTORING))
+                .map(Parameter::value)
+                .findFirst();
+    }
 }

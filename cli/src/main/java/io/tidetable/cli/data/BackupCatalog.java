@@ -37,15 +37,26 @@ final class BackupCatalog {
                 dir.resolve(FILE),
                 JsonMapper.shared()
                         .writerWithDefaultPrettyPrinter()
-                        .writeValueAsBytes(new Checked(checksum(json), json)));
+                        .writeValueAsBytes(new Checked(BackupChecksums.of(json), json)));
     }
 
     static Catalog read(Path dir, BackupManifest manifest) throws IOException {
-        Path file = dir.resolve(FILE);
-        if (!Files.exists(file)) return fromImportSources(manifest.sources());
+        Catalog catalog = manifest.hasDeadlinesAndKeys() ? read(dir.resolve(FILE)) : fromImportSources(manifest.sources());
+        // The manifests of formats 1 and 2 have no checksum, so only this shows damage to their names.
+        boolean agrees = manifest.tables().stream()
+                        .map(BackupManifest.Table::name)
+                        .toList()
+                        .equals(catalog.tables().stream().map(Catalog.Table::name).toList())
+                && catalog.sources().containsAll(manifest.sources());
+        if (!agrees) throw new IOException(dir + " is damaged: its lists of tables and sources disagree");
+        return catalog;
+    }
+
+    private static Catalog read(Path file) throws IOException {
+        if (!Files.exists(file)) throw new IOException(file + " is missing from the backup");
         try {
             Checked checked = JsonMapper.shared().readValue(file, Checked.class);
-            if (checksum(checked.catalog) != checked.crc32c)
+            if (BackupChecksums.of(checked.catalog) != checked.crc32c)
                 throw new IOException(file + " is damaged: its checksum is wrong");
             return JsonMapper.shared().treeToValue(checked.catalog, Catalog.class);
         } catch (JacksonException e) {
@@ -53,7 +64,7 @@ final class BackupCatalog {
         }
     }
 
-    /** Backups of earlier releases have no such file, but each table's import source has a key and the table's fields. */
+    /** Format 1 has no such file, but each table's import source has a key and the table's fields. */
     private static Catalog fromImportSources(List<Catalog.Source> sources) {
         List<Catalog.Table> tables = sources.stream()
                 .filter(source -> source.name().startsWith(Catalog.IMPORT_PREFIX))
@@ -63,9 +74,5 @@ final class BackupCatalog {
                         0))
                 .toList();
         return new Catalog(0, tables, sources);
-    }
-
-    private static int checksum(JsonNode json) {
-        return BackupManifest.checksum(JsonMapper.shared().writeValueAsBytes(json));
     }
 }

@@ -28,8 +28,11 @@ record BackupManifest(
         List<Table> tables,
         List<Catalog.Source> sources,
         List<Offset> streams) {
-    /** Format 1 has neither rows' deadlines nor idempotency keys. */
-    static final int FORMAT = 2;
+    /**
+     * Format 1 has neither rows' deadlines, idempotency keys nor a catalog. Format 2 lacks {@link BackupChecksums}, expiries
+     * that were yet to be reported, and the bytes of strings that are not UTF-8.
+     */
+    static final int FORMAT = 3;
 
     static final String JAR = "job.jar";
 
@@ -40,7 +43,7 @@ record BackupManifest(
 
     record Table(String name, long rows) {}
 
-    /** @param source as {@link RestoredSources#role} names it */
+    /** @param source in formats 1 and 2, as {@link RestoredSources#role} names it */
     record Offset(String source, String stream, long nextOffset) {}
 
     static BackupManifest read(Path dir) throws IOException {
@@ -51,6 +54,7 @@ record BackupManifest(
             int format = json.path("format").asInt(0);
             if (format < 1 || format > FORMAT)
                 throw new IOException(file + " has format " + format + ", and this version reads up to " + FORMAT);
+            if (format >= 3 || BackupChecksums.areIn(json)) BackupChecksums.verify(json.asObject(), file);
             return MAPPER.readerFor(BackupManifest.class)
                     .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
                     .readValue(json);
@@ -65,9 +69,7 @@ record BackupManifest(
     }
 
     static int checksum(byte[] jar) {
-        CRC32C crc = new CRC32C();
-        crc.update(jar);
-        return (int) crc.getValue();
+        return BackupChecksums.of(jar);
     }
 
     static void writeDurably(Path file, byte[] bytes) throws IOException {
@@ -75,7 +77,8 @@ record BackupManifest(
     }
 
     void write(Path dir) throws IOException {
-        writeDurably(dir.resolve(FILE), MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+        var json = BackupChecksums.addTo(MAPPER.valueToTree(this), dir);
+        writeDurably(dir.resolve(FILE), MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(json));
     }
 
     JobSpec job(Path dir) throws IOException {
@@ -86,6 +89,11 @@ record BackupManifest(
 
     boolean hasDeadlinesAndKeys() {
         return format >= 2;
+    }
+
+    /** Whether every value and every source's name is as the cluster had it. */
+    boolean isExact() {
+        return format >= 3;
     }
 
     long rows() {

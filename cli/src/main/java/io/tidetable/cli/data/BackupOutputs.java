@@ -19,18 +19,20 @@ import java.util.zip.GZIPOutputStream;
  * their epochs would mean nothing in the new cluster, and its sinks would write them all again.
  */
 final class BackupOutputs {
+    static final String FILE_PREFIX = "output-";
+
     private BackupOutputs() {}
 
     /** Writes the records that are still kept, up to and including that epoch. */
     static void write(Tidetable client, Catalog catalog, long epoch, Path dir) throws IOException {
         for (String output : Outputs.names(catalog)) {
             // Only its owner can read a temporary file, and the records may be personal.
-            Path partial = Files.createTempFile(dir, "output-", ".partial");
+            Path partial = Files.createTempFile(dir, FILE_PREFIX, ".partial");
             try {
                 try (var out = new GZIPOutputStream(Files.newOutputStream(partial), 1 << 16)) {
                     copy(client, output, epoch, out);
                 }
-                Durably.replace(dir.resolve("output-" + output + ".jsonl.gz"), partial);
+                Durably.replace(dir.resolve(FILE_PREFIX + output + ".jsonl.gz"), partial);
             } finally {
                 Files.deleteIfExists(partial);
             }

@@ -1,5 +1,7 @@
 package io.tidetable.cli.data;
 
+import java.util.function.UnaryOperator;
+import java.util.HashSet;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
@@ -30,32 +32,38 @@ final class BackupStreams {
         for (Reply.StreamChecksums stream : snapshot.checksums()) {
             Reply.StreamOffset at = stream.position();
             Catalog.Source source = snapshot.catalog().sources().get(at.source());
-            if (!maySendAgain(source)) continue;
-            offsets.add(new BackupManifest.Offset(RestoredSources.role(source.name()), at.stream(), at.nextOffset()));
+            if (!maySendAgain(source, at.stream())) continue;
+            offsets.add(new BackupManifest.Offset(source.name(), at.stream(), at.nextOffset()));
             if (!stream.checksums().isEmpty()) entries.add(new Entry(offsets.getLast(), stream.checksums()));
         }
         BackupManifest.writeDurably(dir.resolve(FILE), JsonMapper.shared().writeValueAsBytes(entries));
         return offsets;
     }
 
-    /** A source that the job has dropped counts too: once a deploy brought it back, its events would be applied twice. */
-    private static boolean maySendAgain(Catalog.Source source) {
-        return !source.name().startsWith(Catalog.IMPORT_PREFIX)
-                && !Catalog.isReplaced(source.name())
-                && (source.live() || !source.name().startsWith(Catalog.RETRY_PREFIX));
+    /**
+     * A source that the job has dropped counts too: once a deploy brought it back, its events would be applied twice. Of
+     * the streams that bring rows, only those of dead letters say anything once their command has ended.
+     */
+    private static boolean maySendAgain(Catalog.Source source, String stream) {
+        return !Catalog.isReplaced(source.name())
+                && (!source.name().startsWith(Catalog.IMPORT_PREFIX) || stream.startsWith(Catalog.RESEND_STREAM + "-"));
     }
 
-    /** Backups of earlier releases have none. */
-    static Map<BackupManifest.Offset, List<Reply.Checksum>> readChecksums(Path dir) throws IOException {
+    /** Format 1 has none. */
+    static Map<BackupManifest.Offset, List<Reply.Checksum>> readChecksums(Path dir, BackupManifest manifest) throws IOException {
         Path file = dir.resolve(FILE);
         Map<BackupManifest.Offset, List<Reply.Checksum>> checksums = new HashMap<>();
-        if (!Files.exists(file)) return checksums;
+        if (!manifest.hasDeadlinesAndKeys()) return checksums;
+        if (!Files.exists(file)) throw new IOException(file + " is missing from the backup");
         try {
             for (Entry entry : JsonMapper.shared().readValue(file, Entry[].class))
                 checksums.put(entry.offset, entry.checksums);
         } catch (JacksonException e) {
             throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
         }
+        // In format 2 neither file has a checksum, so only this shows damage to an offset or to a stream's name.
+        if (!new HashSet<>(manifest.streams()).containsAll(checksums.keySet()))
+            throw new IOException(dir + " is damaged: " + FILE + " and the manifest disagree about a stream");
         return checksums;
     }
 
@@ -63,10 +71,10 @@ final class BackupStreams {
             Tidetable client,
             List<BackupManifest.Offset> offsets,
             Map<BackupManifest.Offset, List<Reply.Checksum>> checksums,
-            RestoredSources sources) {
+            UnaryOperator<String> sourceHere) {
         Catalog catalog = client.map().catalog();
         DataCommand.inGroups(offsets, STREAMS_AT_ONCE, offset -> {
-            int source = catalog.sourceIndex(sources.name(offset.source()));
+            int source = catalog.sourceIndex(sourceHere.apply(offset.source()));
             var position = new Reply.StreamOffset(source, offset.stream(), offset.nextOffset());
             return client.admin()
                     .restoreStream(new Reply.StreamChecksums(position, checksums.getOrDefault(offset, List.of())));

@@ -9,7 +9,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Matches a backup's sources with those of the cluster that restores it. Backups of earlier releases lack the sources
+ * Matches a backup's sources with those of the cluster that restores it. Backups of format 1 lack the sources
  * that their job had dropped, and without those a retry source may get another name.
  */
 final class RestoredSources {
@@ -45,7 +45,7 @@ final class RestoredSources {
         var line = JsonMapper.shared().readTree(letter, from, to - from);
         if (line.get("row") instanceof ObjectNode row) {
             String source = row.path("source").asString("");
-            boolean stays = source.startsWith(SET_ASIDE_PREFIX) || source.startsWith(Catalog.UNDECODED_PREFIX);
+            boolean stays = source.isEmpty() || source.startsWith(SET_ASIDE_PREFIX) || source.startsWith(Catalog.UNDECODED_PREFIX);
             row.put("source", takerOfLetters.getOrDefault(source, stays ? source : SET_ASIDE_PREFIX + source));
         }
         return JsonMapper.shared().writeValueAsBytes(line);

@@ -144,7 +144,7 @@ class BackupCommandTest extends LedgerCluster {
             Update like = Update.of("videos", "v").add("likes", 1);
             service.session().update(like);
 
-            assertThatThrownBy(() -> RestoreCommand.replaceJob(restorer, manifest.job(backup), catalog, manifest))
+            assertThatThrownBy(() -> new RestoreTarget(restorer, manifest).begin(manifest.job(backup), catalog))
                     .hasMessageContainingAll(Catalog.REPLACED_PREFIX, "videos' has rows");
             assertThatThrownBy(() ->
                             service.session().withTimeout(Duration.ofSeconds(3)).update(like))

@@ -18,8 +18,8 @@ import tools.jackson.core.JsonToken;
  * {@code "key_base64"} instead. In a backup, a row that expires also has {@code "expires_ms"}.
  */
 public final class ExportJson {
-    private static final String KEY = "key";
-    private static final String BINARY_KEY = "key_base64";
+    static final String KEY = "key";
+    static final String BINARY_KEY = "key_base64";
     private static final String EPOCH = "epoch";
     private static final String EXPIRES = "expires_ms";
     private static final String ROW = "row";
@@ -48,9 +48,7 @@ public final class ExportJson {
         for (PackedReader in = new PackedReader(bytes, 0, bytes.length); in.hasMore(); rows++) {
             int keyBytes = in.length();
             int key = in.skip(keyBytes);
-            out.raw("{");
-            if (Json.isUtf8(bytes, key, keyBytes)) out.name(KEY).string(bytes, key, keyBytes);
-            else out.name(BINARY_KEY).base64(Arrays.copyOfRange(bytes, key, key + keyBytes));
+            out.raw("{").key(bytes, key, keyBytes);
             int row = in.skip(in.length());
             out.name(EPOCH).number(epoch);
             if (dated) {

@@ -1,5 +1,6 @@
 package io.tidetable.client.json;
 
+import java.util.Optional;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidetable.client.EventBatch;
@@ -20,6 +21,9 @@ import tools.jackson.core.util.JsonRecyclerPools;
 
 /** What this package's readers share. */
 final class Json {
+    /** The one member of the object that stands for a string whose bytes are not UTF-8. */
+    static final String BASE64 = "base64";
+
     static final int NESTING = 64;
     static final JsonFactory FACTORY = factory(NESTING);
 
@@ -52,6 +56,13 @@ final class Json {
 
     static boolean isUtf8(byte[] bytes, int from, int length) {
         return ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), from, length, StandardCharsets.UTF_8);
+    }
+
+    /** The bytes of the {@link #BASE64} object that the parser has entered, or none if it is another object. */
+    static Optional<byte[]> binaryString(JsonParser in) {
+        if (!BASE64.equals(in.nextName()) || in.nextToken() != JsonToken.VALUE_STRING) return Optional.empty();
+        byte[] bytes = in.getBinaryValue();
+        return in.nextToken() == JsonToken.END_OBJECT ? Optional.of(bytes) : Optional.empty();
     }
 
     static void expectObject(@Nullable JsonToken token, String what) {

@@ -16,7 +16,7 @@ import tools.jackson.core.io.NumberOutput;
 
 /**
  * A growing buffer of JSON, into which rows go straight from their packed form. Bytes are Base64, and numbers that JSON
- * lacks are the strings "NaN" and "Infinity".
+ * lacks are the strings "NaN" and "Infinity". A string field whose bytes are not UTF-8 is {@code {"base64": …}}.
  */
 public final class JsonText {
     private static final int NUMBER_BYTES = NumberOutput.MAX_DOUBLE_BYTES;
@@ -56,6 +56,13 @@ public final class JsonText {
         return row == null ? raw("null") : row(row.schema(), row.packed(), 0, row.packed().length);
     }
 
+    /** Adds a row's key to the open object, as "key", or as "key_base64" if it is not UTF-8. */
+    public JsonText key(byte[] key, int from, int length) {
+        return Json.isUtf8(key, from, length)
+                ? name(ExportJson.KEY).string(key, from, length)
+                : name(ExportJson.BINARY_KEY).base64(Arrays.copyOfRange(key, from, from + length));
+    }
+
     public byte[] toBytes() {
         return Arrays.copyOf(bytes, size);
     }
@@ -75,13 +82,10 @@ public final class JsonText {
     }
 
     JsonText string(byte[] utf8, int from, int length) {
-        for (int i = from; i < from + length; i++) {
-            if (isPlain(utf8[i])) continue;
-            byte[] escaped =
-                    JsonStringEncoder.getInstance().quoteAsUTF8(new String(utf8, from, length, StandardCharsets.UTF_8));
-            return quoted(escaped, 0, escaped.length);
-        }
-        return quoted(utf8, from, length);
+        if (isPlain(utf8, from, length)) return quoted(utf8, from, length);
+        byte[] escaped =
+                JsonStringEncoder.getInstance().quoteAsUTF8(new String(utf8, from, length, StandardCharsets.UTF_8));
+        return quoted(escaped, 0, escaped.length);
     }
 
     JsonText base64(byte[] value) {
@@ -94,7 +98,10 @@ public final class JsonText {
             case INTEGER -> number(in.hasMore() ? Packed.unzigzag(in.varint()) : 0);
             case STRING -> {
                 int length = in.hasMore() ? in.length() : 0;
-                string(packed, in.skip(length), length);
+                int from = in.skip(length);
+                if (isPlain(packed, from, length)) quoted(packed, from, length);
+                else if (Json.isUtf8(packed, from, length)) string(packed, from, length);
+                else raw("{").name(Json.BASE64).base64(Arrays.copyOfRange(packed, from, from + length)).put('}');
             }
             case BOOLEAN -> raw(Values.read(field, packed, in).toString());
             case CHOICE -> string((String) Values.read(field, packed, in));
@@ -146,8 +153,10 @@ public final class JsonText {
         return this;
     }
 
-    private static boolean isPlain(byte character) {
-        return character >= ' ' && character != '"' && character != '\\';
+    /** Whether it is ASCII that needs no escapes. */
+    private static boolean isPlain(byte[] text, int from, int length) {
+        for (int i = from; i < from + length; i++) if (text[i] < ' ' || text[i] == '"' || text[i] == '\\') return false;
+        return true;
     }
 
     private void put(char ascii) {

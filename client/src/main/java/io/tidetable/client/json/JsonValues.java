@@ -40,7 +40,12 @@ final class JsonValues {
                         : batch.setBoolean(number, in.getBooleanValue());
             case START_ARRAY -> batch.setFloats(number, floats(in, field));
             case VALUE_NULL -> batch.setNull(number);
-            default -> throw Values.wrongType(field, "an object");
+            default ->
+                batch.set(
+                        number,
+                        Json.binaryString(in)
+                                .filter(bytes -> type == FieldType.STRING)
+                                .orElseThrow(() -> Values.wrongType(field, "an object")));
         };
     }
 

@@ -81,7 +81,12 @@ public final class UpdateJson {
                 while (in.nextToken() != JsonToken.END_ARRAY) elements.add(value(in, field));
                 yield elements;
             }
-            default -> throw RefusedException.invalid("field '" + field + "' cannot be null or an object");
+            case START_OBJECT -> Json.binaryString(in).orElseThrow(() -> notAValue(field));
+            default -> throw notAValue(field);
         };
+    }
+
+    private static RefusedException notAValue(String field) {
+        return RefusedException.invalid("field '" + field + "' cannot be null or an object");
     }
 }

@@ -210,9 +210,12 @@ public final class Scans {
             return;
         }
         int bytes = context.tuning().chunkBytes();
+        // An expired row of a watched table stays until its expiry is reported. A backup needs it, or that report is lost.
+        boolean withExpired = deadlines && reads.view().catalog().isWatched(request.table());
+        long liveAtMillis = withExpired ? Long.MIN_VALUE : scan.epoch.timeMillis();
         Supplier<Page> next = () -> {
             Rows.Cursor cursor = request.page() == 0 || position == null
-                    ? rows.scan(request.table(), scan.epoch.epoch(), scan.epoch.timeMillis(), deadlines)
+                    ? rows.scan(request.table(), scan.epoch.epoch(), liveAtMillis, deadlines)
                     : position.cursor;
             return new Page(cursor, cursor.next(bytes));
         };

@@ -67,7 +67,7 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
 
     /** An expired row is removed by a record, which lineage keeps, so that no later owner reports the expiry again. */
     private static int addExpiryStage(DeclaredTable table) {
-        String name = "expiry:" + table.name;
+        String name = Catalog.EXPIRY_PREFIX + table.name;
         DeclaredSchema due = table.job.addBuiltIn(new DeclaredSchema(table.job, "schema", name));
         new DeclaredFlow(due, name, 0).addBuiltInStage(name, due.string("key"), table, (_, row, _) -> {
             if (!row.exists()) row.delete();

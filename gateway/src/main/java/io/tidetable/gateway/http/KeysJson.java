@@ -10,7 +10,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Reads {@code {"keys": [{"table": …, "key": …}]}}, and stops at the first token that does not belong. */
+/** Reads {@code {"keys": [{"table": …, "key": …}]}}, where "key_base64" may stand for "key". It stops at the first token that does not belong. */
 final class KeysJson {
     private static final int LEAST_BYTES_PER_KEY = "{'table':'t','key':'k'},".length();
 
@@ -44,15 +44,18 @@ final class KeysJson {
 
     private static RowKey key(JsonParser in) {
         String table = null;
+        byte[] binaryKey = null;
         String key = null;
         for (String name; (name = in.nextName()) != null; ) {
             expect(in.nextToken() == JsonToken.VALUE_STRING);
             if (name.equals("table") && table == null) table = in.getString();
             else if (name.equals("key") && key == null) key = in.getString();
+            else if (name.equals("key_base64") && binaryKey == null) binaryKey = in.getBinaryValue();
             else throw wrongShape();
         }
-        if (table == null || key == null) throw wrongShape();
-        return RowKey.of(table, key);
+        if (table != null && key != null && binaryKey == null) return RowKey.of(table, key);
+        if (table != null && key == null && binaryKey != null) return new RowKey(table, binaryKey);
+        throw wrongShape();
     }
 
     private static void expect(boolean met) {

@@ -96,7 +96,7 @@ final class RespWriter implements Answer {
             Catalog.Field field = fields.get(i);
             name(field.name());
             if (field.type() == FieldType.INTEGER) number(in.hasMore() ? Packed.unzigzag(in.varint()) : 0);
-            else value(Values.read(field, packed, in));
+            else value(Values.readExact(field, packed, in));
         }
         return this;
     }

@@ -51,7 +51,7 @@ record RowQuery(List<RowKey> keys, boolean statesAge, Format format) {
                         row -> row.schema().fields().stream()
                                 .map(Catalog.Field::name)
                                 .toList());
-            case "HVALS" -> list(command, Row::values);
+            case "HVALS" -> list(command, Row::exactValues);
             case "EXISTS" ->
                 new RowQuery(
                         command.rows(),
@@ -129,7 +129,7 @@ record RowQuery(List<RowKey> keys, boolean statesAge, Format format) {
         return new RowQuery(List.of(key), names.contains(EPOCH) || names.contains(STALE), (client, read, out) -> {
             Row row = read.rows().getFirst();
             Schema schema = row == null ? client.table(key.table()) : row.schema();
-            List<Object> values = row == null ? null : row.values();
+            List<Object> values = row == null ? null : row.exactValues();
             if (names.size() > Math.max(schema.fields().size() + 2, 16))
                 throw Failure.Kind.TOO_LARGE.because("the command names more fields than the table has");
             if (asArray) out.array(names.size());

@@ -1,0 +1,125 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.client.Futures;
+import io.tidetable.client.Row;
+import io.tidetable.client.Snapshot;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Reply;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * The cluster that a backup is restored into. The running job says how far that has got: the first step deploys the
+ * backup's job with {@link JobSpec#RESTORING}, and the last deploys it without.
+ */
+record RestoreTarget(Tidetable client, BackupManifest manifest) {
+    private static final String KAFKA_PARAMETERS = "kafka.";
+    private static final int SCAN_THREADS = 8;
+
+    enum State {
+        EMPTY,
+        /** An earlier run has loaded some of this backup. */
+        INTERRUPTED,
+        FINISHED
+    }
+
+    /** @throws IllegalStateException if the cluster holds anything that this backup did not put there */
+    State state() {
+        return client.withSnapshot(snapshot -> {
+            if (!hasLoaded(snapshot)) {
+                for (Catalog.Table table : snapshot.catalog().tables())
+                    snapshot.scan(table.name(), SCAN_THREADS, _ -> {
+                        throw notEmpty("table '" + table.name() + "' has rows");
+                    });
+                return State.EMPTY;
+            }
+            return State.INTERRUPTED;
+        });
+    }
+
+    /** What the names of the streams that load the rows start with. */
+    String streamPrefix() {
+        return "restore-" + manifest.id();
+    }
+
+    /** Switches to the backup's tables, and to its job at rest. Kafka must not be read before the rows and offsets are back. */
+    void begin(JobSpec job, Catalog catalog) {
+        List<JobSpec.Parameter> parameters = new ArrayList<>(job.parameters());
+        parameters.removeIf(parameter -> parameter.name().startsWith(KAFKA_PARAMETERS));
+        parameters.removeIf(parameter -> parameter.name().equals(JobSpec.TIMERS_PAUSED));
+        if (catalog.hasTimers()) parameters.add(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true"));
+        client.admin().restoreJob(new JobSpec(job.jar(), parameters), catalog);
+        awaitJob();
+        // A row that was written since the cluster was found empty may now lie in a replaced table, unseen.
+        state();
+    }
+
+    void finish(JobSpec job) {
+        client.admin().deploy(job, Set.of("*"));
+        awaitJob();
+    }
+
+    /** A run that is cut short just as it finishes may be run again. A later one cannot undo what has happened since. */
+    void requireUnchanged(JobSpec job, BackupRows rows) throws IOException {
+        JobSpec running = client.admin().job().job();
+        if (!Arrays.equals(running.jar(), job.jar()) || !running.parameters().equals(job.parameters()))
+            throw changed("its job");
+        client.withSnapshot(snapshot -> {
+            long now = System.currentTimeMillis();
+            for (Catalog.Table table : BackupCatalog.of(snapshot.catalog()).tables()) {
+                LongAdder difference = new LongAdder();
+                snapshot.scan(
+                        table.name(), SCAN_THREADS, page -> page.forEach((key, row) -> difference.add(hash(key, row))));
+                rows.forEach(table.name(), (key, deadline, row) -> {
+                    if (deadline > now) difference.add(-hash(key, row));
+                });
+                if (difference.sum() != 0) throw changed("its table '" + table.name() + "'");
+            }
+            return snapshot.epoch();
+        });
+    }
+
+    /** Whether a run of this same restore has sent rows. Refuses any stream that such a run did not leave. */
+    private boolean hasLoaded(Snapshot snapshot) {
+        Set<BackupManifest.Offset> restored = new HashSet<>(manifest.streams());
+        boolean loaded = false;
+        for (Reply.StreamOffset stream : snapshot.streams()) {
+            String source = snapshot.catalog().sources().get(stream.source()).name();
+            var offset = new BackupManifest.Offset(
+                    manifest.isExact() ? source : RestoredSources.role(source), stream.stream(), stream.nextOffset());
+            if (stream.stream().startsWith(streamPrefix())) loaded = true;
+            else if (!restored.contains(offset))
+                throw notEmpty("it has taken events from stream '" + DataCommand.printable(stream.stream()) + "'");
+        }
+        return loaded;
+    }
+
+    private void awaitJob() {
+        client.session().sync();
+        Futures.await(client.refresh());
+    }
+
+    /** Of the row as JSON, since equal rows can be packed in several ways. */
+    private static long hash(byte[] key, Row row) {
+        byte[] text = (Arrays.toString(key) + row).getBytes(StandardCharsets.UTF_8);
+        return Partitioning.hash(text, 0, text.length);
+    }
+
+    private static IllegalStateException changed(String what) {
+        return notEmpty("this one has finished restoring the backup before, and " + what + " has changed since");
+    }
+
+    private static IllegalStateException notEmpty(String why) {
+        return new IllegalStateException("a backup is restored only into an empty cluster, but " + why);
+    }
+}
