@@ -1,7 +1,7 @@
 package io.tidetable.client;
 
-import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;

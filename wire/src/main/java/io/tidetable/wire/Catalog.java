@@ -69,7 +69,8 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
 
     /** Whether the current job takes the changes of the table of that number, and so is told of each expiry. */
     public boolean isWatched(int table) {
-        int expiries = sourceIndex(RETRY_PREFIX + EXPIRY_PREFIX + tables.get(table).name());
+        int expiries =
+                sourceIndex(RETRY_PREFIX + EXPIRY_PREFIX + tables.get(table).name());
         return expiries >= 0 && sources.get(expiries).live();
     }
 

@@ -1,7 +1,7 @@
 package io.tidetable.wire;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 
 /** A job's jar, which names its job class as a service, and the parameters to run it with. */
 public record JobSpec(byte[] jar, List<Parameter> parameters) {

@@ -41,12 +41,15 @@ final class BackupCatalog {
     }
 
     static Catalog read(Path dir, BackupManifest manifest) throws IOException {
-        Catalog catalog = manifest.hasDeadlinesAndKeys() ? read(dir.resolve(FILE)) : fromImportSources(manifest.sources());
+        Catalog catalog =
+                manifest.hasDeadlinesAndKeys() ? read(dir.resolve(FILE)) : fromImportSources(manifest.sources());
         // The manifests of formats 1 and 2 have no checksum, so only this shows damage to their names.
         boolean agrees = manifest.tables().stream()
                         .map(BackupManifest.Table::name)
                         .toList()
-                        .equals(catalog.tables().stream().map(Catalog.Table::name).toList())
+                        .equals(catalog.tables().stream()
+                                .map(Catalog.Table::name)
+                                .toList())
                 && catalog.sources().containsAll(manifest.sources());
         if (!agrees) throw new IOException(dir + " is damaged: its lists of tables and sources disagree");
         return catalog;

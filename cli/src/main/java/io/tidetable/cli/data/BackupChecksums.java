@@ -36,8 +36,7 @@ final class BackupChecksums {
 
     static void verify(ObjectNode manifest, Path manifestFile) throws IOException {
         JsonNode own = manifest.path(OWN);
-        if (!own.isInt() || own.intValue() != of(manifest.deepCopy().without(OWN)))
-            throw damaged(manifestFile, "");
+        if (!own.isInt() || own.intValue() != of(manifest.deepCopy().without(OWN))) throw damaged(manifestFile, "");
         for (Map.Entry<String, JsonNode> entry : manifest.path(FILES).properties()) {
             Path file = manifestFile.resolveSibling(entry.getKey());
             boolean needed = !entry.getKey().startsWith(BackupOutputs.FILE_PREFIX);

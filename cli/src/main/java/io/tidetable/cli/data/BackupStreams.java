@@ -1,7 +1,5 @@
 package io.tidetable.cli.data;
 
-import java.util.function.UnaryOperator;
-import java.util.HashSet;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
@@ -11,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -50,7 +50,8 @@ final class BackupStreams {
     }
 
     /** Format 1 has none. */
-    static Map<BackupManifest.Offset, List<Reply.Checksum>> readChecksums(Path dir, BackupManifest manifest) throws IOException {
+    static Map<BackupManifest.Offset, List<Reply.Checksum>> readChecksums(Path dir, BackupManifest manifest)
+            throws IOException {
         Path file = dir.resolve(FILE);
         Map<BackupManifest.Offset, List<Reply.Checksum>> checksums = new HashMap<>();
         if (!manifest.hasDeadlinesAndKeys()) return checksums;

@@ -1,26 +1,12 @@
 package io.tidetable.cli.data;
 
-import java.util.function.UnaryOperator;
-import io.tidetable.client.Futures;
-import io.tidetable.client.Schema;
-import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
-import io.tidetable.client.json.EventJson;
-import io.tidetable.client.json.ExportJson;
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.Packed;
-import io.tidetable.wire.PackedReader;
-import io.tidetable.wire.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -63,7 +49,8 @@ public final class RestoreCommand extends DataCommand {
             if (state == RestoreTarget.State.EMPTY) target.begin(job, catalog);
             UnaryOperator<String> sourceHere = UnaryOperator.identity();
             if (!manifest.isExact()) {
-                var sources = new RestoredSources(catalog.sources(), client.map().catalog());
+                var sources =
+                        new RestoredSources(catalog.sources(), client.map().catalog());
                 rows.redirectLetters(sources);
                 sourceHere = sources::name;
             }

@@ -45,7 +45,9 @@ final class RestoredSources {
         var line = JsonMapper.shared().readTree(letter, from, to - from);
         if (line.get("row") instanceof ObjectNode row) {
             String source = row.path("source").asString("");
-            boolean stays = source.isEmpty() || source.startsWith(SET_ASIDE_PREFIX) || source.startsWith(Catalog.UNDECODED_PREFIX);
+            boolean stays = source.isEmpty()
+                    || source.startsWith(SET_ASIDE_PREFIX)
+                    || source.startsWith(Catalog.UNDECODED_PREFIX);
             row.put("source", takerOfLetters.getOrDefault(source, stays ? source : SET_ASIDE_PREFIX + source));
         }
         return JsonMapper.shared().writeValueAsBytes(line);

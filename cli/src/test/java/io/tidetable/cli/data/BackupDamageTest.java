@@ -55,9 +55,7 @@ class BackupDamageTest {
 
     @Test
     void anOffsetOfFormat2IsComparedWithThatOfItsChecksums() throws IOException {
-        Files.writeString(
-                folder.resolve("checksums.json"),
-                """
+        Files.writeString(folder.resolve("checksums.json"), """
                 [{"offset": {"source": "events", "stream": "feed", "nextOffset": 5000}, "checksums": []}]""");
         assertThat(BackupStreams.readChecksums(folder, manifest(2, 5000))).hasSize(1);
         assertThatIOException()

@@ -9,7 +9,6 @@ import io.tidetable.client.UnknownNameException;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
-import java.util.Arrays;
 import java.util.List;
 import tools.jackson.core.JsonToken;
 

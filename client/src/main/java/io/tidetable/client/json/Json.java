@@ -1,12 +1,12 @@
 package io.tidetable.client.json;
 
-import java.util.Optional;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;

@@ -101,7 +101,10 @@ public final class JsonText {
                 int from = in.skip(length);
                 if (isPlain(packed, from, length)) quoted(packed, from, length);
                 else if (Json.isUtf8(packed, from, length)) string(packed, from, length);
-                else raw("{").name(Json.BASE64).base64(Arrays.copyOfRange(packed, from, from + length)).put('}');
+                else
+                    raw("{").name(Json.BASE64)
+                            .base64(Arrays.copyOfRange(packed, from, from + length))
+                            .put('}');
             }
             case BOOLEAN -> raw(Values.read(field, packed, in).toString());
             case CHOICE -> string((String) Values.read(field, packed, in));

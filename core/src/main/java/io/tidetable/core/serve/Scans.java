@@ -210,7 +210,8 @@ public final class Scans {
             return;
         }
         int bytes = context.tuning().chunkBytes();
-        // An expired row of a watched table stays until its expiry is reported. A backup needs it, or that report is lost.
+        // An expired row of a watched table stays until its expiry is reported. A backup needs it, or that report is
+        // lost.
         boolean withExpired = deadlines && reads.view().catalog().isWatched(request.table());
         long liveAtMillis = withExpired ? Long.MIN_VALUE : scan.epoch.timeMillis();
         Supplier<Page> next = () -> {
