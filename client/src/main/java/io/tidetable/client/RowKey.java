@@ -3,14 +3,22 @@ package io.tidetable.client;
 import io.tidetable.wire.Limits;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A row's name. Keys are bytes; text keys are their UTF-8. */
+/** A row's name. Keys are bytes, which are copied; text keys are their UTF-8. */
 public record RowKey(String table, byte[] key) {
     /** @throws RefusedException if the key is empty or too long */
     public RowKey {
+        Objects.requireNonNull(table, "table");
         if (key.length == 0 || key.length > Limits.KEY_BYTES)
             throw RefusedException.invalid("a key takes 1 to " + Limits.KEY_BYTES + " bytes, not " + key.length);
+        key = key.clone();
+    }
+
+    @Override
+    public byte[] key() {
+        return key.clone();
     }
 
     public static RowKey of(String table, String key) {

@@ -7,6 +7,7 @@ import io.tidetable.wire.RowUpdate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,17 @@ public final class Update {
         ADD
     }
 
-    private record Edit(String field, Verb verb, Object value, boolean isText) {}
+    private record Edit(String field, Verb verb, Object value, boolean isText) {
+        /** The value is packed later, on the network thread, when the caller may have filled its buffer again. */
+        Edit {
+            Objects.requireNonNull(field, "field");
+            if (value == null) throw RefusedException.invalid("field '" + field + "' cannot be null");
+            if (value instanceof byte[] bytes) value = bytes.clone();
+            else if (value instanceof float[] floats) value = floats.clone();
+            else if (value instanceof List<?> numbers) value = new ArrayList<>(numbers);
+            else if (value instanceof CharSequence text) value = text.toString();
+        }
+    }
 
     private final RowKey row;
     private final boolean delete;
@@ -54,7 +65,10 @@ public final class Update {
         return new Update(row, false, List.of(), null, null);
     }
 
-    /** @param value any of the types of {@link Row#values} */
+    /**
+     * @param value any of the types of {@link Row#values}; an array is copied
+     * @throws RefusedException if it is null
+     */
     public Update set(String field, Object value) {
         return with(new Edit(field, Verb.SET, value, false));
     }
