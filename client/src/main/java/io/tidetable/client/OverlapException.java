@@ -17,7 +17,7 @@ public final class OverlapException extends TidetableException {
     public OverlapException(String stream, long from, long to, Reply.Committed position, boolean differs) {
         super("offsets " + from + " to " + to + " of stream '" + stream + "' were taken by events that "
                 + (differs ? "differ from these" : "can no longer be compared with these")
-                + ", so these were not applied");
+                + ", so these were not applied" + (differs ? "" : ", unless an earlier sending took them"));
         this.from = from;
         this.to = to;
         this.nextOffset = position.nextOffset();

@@ -19,6 +19,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProducerTest {
     private final FakeCluster cluster = new FakeCluster();
@@ -195,11 +197,45 @@ class ProducerTest {
     @Test
     void aRetryAfterALostAnswerSucceedsThoughItCannotBeCompared() throws Exception {
         Producer producer = cluster.connect().producer(options);
+        tellPosition(0);
         var epoch = send(producer);
         cluster.next().hangUp();
         uncompared(cluster.next(), 2, List.of());
         producer.flush();
         assertThat(await(epoch)).isEqualTo(11);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"never seen", "taken from the start", "taken while the producer was idle"})
+    void aRetryIsNotTakenForTheCauseOfOffsetsThatWereNotSeenFree(String offsets) throws Exception {
+        Producer producer = cluster.connect().producer(options);
+        if (offsets.contains("idle")) tellPosition(0, 2);
+        else if (offsets.contains("start")) tellPosition(2);
+        var epoch = send(producer);
+        cluster.next().hangUp();
+        uncompared(cluster.next(), 2, List.of());
+
+        assertThatThrownBy(() -> await(epoch)).isInstanceOf(OverlapException.class);
+        assertThatThrownBy(producer::flush).isInstanceOf(OverlapException.class);
+    }
+
+    @Test
+    void aOneShotSendReportsAnOverlapAlsoAfterALostTry() throws Exception {
+        Tidetable client = cluster.connect();
+        var sent = client.send("s", 5, batch(new EventBatch(client.source("events"))));
+        cluster.next().hangUp();
+        uncompared(cluster.next(), 100, List.of());
+
+        assertThatThrownBy(() -> await(sent)).isInstanceOf(OverlapException.class);
+    }
+
+    /** Returns once the producer has heard each of them. */
+    private void tellPosition(long... offsets) throws InterruptedException {
+        var question = cluster.nextWatermark();
+        for (long offset : offsets) {
+            question.reply(id -> new Reply.WantWatermark(id, System.nanoTime(), offset, Long.MAX_VALUE));
+            question = cluster.nextWatermark();
+        }
     }
 
     private static void uncompared(FakeCluster.Got got, long nextOffset, List<Reply.Checksum> whole) {

@@ -136,6 +136,11 @@ final class Pipeline implements WatermarkSender.Stream {
     }
 
     @Override
+    public void reaches(long offset) {
+        replayed.saw(offset, sentTo);
+    }
+
+    @Override
     public void limit(long bytes) {
         allowedBytes = bytes;
         pump();

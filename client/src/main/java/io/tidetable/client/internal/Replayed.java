@@ -13,14 +13,16 @@ import org.jspecify.annotations.Nullable;
  * the start, they are proved or disproved together, when it reaches the end of what the cluster has a checksum of.
  */
 final class Replayed {
+    private static final long UNSEEN = Long.MAX_VALUE;
+
     private final AtomicReference<@Nullable OverlapException> unproved = new AtomicReference<>();
     private final CRC32C sent = new CRC32C();
 
     /** The offset up to which {@link #sent} holds all of the stream. It stays behind once there is nothing to prove. */
     private long summedTo;
 
-    /** The furthest offset that the stream had passed before this producer had sent it. */
-    private long othersTo;
+    /** Offsets below this one may be another sender's: they were taken when the stream was first seen, or before this producer had sent them. */
+    private long othersTo = UNSEEN;
 
     private Reply.@Nullable Checksum proof;
     private Reply.Committed position = new Reply.Committed(0, 0, 0, List.of());
@@ -28,7 +30,13 @@ final class Replayed {
     /** Takes note of any answer, given when this producer had sent the offsets below {@code sentTo}. */
     void heard(Reply.Committed answer, long sentTo) {
         if (answer.nextOffset() > position.nextOffset()) position = answer;
-        if (position.nextOffset() > sentTo) othersTo = position.nextOffset();
+        saw(position.nextOffset(), sentTo);
+    }
+
+    /** A node has said that the stream reaches that offset. */
+    void saw(long nextOffset, long sentTo) {
+        if (othersTo == UNSEEN) othersTo = nextOffset;
+        else if (nextOffset > sentTo) othersTo = Math.max(othersTo, nextOffset);
     }
 
     /** Whether a try of the batch that got no answer may be what took its offsets. */

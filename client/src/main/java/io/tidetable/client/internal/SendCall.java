@@ -33,9 +33,8 @@ class SendCall extends Call<Reply.Committed> {
     @Override
     void onAnswer(Reply reply) {
         if (reply instanceof Reply.Uncompared overlap) {
-            // A failover must not fail a call whose own lost try took the offsets.
-            if (doubtful()) succeed(overlap.stream());
-            else finish(new OverlapException(batch.stream(), overlap.from(), overlap.to(), overlap.stream(), false));
+            // A lost try may have taken the offsets, but nothing shows that they were free when the call began.
+            finish(new OverlapException(batch.stream(), overlap.from(), overlap.to(), overlap.stream(), false));
         } else if (!(reply instanceof Reply.Conflict conflict)) succeed((Reply.Committed) reply);
         // Other events hold these offsets, so no try can take effect. A gap may yet close under an earlier try.
         else if (conflict.differs()) finish(new ConflictException(conflict));

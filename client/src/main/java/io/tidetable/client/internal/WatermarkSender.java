@@ -25,6 +25,9 @@ final class WatermarkSender {
         /** The offset after the last event that it was given. */
         long end();
 
+        /** The node has the stream's events up to that offset. */
+        void reaches(long offset);
+
         /** The node wants no more than this unanswered. */
         void limit(long windowBytes);
 
@@ -103,6 +106,7 @@ final class WatermarkSender {
         void answer(Reply.WantWatermark question) {
             long now = System.nanoTime();
             clock.heard(question.clockNanos(), now);
+            stream.reaches(question.offset());
             // Batches that callers handed over before now are in the loop's queue, ahead of this task.
             dispatcher.loop().execute(() -> {
                 if (current != this) return;
