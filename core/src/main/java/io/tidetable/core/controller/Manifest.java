@@ -8,14 +8,15 @@ import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 
 /**
  * R1: the attempts that an epoch admits. Each continues its stream from the committed offset, and no two overlap.
@@ -33,6 +34,9 @@ record Manifest(
         Set<Peer> leftOut,
         int discarded) {
     private record Offer(Peer reader, ToController.Range range) {}
+
+    private static final Comparator<Offer> BY_OFFSET =
+            Comparator.comparingLong(offer -> offer.range.span().from());
 
     /** @param reports in order of arrival, so that of two attempts the first to report wins */
     static Manifest of(Map<Peer, ToController.Report> reports, ClusterState state, boolean admitInput) {
@@ -54,9 +58,10 @@ record Manifest(
             long next = whole.to();
             List<Span> spans = new ArrayList<>();
             List<Offer> passedOver = new ArrayList<>(0);
-            sortFurthestFirst(stream.getValue());
+            stream.getValue().sort(BY_OFFSET);
+            Peer reader = furthestReader(stream.getValue(), next);
             for (Offer offer : stream.getValue()) {
-                if (admitInput && offer.range.span().from() == next) {
+                if (admitInput && offer.reader.equals(reader) && offer.range.span().from() == next) {
                     attempts.add(new ToRunner.AttemptId(offer.reader.incarnation(), offer.range.attempt()));
                     spans.addAll(offer.range.parts());
                     spans.add(offer.range.span());
@@ -81,18 +86,16 @@ record Manifest(
     }
 
     /**
-     * By offset, and among attempts at one offset, first the one from which ranges lead furthest. A producer that changes
-     * nodes leaves a short attempt at the old one, which would make all that it has sent since wait for another epoch.
+     * The node whose ranges lead furthest from that offset. A producer that changes nodes leaves a short attempt at the old
+     * one, which would make all that it has sent since wait for another epoch. Ranges of two nodes are never joined, since
+     * they may be those of two senders.
      */
-    private static void sortFurthestFirst(List<Offer> offers) {
-        Comparator<Offer> byOffset =
-                Comparator.comparingLong(offer -> offer.range.span().from());
-        offers.sort(byOffset);
-        Map<Long, Long> furthestFrom = new HashMap<>();
-        ToLongFunction<Offer> reach = offer -> furthestFrom.getOrDefault(
-                offer.range.span().to(), offer.range.span().to());
-        for (Offer offer : offers.reversed())
-            furthestFrom.merge(offer.range.span().from(), reach.applyAsLong(offer), Math::max);
-        offers.sort(byOffset.thenComparing(Comparator.comparingLong(reach).reversed()));
+    private static Peer furthestReader(List<Offer> byOffset, long from) {
+        Map<Peer, Long> reach = new LinkedHashMap<>();
+        for (Offer offer : byOffset) {
+            Span span = offer.range.span();
+            if (span.from() == reach.computeIfAbsent(offer.reader, _ -> from)) reach.put(offer.reader, span.to());
+        }
+        return Collections.max(reach.entrySet(), Map.Entry.comparingByValue()).getKey();
     }
 }

@@ -61,12 +61,16 @@ final class Attempt {
         to = submission.to();
     }
 
+    boolean endsWithBatchOf(Sequence sequence) {
+        return sources.getLast().sequence == sequence;
+    }
+
     /** Call when this attempt, and no other of the same offsets, has committed. */
     void won() {
         sources.forEach(submission -> submission.overlap.won());
     }
 
-    /** Its batches; none if offsets were skipped, since its checksum then cannot tell it from a rival. */
+    /** Its batches; none if offsets were skipped, since no event then has a known offset. */
     List<Events> events() {
         if (events != to - from) return List.of();
         List<Events> all = new ArrayList<>(batches.size());
@@ -104,6 +108,6 @@ final class Attempt {
         CRC32C checksum = new CRC32C();
         batches.forEach(checksum::update);
         List<byte[]> blocks = program.route(new Program.Input(stream.source(), stream.name(), from, batches), routing);
-        return new Routed(blocks, events == to - from ? checksum.getValue() : Span.UNCHECKED);
+        return new Routed(blocks, events == to - from ? checksum.getValue() : Span.uncheckedWith(checksum.getValue()));
     }
 }

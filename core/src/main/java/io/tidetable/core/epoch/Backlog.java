@@ -71,6 +71,7 @@ final class Backlog {
         if (submission.from() < taken
                 && (taken != committed || !submission.dense() || submission.differs() || submission.inDoubt(committed)))
             return false;
+        if (submission.follows() && !followsOwnEvents(submission)) return false;
         if (unrouted.isEmpty() || unrouted.getLast().bytes >= rangeBytes || unrouted.getLast().bulk != bulk) {
             Attempt attempt = new Attempt(id, taken, bulk, submission.arrivalNanos());
             unrouted.add(attempt);
@@ -80,6 +81,17 @@ final class Backlog {
         taken = submission.to();
         queuedNanos = submission.queuedNanos();
         return true;
+    }
+
+    /** Whether the stream before the batch holds what its sender sent before it, or is bound to once it commits. */
+    private boolean followsOwnEvents(Submission submission) {
+        Sequence sequence = submission.sequence;
+        if (taken > committed) return attempts.getLast().endsWithBatchOf(sequence);
+        return !sequence.conflictsBefore(submission.from())
+                && waiting.stream()
+                        .noneMatch(earlier -> earlier.sequence == sequence
+                                && earlier.from() < submission.from()
+                                && (earlier.differs() || earlier.inDoubt(committed)));
     }
 
     /** Whether it has taken all that the next epoch may have. */
@@ -123,16 +135,19 @@ final class Backlog {
     void follow(StreamPosition position, boolean rewind, Consumer<Attempt> won) {
         boolean moved = committed != position.next();
         committed = position.next();
+        boolean lost = false;
         while (!attempts.isEmpty() && attempts.getFirst().to <= committed) {
             Attempt done = attempts.removeFirst();
             done.over = true;
             unrouted.remove(done);
-            if (done.sent == null || !position.spans().contains(done.sent)) continue;
+            lost |= done.sent == null || !position.spans().contains(done.sent);
+            if (lost) continue;
             done.won();
             won.accept(done);
         }
         if (moved) waiting.forEach(submission -> compare(submission, position));
-        if (rewind || attempts.isEmpty() || attempts.getFirst().from != committed) dropAttempts();
+        // What follows an attempt that lost must wait until that one's batches have been compared with the winner's.
+        if (rewind || lost || attempts.isEmpty() || attempts.getFirst().from != committed) dropAttempts();
         takeAll();
     }
 
@@ -170,15 +185,23 @@ final class Backlog {
 
     /** @param horizonNanos whatever was committed before this moment is known here */
     void answer(StreamPosition position, long epoch, long horizonNanos) {
+        // A batch behind one that is held back leaves no gap.
+        boolean continued = waiting.stream().anyMatch(submission -> continuedBy(submission.request()));
         waiting.removeIf(submission -> {
-            boolean answered = answer(submission, position, epoch, submission.arrivalNanos() < horizonNanos);
+            boolean upToDate = submission.arrivalNanos() < horizonNanos;
+            boolean answered = answer(submission, position, epoch, upToDate, upToDate && !continued);
             if (answered) heldBytes -= submission.request().events().length;
             return answered;
         });
     }
 
     /** Returns whether the batch could be answered. */
-    boolean answer(Submission submission, StreamPosition position, long epoch, boolean upToDate) {
+    boolean answer(Submission submission, StreamPosition position, long epoch) {
+        return answer(submission, position, epoch, false, false);
+    }
+
+    private boolean answer(
+            Submission submission, StreamPosition position, long epoch, boolean upToDate, boolean gapsAreFinal) {
         boolean asksPosition = submission.from() == submission.to();
         if (position.closed() && !submission.request().closes()) {
             submission.reply(
@@ -191,7 +214,9 @@ final class Backlog {
             submission.covered(epoch, position);
         } else if (submission.from() < committed && !submission.dense()) {
             submission.conflict(committed, "overlap what is committed and cannot be trimmed");
-        } else if (submission.from() > taken && taken == committed && upToDate) {
+        } else if (submission.sequence.conflictsBefore(submission.from())) {
+            submission.reply(submission.turnedBack());
+        } else if (submission.from() > taken && taken == committed && gapsAreFinal) {
             submission.conflict(committed, "leave a gap");
         } else {
             return false;

@@ -61,12 +61,15 @@ public final class Intake {
         StreamPosition position = state.stream(new StreamId(request.source(), request.stream()));
         Backlog stream = streams.get(position.stream());
         if (stream == null) stream = new Backlog(position, context.tuning().rangeBytes(), this::shareBytes);
-        var submission =
-                new Submission(request, caller, arrivalNanos, context.host().stalledNanos());
+        Sequence sequence = resends.sequenceOf(request, caller, position.stream());
+        var submission = new Submission(
+                request, caller, sequence, arrivalNanos, context.host().stalledNanos());
         submission.restored = restored;
-        Optional<Reply.Refused> refusal = resends.followsRefused(request, caller, position.stream())
-                ? Optional.of(new Reply.Refused(request.id(), Refusal.BUSY, "the batch before this one was refused"))
-                : refusal(request, position, stream);
+        Optional<Reply.Refused> refusal = refusal(request, position, stream);
+        // Behind any other refused batch this one leaves a gap. Behind one at committed offsets it might not.
+        if (refusal.isEmpty() && request.from() != sequence.to && sequence.to < position.next())
+            refusal = Optional.of(submission.turnedBack());
+        sequence.turnedBackTo = request.to();
         if (refusal.isPresent()) {
             if (refusal.get().reason() != Refusal.INVALID) lag.answered(position.stream(), submission.queuedNanos());
             caller.reply(refusal.get());
@@ -76,11 +79,12 @@ public final class Intake {
             pushBack(submission, caller, position.stream());
             return;
         }
+        sequence.to = request.to();
         stream.compare(submission, position);
         if (submission.dense() && !submission.differs() && resends.differs(request, caller, position))
             submission.overlap.differsWithEarlierBatches();
-        if (submission.differs()) resends.refused(request, caller, position.stream());
-        if (request.from() < position.next() && stream.answer(submission, position, state.committed(), false)) {
+        boolean mayBeKnown = request.from() < position.next() || sequence.conflictsBefore(request.from());
+        if (mayBeKnown && stream.answer(submission, position, state.committed())) {
             if (request.to() <= position.next() && !submission.differs())
                 lag.answered(position.stream(), submission.queuedNanos());
             return;

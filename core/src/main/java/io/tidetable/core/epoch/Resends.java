@@ -25,8 +25,7 @@ final class Resends {
 
     private final SequencedMap<Sender, Run> runs = new LinkedHashMap<>();
 
-    /** The end of each sender's last batch, if that differed. */
-    private final SequencedMap<Sender, Long> refusedTo = new LinkedHashMap<>();
+    private final SequencedMap<Sender, Sequence> sequences = new LinkedHashMap<>();
 
     /** Takes a batch with an event at each offset. Returns whether it ends a span that differs from what was sent of it. */
     boolean differs(Request.Produce batch, Caller caller, StreamPosition position) {
@@ -51,25 +50,21 @@ final class Resends {
         return false;
     }
 
-    /** Call for a batch that is answered at once as differing. */
-    void refused(Request.Produce batch, Caller caller, StreamId stream) {
-        keep(refusedTo, new Sender(caller, stream), batch.to());
-    }
-
-    /**
-     * Whether the batch comes right behind one that differed. Its producer may have sent it before it heard of that, and
-     * would not want it applied. This is true only once, since a sender that has heard may go on from there.
-     */
-    boolean followsRefused(Request.Produce batch, Caller caller, StreamId stream) {
-        if (refusedTo.isEmpty() || batch.count() == 0) return false;
-        Long end = refusedTo.remove(new Sender(caller, stream));
-        return end != null && end == batch.from();
+    /** The sequence that the batch continues, or a new one. A sender that goes back to an earlier batch starts afresh. */
+    Sequence sequenceOf(Request.Produce batch, Caller caller, StreamId stream) {
+        if (batch.from() == batch.to()) return new Sequence(batch.from());
+        var sender = new Sender(caller, stream);
+        Sequence sequence = sequences.get(sender);
+        if (sequence == null || (batch.from() != sequence.to && batch.from() != sequence.turnedBackTo))
+            sequence = new Sequence(batch.from());
+        keep(sequences, sender, sequence);
+        return sequence;
     }
 
     /** Lets go of connections that have closed. */
     void review() {
         runs.keySet().removeIf(sender -> sender.caller.gone());
-        refusedTo.keySet().removeIf(sender -> sender.caller.gone());
+        sequences.keySet().removeIf(sender -> sender.caller.gone());
     }
 
     private static Span extend(Span start, Events events, long to) {

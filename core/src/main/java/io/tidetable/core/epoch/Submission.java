@@ -4,6 +4,7 @@ import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamPosition;
 import io.tidetable.wire.Packed;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ final class Submission {
     private final long unreadNanos;
 
     final Overlap overlap;
+    final Sequence sequence;
 
     /** A backup's checksums of the offsets that it skips. */
     List<Span> restored = List.of();
@@ -27,7 +29,8 @@ final class Submission {
     boolean inquiring;
 
     /** @param unreadNanos for how long it may have lain in a socket while this process was stalled */
-    Submission(Request.Produce request, Caller caller, long arrivalNanos, long unreadNanos) {
+    Submission(Request.Produce request, Caller caller, Sequence sequence, long arrivalNanos, long unreadNanos) {
+        this.sequence = sequence;
         this.unreadNanos = unreadNanos;
         this.request = request;
         this.caller = caller;
@@ -83,6 +86,16 @@ final class Submission {
         return !differs() && overlap.checkedTo() < Math.min(to(), committed);
     }
 
+    /** Whether its sender sent the batch just before it over the same connection. */
+    boolean follows() {
+        return from() > sequence.from;
+    }
+
+    /** Its sender will send it again, unless the answer to an earlier batch has stopped it. */
+    Reply.Refused turnedBack() {
+        return new Reply.Refused(request.id(), Refusal.BUSY, "a batch before this one was refused");
+    }
+
     boolean deserted() {
         return caller.gone();
     }
@@ -107,6 +120,7 @@ final class Submission {
     }
 
     void conflict(long nextOffset, String problem) {
+        if (from() < nextOffset) sequence.conflictedAt(from());
         String message = "offsets %d to %d of stream '%s' %s; its next offset is %d"
                 .formatted(from(), to(), request.stream(), problem, nextOffset);
         reply(new Reply.Conflict(request.id(), nextOffset, differs(), message));

@@ -2,7 +2,7 @@ package io.tidetable.core.state;
 
 import io.tidetable.wire.Reply;
 
-/** Offsets of a stream, with the CRC32C of their packed events. The checksum is {@link #UNCHECKED} if offsets were skipped. */
+/** Offsets of a stream, with the CRC32C of their packed events. If offsets were skipped, the checksum is negative, and no part of the span can be compared. */
 public record Span(long from, long to, long checksum) {
     public static final long UNCHECKED = -1;
 
@@ -15,12 +15,17 @@ public record Span(long from, long to, long checksum) {
         return new Span(checksum.from(), checksum.to(), checksum.crc32c());
     }
 
+    /** The checksum of a range that skips offsets. It still tells two ranges apart that compete for the same offsets. */
+    public static long uncheckedWith(long crc32c) {
+        return UNCHECKED - crc32c;
+    }
+
     public Reply.Checksum toWire() {
         return new Reply.Checksum(from, to, checksum);
     }
 
     public boolean checked() {
-        return checksum != UNCHECKED;
+        return checksum >= 0;
     }
 
     /** This span and the next, whose events take that many bytes, as one. Each further byte multiplies a CRC by x^8. */

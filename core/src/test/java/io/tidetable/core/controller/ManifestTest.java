@@ -71,10 +71,18 @@ class ManifestTest {
 
     @Test
     void ordersByStreamAndOffsetWhateverTheOrderOfArrival() {
-        Manifest manifest = manifest(List.of(range("z", 0, 1, 1), range("m", 5, 9, 2)), List.of(range("m", 0, 5, 3)));
+        Manifest manifest = manifest(List.of(range("z", 0, 1, 1)), List.of(range("m", 5, 9, 2), range("m", 0, 5, 3)));
 
         assertThat(manifest.attempts())
                 .containsExactly(
-                        new ToRunner.AttemptId(2, 3), new ToRunner.AttemptId(1, 2), new ToRunner.AttemptId(1, 1));
+                        new ToRunner.AttemptId(2, 3), new ToRunner.AttemptId(2, 2), new ToRunner.AttemptId(1, 1));
+    }
+
+    @Test
+    void oneNodesRangeNeverContinuesAnothers() {
+        Manifest manifest = manifest(List.of(range("s", 0, 5, 1)), List.of(range("s", 5, 9, 2)));
+
+        assertThat(manifest.attempts()).containsExactly(new ToRunner.AttemptId(1, 1));
+        assertThat(manifest.leftBehindNanos()).containsEntry(B, 1002L);
     }
 }

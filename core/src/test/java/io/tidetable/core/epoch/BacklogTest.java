@@ -52,6 +52,6 @@ class BacklogTest {
     /** Each event is empty: a length of zero. */
     private static Submission batch(int from, int to, long arrivalNanos) {
         var request = new Request.Produce(1, 0, 0, "s", from, to, to - from, new byte[to - from]);
-        return new Submission(request, NOBODY, arrivalNanos, 0);
+        return new Submission(request, NOBODY, new Sequence(from), arrivalNanos, 0);
     }
 }

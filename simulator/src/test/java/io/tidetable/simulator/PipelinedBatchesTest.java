@@ -1,0 +1,123 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.state.StreamId;
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sender's batch is applied only if its earlier ones were. Each letter is one event. */
+class PipelinedBatchesTest extends Script {
+    private static final int OLD = 40;
+    private static final int NEW = 70;
+
+    private int streams;
+
+    @BeforeEach
+    void begin() {
+        serve();
+    }
+
+    /** Node 0 has the first sending's events, so node 1 must ask it. After a restart only checksums are left. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noNewEventIsAppliedBehindADifferenceWhereverItLies(boolean restart) {
+        record Case(String stream, int node, int batchSize, int place) {}
+        List<Case> cases = new ArrayList<>();
+        for (int node = 0; node < 2; node++)
+            for (int batchSize : List.of(1, 7, 10, 20))
+                for (int place : List.of(-1, 0, 1, 19, 33, OLD - 1))
+                    cases.add(new Case("s" + streams++, node, batchSize, place));
+        cases.forEach(each -> send(0, each.stream, "a".repeat(OLD), OLD));
+        world.timeline.runFor(3 * SECOND);
+        if (restart) restartAll();
+
+        for (Case each : cases) {
+            var events = new StringBuilder("a".repeat(NEW));
+            if (each.place >= 0) events.setCharAt(each.place, 'X');
+            List<Reply> replies = send(each.node, each.stream, events.toString(), each.batchSize);
+            within(10, () -> replies.size() == Math.ceilDiv(NEW, each.batchSize));
+            world.timeline.runFor(SECOND);
+
+            assertThat(next(each.stream)).as("%s", each).isEqualTo(each.place < 0 ? NEW : OLD);
+            assertThat(replies.stream().anyMatch(reply -> reply instanceof Reply.Conflict c && c.differs()))
+                    .as("%s is told", each)
+                    .isEqualTo(each.place >= 0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void theLoserOfARaceHasNoLaterBatchApplied(int rivalsNode) {
+        // A range holds 1 KiB here, so the batches make several.
+        for (int length = 20; length <= 200; length += 20) {
+            String stream = "s" + streams++;
+            List<Reply> one = send(0, stream, "a".repeat(length), 20);
+            List<Reply> rival = send(rivalsNode, stream, "X".repeat(300), 20);
+            world.timeline.runFor(4 * SECOND);
+
+            assertThat(List.of(one, rival))
+                    .as("%d events", length)
+                    .filteredOn(replies -> replies.stream().anyMatch(Reply.Committed.class::isInstance))
+                    .singleElement()
+                    .satisfies(winner -> assertThat(next(stream)).isEqualTo(20L * winner.size()));
+        }
+    }
+
+    @Test
+    void ofTwoBatchesThatSkipTheSameOffsetsOnlyOneIsCommitted() {
+        List<Reply> one = ask(world.servers.get(0), batch("s", 0, 9, "abc"));
+        List<Reply> other = ask(world.servers.get(1), batch("s", 0, 9, "XYZ"));
+        within(5, () -> one.size() + other.size() == 2);
+
+        assertThat(List.of(one.getFirst(), other.getFirst()))
+                .satisfiesOnlyOnce(reply -> assertThat(reply).isInstanceOf(Reply.Committed.class))
+                .satisfiesOnlyOnce(reply -> assertThat(reply).isInstanceOf(Reply.Uncompared.class));
+    }
+
+    /** Sends a stream from its start over one connection, without waiting for an answer. */
+    private List<Reply> send(int node, String stream, String letters, int batchSize) {
+        List<Reply> replies = new ArrayList<>();
+        Caller connection = new Caller() {
+            @Override
+            public void reply(Reply reply) {
+                replies.add(reply);
+            }
+
+            @Override
+            public String account() {
+                return "";
+            }
+        };
+        for (int from = 0; from < letters.length(); from += batchSize) {
+            int to = Math.min(letters.length(), from + batchSize);
+            Objects.requireNonNull(world.servers.get(node).incarnation())
+                    .node()
+                    .handle(batch(stream, from, to, letters.substring(from, to)), connection);
+        }
+        return replies;
+    }
+
+    private Request.Produce batch(String stream, long from, long to, String letters) {
+        var events = new ByteArrayOutputStream();
+        letters.chars()
+                .forEach(letter ->
+                        events.writeBytes(Ledger.event("e", ACCOUNT, new Ledger.Key(Ledger.TARGETS, "t"), letter)));
+        return new Request.Produce(0, 0, move(0).source(), stream, from, to, letters.length(), events.toByteArray());
+    }
+
+    private long next(String stream) {
+        return state.stream(new StreamId(move(0).source(), stream)).next();
+    }
+}
