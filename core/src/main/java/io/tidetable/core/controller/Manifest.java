@@ -61,7 +61,9 @@ record Manifest(
             stream.getValue().sort(BY_OFFSET);
             Peer reader = furthestReader(stream.getValue(), next);
             for (Offer offer : stream.getValue()) {
-                if (admitInput && offer.reader.equals(reader) && offer.range.span().from() == next) {
+                if (admitInput
+                        && offer.reader.equals(reader)
+                        && offer.range.span().from() == next) {
                     attempts.add(new ToRunner.AttemptId(offer.reader.incarnation(), offer.range.attempt()));
                     spans.addAll(offer.range.parts());
                     spans.add(offer.range.span());

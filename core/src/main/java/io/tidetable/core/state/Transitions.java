@@ -82,7 +82,8 @@ final class Transitions {
         state.nextEpoch++;
         // No lineage names a version that was replaced before an epoch committed under it. It may be one that nodes
         // cannot load, and must not stand between them and a replay of the epochs around it.
-        state.jobs.removeIf(job -> job.firstEpoch() > state.committed() && job.number() < state.job().number());
+        state.jobs.removeIf(job -> job.firstEpoch() > state.committed()
+                && job.number() < state.job().number());
         state.recent.add(commit.epoch());
         if (state.recent.size() > RECENT_EPOCHS) state.recent.removeFirst();
         state.partitions.commit(epoch, BitSet.valueOf(commit.touched()));

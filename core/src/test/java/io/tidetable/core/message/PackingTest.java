@@ -26,7 +26,8 @@ class PackingTest {
         return IntStream.range(0, 1000)
                 .mapToObj(i -> new Decision.Consumed(
                         new StreamId(i % 2, "a producer with a long name, né " + i),
-                        List.of(new Span(from, from + 1000, i < 2 ? Span.uncheckedWith(i * 0xffff_ffffL) : 0xffff_ffffL - i))))
+                        List.of(new Span(
+                                from, from + 1000, i < 2 ? Span.uncheckedWith(i * 0xffff_ffffL) : 0xffff_ffffL - i))))
                 .toList();
     }
 
