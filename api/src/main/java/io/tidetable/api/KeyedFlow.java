@@ -31,7 +31,7 @@ public interface KeyedFlow {
     /**
      * Makes the stage run in event time: a record waits until the clock has reached its time, and each key's records and
      * {@linkplain Table#eventTimer timers} then run in the order of their times. A record that the clock has already
-     * passed becomes a dead letter.
+     * passed becomes a dead letter. The stages in event time on one table, folds and look-ups, keep that order among them.
      */
     KeyedFlow inEventTime(EventTime clock, IntegerField time);
 

@@ -13,6 +13,6 @@ public interface Table extends Schema {
     /** Gives each row a timer that runs on batch time, as a field of that name. */
     Timer timer(String name);
 
-    /** The same, on the clock of the table's one stage {@linkplain KeyedFlow#inEventTime in event time}. */
+    /** The same, on the clock of the table's stages {@linkplain KeyedFlow#inEventTime in event time}. */
     Timer eventTimer(String name);
 }

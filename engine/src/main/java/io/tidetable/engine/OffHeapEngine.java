@@ -53,7 +53,7 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     @Override
     public Program load(JobSpec job, Catalog catalog, int partitions) {
         store.learn(catalog);
-        Plan plan = Planner.plan(Definition.of(job, jobs), catalog);
+        Plan plan = Planner.plan(Definition.of(job, jobs, catalog), catalog);
         return new CompiledProgram(plan, partitions, store, watchdog, timers);
     }
 

@@ -9,7 +9,9 @@ import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Table;
 import io.tidetable.core.port.Program;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.RowUpdate;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -92,6 +94,19 @@ class DeployTest {
             rig.recoverAll();
             assertThat(rig.read("rows", "a")).containsExactly("a", 1L, "early", 0L);
             assertThat(rig.read("extra", "a")).containsExactly(1.5);
+        }
+    }
+
+    /** By that, the controller runs idle epochs and keeps batch time from jumping. */
+    @Test
+    void theCatalogKeepsTheShortestLifetimeThatRowsMayHaveBeenWrittenWith() {
+        for (Job next : List.<Job>of(job -> job.table("t"), job -> job.table("t").expireAfter(Duration.ofDays(1)))) {
+            try (Rig rig = new Rig(job -> job.table("t").expireAfter(Duration.ofSeconds(30)), 1, 1)) {
+                rig.deploy(next);
+                rig.deploy(job -> job.table("t"));
+                assertThat(rig.catalog.tables().stream().map(Catalog.Table::expiryMillis).filter(millis -> millis > 0))
+                        .containsExactly(30_000L);
+            }
         }
     }
 

@@ -20,7 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -213,24 +213,109 @@ class EventTimeTest {
     }
 
     @Test
-    void aKeyWithTooManyWaitingRecordsLosesNone() {
-        int count = 70_000;
+    void aLetterThatIsSentAgainMovesNoTimerBack() {
         try (Rig rig = new Rig(diary(0), 1, 1)) {
-            rig.send(
-                    "events",
-                    IntStream.range(0, count)
-                            .mapToObj(_ -> Packing.pack("hot", 900L))
-                            .toArray(byte[][]::new));
-            int letters = rig.scan(Catalog.DEAD_LETTERS, rig.commit()).size();
-            rig.send("events", Packing.pack("other", 1900L));
-            for (int epoch = 0; epoch < 3; epoch++) rig.commit();
+            rig.send("events", Packing.pack("a", 800L), Packing.pack("b", 810 + LATENESS)).commit();
+            rig.send("retry:held:note", Packing.pack("a", 100L)).commit();
             rig.recoverAll();
-
-            assertThat(count - letters).as("records of 18 bytes that fit").isEqualTo(990_000 / 18);
-            assertThat(rig.read("diaries", "hot").getFirst())
-                    .isEqualTo(inOrder(
-                            IntStream.range(letters, count).mapToObj(_ -> 900L).toList()));
+            assertThat(rig.read("diaries", "a")).containsExactly(chain(800, 100), 800 + SILENCE);
         }
+    }
+
+    @Test
+    void aLateRecordThatCameFromATimerIsFoldedWhenSentAgain() {
+        Job job = builder -> {
+            Source events = builder.source("events");
+            EventTime clock = events.eventTime(events.integer("at"), Duration.ZERO).waitForStreams(Duration.ZERO);
+            Timer due = builder.table("alarms").timer("due");
+            Table rings = builder.table("rings");
+            IntegerField times = rings.integer("times");
+            due.onFire("ring", (timer, _, context) -> context.emit(timer))
+                    .keyBy(due.key())
+                    .inEventTime(clock, due.time())
+                    .fold("count", rings, (_, row, _) -> row.add(times, 1));
+        };
+        try (Rig rig = new Rig(job, 1, 1)) {
+            rig.send("events", Packing.pack(900L)).commit();
+            rig.update("alarms", "a", new RowUpdate.Edit(0, false, Packing.pack(5L))).commit();
+            List<Object> letter = rig.scan(Catalog.DEAD_LETTERS, rig.committed).values().iterator().next();
+
+            rig.send((String) letter.get(2), Packing.pack("a", 5L, false)).commit();
+            assertThat(rig.read("rings", "a")).containsExactly(1L);
+        }
+    }
+
+    /** Enough for two pages, besides the key's own row. */
+    private static List<Long> crowd(Rig rig) {
+        Random random = new Random(1);
+        List<Long> times = random.longs(130_000, 900, 900 + LATENESS).boxed().toList();
+        rig.send("events", times.stream().map(at -> Packing.pack("hot", at)).toArray(byte[][]::new)).commit();
+        assertThat(rig.scan("diaries:held:note", rig.committed)).hasSize(3);
+        return times;
+    }
+
+    @Test
+    void aKeysWaitingRecordsSpanRowsThatCanBeImportedIntoOtherPartitions() {
+        try (Rig from = new Rig(diary(0), 3, 1); Rig to = new Rig(diary(0), 61, 2)) {
+            List<Long> times = crowd(from);
+            from.scan("diaries:held:note", from.committed)
+                    .forEach((key, row) -> to.send("import:diaries:held:note", Packing.pack(key, row.get(0), row.get(1))));
+            to.commit();
+            to.send("events", Packing.pack("other", 1900L));
+            for (int epoch = 0; epoch < 6; epoch++) to.commit();
+            to.recoverAll();
+
+            assertThat(to.read("diaries", "hot").getFirst()).isEqualTo(inOrder(times));
+            assertThat(to.scan("diaries:held:note", to.committed)).containsOnlyKeys("other");
+        }
+    }
+
+    @Test
+    void deletingAKeysWaitingRecordsDeletesAllTheirRows() {
+        try (Rig rig = new Rig(diary(0), 3, 1)) {
+            crowd(rig);
+            rig.deploy(job -> job.table("diaries"));
+            rig.update("diaries:held:note", "hot").commit();
+            rig.recoverAll();
+            assertThat(rig.scan("diaries:held:note", rig.committed)).isEmpty();
+        }
+    }
+
+    @Test
+    void aCalendarThatIsBehindLetsNoTimeInTheFutureMoveTheClock() {
+        try (Rig rig = new Rig(diary(0), 1, 1)) {
+            // Batch time is in the year 2286, so to this machine's calendar every event is in the future.
+            rig.opened = 10_000_000_000L;
+            long past = Rig.time(rig.opened) - 60_000;
+            for (int epoch = 0; epoch < 2; epoch++) {
+                long at = past + 1000L * epoch;
+                rig.send("events", Packing.pack("a", at), Packing.pack("b", Long.MAX_VALUE), Packing.pack("a", at + 1))
+                        .commit();
+                assertThat((long) eventTime(rig)).isBetween(at - LATENESS, at + 1 - LATENESS);
+            }
+            rig.recoverAll();
+            assertThat(eventTime(rig)).isEqualTo(past + 1001 - LATENESS);
+        }
+    }
+
+    @Test
+    void aStageThatFeedsAnotherOnItsTableIsRefused() {
+        Job job = builder -> {
+            Source events = builder.source("events");
+            StringField from = events.key("from");
+            StringField to = events.key("to");
+            IntegerField at = events.integer("at");
+            EventTime clock = events.eventTime(at, Duration.ZERO);
+            Table accounts = builder.table("accounts");
+            events.keyBy(from)
+                    .inEventTime(clock, at)
+                    .fold("debit", accounts, (event, _, context) -> context.emit(event))
+                    .keyBy(to)
+                    .inEventTime(clock, at)
+                    .fold("credit", accounts, (_, _, _) -> {});
+        };
+        assertThatThrownBy(() -> new Rig(job, 1, 1))
+                .hasMessageStartingWith("stages [debit, credit] are in event time and share a table");
     }
 
     @Test
@@ -254,8 +339,65 @@ class EventTimeTest {
             rig.deploy(mappedTo("first", "second"));
             rig.deploy(mappedTo("first"));
             assertThatThrownBy(() -> rig.deploy(mappedTo("first", "other")))
-                    .hasMessageContaining("records may be waiting for stage 'note'");
+                    .hasMessageContaining("records that may be waiting for stage 'note'");
         }
+    }
+
+    private enum Two { DISLIKE, LIKE }
+
+    private enum Sorted { ANGRY, DISLIKE, LIKE }
+
+    @Test
+    void aDeployThatWouldMisreadWaitingRecordsIsRefused() {
+        try (Rig rig = new Rig(mappedTo(schema -> schema.choice("kind", Two.class)), 1, 1)) {
+            assertThatThrownBy(() -> rig.deploy(mappedTo(schema -> schema.choice("kind", Sorted.class))))
+                    .hasMessageContaining("may only gain choices after [dislike, like]");
+        }
+        try (Rig rig = new Rig(mappedTo(schema -> schema.floats("taste", 2)), 1, 1)) {
+            assertThatThrownBy(() -> rig.deploy(mappedTo(schema -> schema.floats("taste", 3))))
+                    .hasMessageContaining("cannot change from 2 to 3 floats");
+        }
+    }
+
+    @Test
+    void aWaitingRecordIsNotHeldToALaterJobsSizesAndRules() {
+        try (Rig rig = new Rig(copying(8, 0), 1, 1)) {
+            rig.send("events", Packing.pack("a", 900L, "longest")).commit();
+            rig.deploy(copying(2, 950));
+            rig.send("events", Packing.pack("b", 1900L, "")).commit();
+            rig.recoverAll();
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed)).isEmpty();
+            assertThat(rig.read("direct", "a")).containsExactly(1L);
+            assertThat(rig.read("mapped", "a")).containsExactly("longest");
+        }
+    }
+
+    private static Job copying(int bytes, long earliest) {
+        return job -> {
+            Source events = job.source("events");
+            StringField key = events.key("key");
+            IntegerField at = events.integer("at", earliest);
+            StringField text = events.string("text");
+            EventTime clock = events.eventTime(at, Duration.ofMillis(LATENESS)).waitForStreams(Duration.ZERO);
+            Table direct = job.table("direct");
+            IntegerField count = direct.integer("count");
+            events.keyBy(key).inEventTime(clock, at).fold("count", direct, (_, row, _) -> row.add(count, 1));
+
+            Schema copy = job.schema("copy");
+            StringField copyKey = copy.string("key");
+            IntegerField copyAt = copy.integer("at");
+            StringField copyText = copy.string("text", bytes);
+            Table mapped = job.table("mapped");
+            StringField last = mapped.string("last");
+            events.map(copy, (event, to) -> {
+                        to.set(copyKey, event, key);
+                        to.set(copyAt, event.get(at));
+                        to.set(copyText, event, text);
+                    })
+                    .keyBy(copyKey)
+                    .inEventTime(clock, copyAt)
+                    .fold("keep", mapped, (record, row, _) -> row.set(last, record, copyText));
+        };
     }
 
     @Test
@@ -278,13 +420,17 @@ class EventTimeTest {
     }
 
     private static Job mappedTo(String... names) {
+        return mappedTo(schema -> List.of(names).forEach(schema::integer));
+    }
+
+    private static Job mappedTo(Consumer<Schema> moreFields) {
         return job -> {
             Source events = job.source("events");
             EventTime clock = events.eventTime(events.integer("at"), Duration.ZERO);
             Schema mapped = job.schema("mapped");
             StringField key = mapped.string("key");
             IntegerField at = mapped.integer("at");
-            for (String name : names) mapped.integer(name);
+            moreFields.accept(mapped);
             events.map(mapped, (_, _) -> {})
                     .keyBy(key)
                     .inEventTime(clock, at)

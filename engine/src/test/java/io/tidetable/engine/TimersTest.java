@@ -15,6 +15,7 @@ import io.tidetable.core.port.EpochRun;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.RowUpdate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,11 +23,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timers on batch time. */
 class TimersTest {
     private static final long CANCEL = 0, DELETE = -1;
     private static final int DUE = 0;
+    static final JobSpec PAUSED = new JobSpec(new byte[0], List.of(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true")));
 
     /** An event sets its key's timer. Each firing is counted under that key in another table, a round later. */
     private static void alarms(JobBuilder job) {
@@ -158,12 +162,78 @@ class TimersTest {
             assertThat(rig.catalog.hasTimers()).isFalse();
 
             rig.deploy(TimersTest::alarms);
-            var paused = new JobSpec(new byte[0], List.of(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true")));
-            rig.program = rig.engine.load(paused, rig.catalog, 1);
+            rig.program = rig.engine.load(PAUSED, rig.catalog, 1);
             assertThat(rig.scan("rings", rig.commit())).isEmpty();
 
             rig.deploy(TimersTest::alarms);
             assertThat(rig.scan("rings", rig.commit())).containsOnlyKeys("before", "meanwhile");
+        }
+    }
+
+    /** Each firing adds its timer's digit to the row. The first sets the second for soon after, and the third cancels the fourth. */
+    private static void digits(JobBuilder job) {
+        Table rows = job.table("rows");
+        IntegerField fired = rows.integer("fired");
+        List<Timer> timers = IntStream.range(0, 5).mapToObj(n -> rows.timer("at" + n)).toList().reversed();
+        for (int n = 0; n < timers.size(); n++) {
+            int digit = n + 1;
+            timers.get(n).onFire("fire" + digit, (_, row, _) -> {
+                row.set(fired, 10 * row.get(fired) + digit);
+                if (digit == 1) row.setTimer(timers.get(1), 20);
+                if (digit == 3) row.cancelTimer(timers.get(3));
+                if (digit == 3) row.setTimer(timers.get(4), 2500);
+            });
+        }
+    }
+
+    @Test
+    void aRowsTimersFireInTheOrderOfTheirTimes() {
+        try (Rig rig = new Rig(TimersTest::digits, 1, 1)) {
+            rig.send("import:rows", Packing.pack("a", 0L, 50L, 40L, 30L, 0L, 10L)).commit();
+            assertThat(rig.read("rows", "a").getFirst()).isEqualTo(123L);
+            rig.commit();
+            rig.commit();
+            rig.recoverAll();
+            assertThat(rig.read("rows", "a").getFirst()).isEqualTo(1235L);
+        }
+    }
+
+    private static void carts(JobBuilder job) {
+        Source clicks = job.source("clicks");
+        StringField key = clicks.key("key");
+        IntegerField at = clicks.integer("at");
+        Table carts = job.table("carts").expireAfter(Duration.ofSeconds(10));
+        Timer idle = carts.timer("idle_at");
+        IntegerField items = carts.integer("items");
+        IntegerField reminded = carts.integer("reminded");
+        clicks.keyBy(key).fold("fill", carts, (click, row, _) -> {
+            row.add(items, 1);
+            if (click.get(at) > 0) row.setTimer(idle, click.get(at));
+        });
+        idle.onFire("remind", (_, row, _) -> row.set(reminded, row.get(items)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTimerThatWasDueBeforeItsRowsDeadlineFiresHoweverLate(boolean paused) {
+        try (Rig rig = new Rig(TimersTest::carts, 1, 1)) {
+            for (String key : List.of("idle", "clicked", "updated")) rig.send("clicks", Packing.pack(key, 5000L));
+            rig.send("clicks", Packing.pack("too late", 11_000L)).commit();
+            if (paused) {
+                rig.program = rig.engine.load(PAUSED, rig.catalog, 1);
+                for (int epoch = 0; epoch < 30; epoch++) rig.commit();
+                rig.deploy(TimersTest::carts);
+            }
+            rig.opened += 60;
+            rig.abortAfter(1);
+            rig.update("carts", "updated", new RowUpdate.Edit(1, true, Packing.pack(5L)));
+            rig.send("clicks", Packing.pack("clicked", 0L)).commit();
+            rig.recoverAll();
+
+            assertThat(rig.scan("carts", rig.committed))
+                    .isEqualTo(Map.of("idle", List.of(0L, 1L, 1L), "clicked", List.of(0L, 2L, 2L), "updated", List.of(0L, 6L, 6L)));
+            rig.opened += 10;
+            assertThat(rig.scan("carts", rig.commit())).isEmpty();
         }
     }
 

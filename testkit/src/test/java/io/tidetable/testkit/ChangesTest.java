@@ -70,6 +70,19 @@ class ChangesTest {
         job.close();
     }
 
+    /** The tester gives each partition that an epoch changes a new owner. */
+    @Test
+    void everyExpiryIsReportedWhileInputGoesOn() {
+        for (int key = 0; key < 1000; key++) pay("old" + key, 1);
+        job.runEpoch().advance(Duration.ofMinutes(1));
+        for (int epoch = 0; epoch < 128; epoch++) {
+            for (int key = 0; key < 20; key++) pay("busy" + key, 0);
+            job.runEpoch();
+        }
+        assertThat(job.output("log").stream().filter(record -> record.fields().getString("what").startsWith("EXPIRY")).count())
+                .isEqualTo(1000);
+    }
+
     private JobTester pay(String key, int amount) {
         return job.send("events", Map.of("key", key, "amount", amount));
     }

@@ -4,6 +4,7 @@ import static io.tidetable.engine.job.DeclaredSchema.plain;
 import static io.tidetable.engine.job.Definition.require;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldChanges;
 import io.tidetable.wire.FieldType;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Outputs;
@@ -20,6 +21,9 @@ public final class Catalogs {
     public static final int CAUSE = 0, STAGE = 1, SOURCE = 2, RECORD = 3, TIME = 4;
 
     public static final int CAUSE_BYTES = 2048;
+
+    /** A table without rows. It has the shortest lifetime that a deploy has lengthened or taken away. */
+    private static final String FORMER_LIFETIMES = Catalog.REPLACED_PREFIX + "lifetimes";
 
     static final Catalog.Field KEY = key("key");
 
@@ -53,6 +57,7 @@ public final class Catalogs {
                     table.name,
                     new Catalog.Table(
                             table.name, merge(table, old == null ? List.of() : old.fields()), table.expiryMillis));
+            if (old != null) rememberLifetime(old.expiryMillis(), table.expiryMillis, tables);
         }
         for (DeclaredSource source : job.all(DeclaredSource.class)) {
             Catalog.Source old = sources.get(source.name);
@@ -76,14 +81,24 @@ public final class Catalogs {
             addLive(
                     sources,
                     name,
-                    DeclaredTiming.remembered(sources.get(name), Planner.placed(stage.input(), declared)));
+                    job.timing.remembered(sources.get(name), Planner.placed(stage.input(), declared)));
         }
+        job.timing.mark(job, previous).ifPresent(mark -> sources.put(mark.name(), mark));
         return new Catalog(version, declared.tables(), List.copyOf(sources.values()));
+    }
+
+    /** Rows keep the deadlines that they were written with, so batch time must go on allowing for a lifetime that has grown or gone. */
+    private static void rememberLifetime(long oldMillis, long nowMillis, Map<String, Catalog.Table> tables) {
+        if (oldMillis == 0 || (nowMillis > 0 && nowMillis <= oldMillis)) return;
+        tables.merge(
+                FORMER_LIFETIMES,
+                new Catalog.Table(FORMER_LIFETIMES, List.of(), oldMillis),
+                (known, added) -> known.expiryMillis() < added.expiryMillis() ? known : added);
     }
 
     /** The source that takes a stage's dead letters again. A stage whose input has changed gets a new one. */
     static String retrySource(DeclaredStage stage, Catalog catalog) {
-        Optional<String> timed = stage.input().job.timing.retrySource(stage, catalog);
+        Optional<String> timed = stage.input().job.timing.retrySource(stage);
         if (timed.isPresent()) return timed.get();
         if (stage.input() instanceof DeclaredSource source
                 && source.flow.steps.size() == 1
@@ -126,24 +141,9 @@ public final class Catalogs {
                     old.name(),
                     new Catalog.Field(old.name(), old.type(), old.size(), old.choices(), Long.MIN_VALUE, false));
         for (Catalog.Field field : schema.fields)
-            fields.merge(field.name(), field, (old, now) -> merge(schema, old, now));
+            fields.merge(field.name(), field, (old, now) -> FieldChanges.widened(schema.toString(), old, now));
         List<Catalog.Field> merged = List.copyOf(fields.values());
         checkSize(schema.toString(), merged);
         return merged;
-    }
-
-    private static Catalog.Field merge(DeclaredSchema schema, Catalog.Field old, Catalog.Field now) {
-        String field = "field '" + now.name() + "' of " + schema;
-        require(old.type() == now.type(), field + " cannot change from " + old.type() + " to " + now.type());
-        require(
-                now.type() != FieldType.FLOATS || old.size() == now.size(),
-                field + " cannot change from " + old.size() + " to " + now.size() + " floats");
-        int shared = Math.min(old.choices().size(), now.choices().size());
-        require(
-                old.choices().subList(0, shared).equals(now.choices().subList(0, shared)),
-                field + " may only gain choices after " + old.choices() + ", not change to " + now.choices());
-        List<String> choices = now.choices().size() > shared ? now.choices() : old.choices();
-        return new Catalog.Field(
-                now.name(), now.type(), Math.max(old.size(), now.size()), choices, now.least(), now.required());
     }
 }

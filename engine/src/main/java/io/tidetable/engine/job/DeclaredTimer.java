@@ -67,7 +67,7 @@ final class DeclaredTimer implements TimerField {
     public Flow onFire(String name, Schema emits, KeyedFlow.Fold fold) {
         return declare(
                 name,
-                inEventTime ? table.job.timing.sequenceFor(this).round : 0,
+                inEventTime ? table.job.timing.roundOf(this) : 0,
                 emits,
                 (firing, row, context) -> fire(fold, firing, row, context));
     }

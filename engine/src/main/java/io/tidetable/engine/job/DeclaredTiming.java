@@ -3,7 +3,9 @@ package io.tidetable.engine.job;
 import static io.tidetable.engine.job.Definition.require;
 
 import io.tidetable.api.IntegerField;
+import io.tidetable.api.KeyedFlow;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldChanges;
 import io.tidetable.wire.JobSpec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +21,13 @@ final class DeclaredTiming {
     final List<EventClock> clocks = new ArrayList<>();
     final List<DeclaredSequence> sequences = new ArrayList<>();
 
+    final EventRounds rounds;
+
     private boolean paused;
+
+    DeclaredTiming(EventRounds rounds) {
+        this.rounds = rounds;
+    }
 
     EventClock addClock(DeclaredSource source, IntegerField time, Duration lateness) {
         require(source.declares(time), "'" + time.name() + "' was not declared by " + source);
@@ -30,23 +38,19 @@ final class DeclaredTiming {
         return clocks.getLast();
     }
 
-    /** The stage whose clock a timer in event time runs on. */
-    DeclaredSequence sequenceFor(DeclaredTimer timer) {
-        List<DeclaredSequence> found = sequences.stream()
+    /** A timer in event time runs with its table's stages in event time, which share a round. */
+    int roundOf(DeclaredTimer timer) {
+        return sequences.stream()
                 .filter(sequence -> sequence.table == timer.table)
-                .toList();
-        require(
-                found.size() == 1,
-                timer + " needs just one stage in event time on its table, declared before its own, but there are "
-                        + found.size());
-        return found.getFirst();
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        timer + " needs a stage in event time on its table, declared before its own"))
+                .round;
     }
 
     void check(Definition job) {
-        for (DeclaredTimer timer : timers) {
+        for (DeclaredTimer timer : timers)
             require(timer.stage != DeclaredTimer.NO_STAGE, timer + " has no stage: call onFire");
-            if (timer.inEventTime && !timer.builtIn) sequenceFor(timer);
-        }
         if (timers.isEmpty()) return;
         String value = job.parameter(JobSpec.TIMERS_PAUSED, "false");
         require(
@@ -55,47 +59,65 @@ final class DeclaredTiming {
         paused = value.equals("true");
     }
 
-    /**
-     * The source that takes a stage's dead letters again, if it is a timer's stage or one in event time. A record that
-     * came late would only be late again, so it goes straight to the job's own stage.
-     */
-    Optional<String> retrySource(DeclaredStage stage, Catalog catalog) {
-        Definition job = stage.input().job;
-        if (stage.input().kind.equals(DeclaredTimer.KIND)) return Optional.of(Catalog.TIMER_PREFIX + stage.name());
-        int place = job.stages.indexOf(stage);
-        return sequences.stream()
-                .filter(sequence -> sequence.stage == place || sequence.stage == place + 1)
+    /** The source that takes a stage's dead letters again, if it is a timer's stage or one in event time. */
+    Optional<String> retrySource(DeclaredStage stage) {
+        int place = stage.input().job.stages.indexOf(stage);
+        Optional<String> held = sequences.stream()
+                .filter(sequence -> sequence.stage == place || sequence.holding == place)
                 .findFirst()
-                .map(sequence -> heldSource(job.stages.get(sequence.stage), catalog));
+                .map(sequence -> HELD_PREFIX + sequence.name);
+        boolean ofFirings = stage.input().kind.equals(DeclaredTimer.KIND) && (held.isEmpty() || rounds.isVersion1());
+        return ofFirings ? Optional.of(Catalog.TIMER_PREFIX + stage.name()) : held;
     }
 
-    /** Records that wait were packed by an earlier job, whose fields the source remembers. */
-    private static String heldSource(DeclaredStage stage, Catalog catalog) {
-        String name = HELD_PREFIX + stage.name();
-        int index = catalog.sourceIndex(name);
-        if (index < 0) return name;
-        List<String> old = describe(catalog.sources().get(index).fields());
-        List<String> now = describe(Planner.placed(stage.input(), catalog));
-        int shared = Math.min(old.size(), now.size());
-        require(
-                old.subList(0, shared).equals(now.subList(0, shared)),
-                "records may be waiting for stage '" + stage.name() + "', so its input may only gain fields after "
-                        + old + ", not change to " + now);
-        return name;
+    /**
+     * A retry source's fields. Records that wait were packed by earlier jobs, so the source of a stage in event time
+     * remembers all their fields, also those that a rollback has dropped.
+     *
+     * @throws IllegalArgumentException if the stage would misread such a record
+     */
+    List<Catalog.Field> remembered(Catalog.@Nullable Source old, List<Catalog.Field> now) {
+        if (old == null || !old.name().startsWith(HELD_PREFIX)) return now;
+        if (rounds.isVersion1()) return old.fields();
+        String stage = old.name().substring(HELD_PREFIX.length());
+        return FieldChanges.widened("the records that may be waiting for stage '" + stage + "'", old.fields(), now);
     }
 
-    /** A retry source's fields. After a rollback, records may still be waiting with the fields that it dropped. */
-    static List<Catalog.Field> remembered(Catalog.@Nullable Source old, List<Catalog.Field> now) {
-        return old != null && old.name().startsWith(HELD_PREFIX) && old.fields().size() > now.size()
-                ? old.fields()
-                : now;
+    /** A schema's fields, with the sizes and choices of the records of it that may be waiting, as a table keeps its rows'. */
+    List<Catalog.Field> widened(DeclaredSchema schema, Catalog catalog) {
+        List<Catalog.Field> fields = schema.fields;
+        for (DeclaredSequence sequence : sequences) {
+            int source = catalog.sourceIndex(HELD_PREFIX + sequence.name);
+            if (sequence.input.equals(schema) && source >= 0 && !rounds.isVersion1())
+                fields = remembered(catalog.sources().get(source), fields).subList(0, fields.size());
+        }
+        return fields;
     }
 
-    private static List<String> describe(List<Catalog.Field> fields) {
-        return fields.stream().map(field -> field.name() + " " + field.type()).toList();
+    /** The source by which a catalog says how its job's stages in event time are planned, if it needs one. */
+    Optional<Catalog.Source> mark(Definition job, @Nullable Catalog previous) {
+        if (sequences.isEmpty() || rounds.isVersion1()) return Optional.empty();
+        EventRounds.check(job, previous);
+        return Optional.of(EventRounds.MARK);
     }
 
-    Timing plan(Planner planner, Catalog catalog) {
+    /**
+     * A stage's fold, for a dead letter that is sent again. Later records may have set the row's timers already. Moved back
+     * by an older one, a timer would fire too early, or again for times that it has fired for.
+     */
+    KeyedFlow.Fold outOfTurn(KeyedFlow.Fold fold, Timing.Sequence sequence) {
+        List<DeclaredTimer> own = sequence.timers().stream().map(timer -> timers.get(timer.number())).toList();
+        return (record, row, context) -> {
+            long[] before = own.stream().mapToLong(row::timer).toArray();
+            fold.apply(record, row, context);
+            for (int i = 0; i < before.length; i++) {
+                long time = row.timer(own.get(i));
+                if (time > 0 && time < before[i]) row.setTimer(own.get(i), before[i]);
+            }
+        };
+    }
+
+    Timing plan(Planner planner, Catalog catalog, List<Plan.Stage> stages, List<Watch> watches) {
         List<Timing.Timer> planned = new ArrayList<>();
         for (DeclaredTimer timer : timers)
             planned.add(new Timing.Timer(
@@ -111,17 +133,7 @@ final class DeclaredTiming {
                 clocks.stream()
                         .map(clock -> new Timing.Clock(clock, clock.source.name, planner.stageId(clock.stage)))
                         .toList(),
-                sequences.stream()
-                        .map(sequence -> new Timing.Sequence(
-                                sequence.clock,
-                                planner.stageId(sequence.stage),
-                                sequence.held,
-                                planned.get(timers.indexOf(sequence.held.next)),
-                                planned.stream()
-                                        .filter(timer -> timer.inEventTime()
-                                                && timer.table() == catalog.tableIndex(sequence.table.name))
-                                        .toList()))
-                        .toList(),
+                new Sequences(stages, watches, planned).plan(this, planner, catalog),
                 dropped(catalog));
     }
 

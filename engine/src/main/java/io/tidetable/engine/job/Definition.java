@@ -26,7 +26,7 @@ public final class Definition implements JobBuilder {
 
     final List<DeclaredSchema> schemas = new ArrayList<>();
     final List<DeclaredStage> stages = new ArrayList<>();
-    final DeclaredTiming timing = new DeclaredTiming();
+    final DeclaredTiming timing;
     int fieldCount;
 
     private final Map<String, String> parameters = new TreeMap<>();
@@ -34,10 +34,22 @@ public final class Definition implements JobBuilder {
     private final List<DeclaredFlow> deadEnds = new ArrayList<>();
     private boolean defined;
 
-    private Definition() {}
+    private Definition(EventRounds rounds) {
+        timing = new DeclaredTiming(rounds);
+    }
 
+    /** For a deploy. */
     public static Definition of(JobSpec spec, Function<JobSpec, Job> jobs) {
-        Definition definition = new Definition();
+        return EventRounds.settle(rounds -> declare(spec, jobs, rounds));
+    }
+
+    /** As it was when it was deployed with that catalog. */
+    public static Definition of(JobSpec spec, Function<JobSpec, Job> jobs, Catalog deployed) {
+        return EventRounds.isMarked(deployed) ? of(spec, jobs) : declare(spec, jobs, EventRounds.VERSION_1);
+    }
+
+    private static Definition declare(JobSpec spec, Function<JobSpec, Job> jobs, EventRounds rounds) {
+        Definition definition = new Definition(rounds);
         for (JobSpec.Parameter parameter : spec.parameters())
             require(
                     definition.parameters.put(parameter.name(), parameter.value()) == null,

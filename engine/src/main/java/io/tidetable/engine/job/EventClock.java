@@ -26,7 +26,7 @@ public final class EventClock implements EventTime {
     /** The key of the row. */
     public static final String KEY = "now";
 
-    /** Stands for the time in the report of a stream that has a backlog. No read task reports a negative time. */
+    /** Stands for the time in the report of a stream that has a backlog. No event is reported with a negative time. */
     public static final long BACKLOG = -1;
 
     /** A stream holds the clock this long after the last word of its backlog, since no node speaks for it while it changes nodes. */
@@ -114,9 +114,19 @@ public final class EventClock implements EventTime {
         return newestMillis - latenessMillis - AHEAD_MILLIS > Math.max(0, clockMillis);
     }
 
+    /** Stands in a report for a time above 0 that counts only if it is not in the future. Applied twice, it gives that time. */
+    public static long offer(long time) {
+        return BACKLOG - time;
+    }
+
     private void report(Tuple report, Row row, Context context) {
-        long given = Math.clamp(report.get(reportedTime), 0, context.timeMillis());
-        long silent = report.get(reportedTime) == BACKLOG ? patienceMillis - AFTER_BACKLOG_MILLIS : 0;
+        long reported = report.get(reportedTime);
+        if (reported < BACKLOG) {
+            reported = offer(reported);
+            if (reported > context.timeMillis()) return;
+        }
+        long given = Math.clamp(reported, 0, context.timeMillis());
+        long silent = reported == BACKLOG ? patienceMillis - AFTER_BACKLOG_MILLIS : 0;
         if (given > row.get(newest)) row.set(newest, given);
         if (row.length(streams) == 0) row.set(streams, pack(List.of(UNHEARD)));
         // Reports pile up while timers are paused.

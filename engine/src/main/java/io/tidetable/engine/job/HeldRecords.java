@@ -3,8 +3,8 @@ package io.tidetable.engine.job;
 import io.tidetable.api.BytesField;
 import io.tidetable.api.Context;
 import io.tidetable.api.IntegerField;
+import io.tidetable.api.KeyedFlow;
 import io.tidetable.api.Row;
-import io.tidetable.api.RowView;
 import io.tidetable.api.Tuple;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.table.RowEditor;
@@ -13,34 +13,32 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 
 /**
- * The records that wait for a stage in event time. They lie under their key in a table, {@code TABLE:held:STAGE}, so they are
- * saved, recovered and backed up as rows are. Its field {@code records} has them in the order of their arrival:
- *
- * <pre>time: long | length: int | packed fields</pre>
+ * The records that wait for a stage in event time, and the two folds that add and drop them. They lie in a table,
+ * {@code TABLE:held:STAGE}, so they are saved, recovered and backed up as rows are. {@link HeldQueue} has the layout.
  */
 public final class HeldRecords {
     /** What the holding fold needs of its {@link Context}, beyond what a job's folds get. */
     public interface Lateness {
-        /** The event time before this epoch. In a replay nothing is late, since lineage has the dead letter instead. */
-        long lateBefore(int clock);
+        /**
+         * The clock of the stage with that {@link Timing.Waiting#number}, before this epoch. In a replay nothing is late,
+         * since lineage has the dead letter instead.
+         */
+        long lateBefore(int number);
 
-        /** A key's records are near their limit. This changes no row, so a replay need not say it. */
+        /** A key has more records waiting than an epoch soon folds. This changes no row, so a replay need not say it. */
         void keyCrowded();
     }
 
-    /** A record's packed fields, among the row's bytes. */
-    public record Held(long time, byte[] bytes, int from, int length) {}
+    /** A fold that may commit other rows than its record's, and so cannot be tried twice to no effect. */
+    @FunctionalInterface
+    public interface PagingFold extends KeyedFlow.Fold {}
 
-    private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
-    private static final int MOST_BYTES = 990_000;
+    private static final int ROW_BYTES = 990_000;
 
-    /** Streams that run ahead are pushed back on from here. The rest is for their input that is already under way. */
-    private static final int CROWDED_BYTES = MOST_BYTES / 4;
+    /** Streams that run ahead are pushed back on from here. */
+    private static final int CROWDED_BYTES = ROW_BYTES / 4;
 
     private static final ThreadLocal<Buffer> PACKED = ThreadLocal.withInitial(Buffer::new);
 
@@ -49,69 +47,59 @@ public final class HeldRecords {
     /** Due when the earliest record is. */
     final DeclaredTimer next;
 
-    private final int clock;
+    private final int number;
     private final IntegerField time;
     private final BytesField records;
 
-    HeldRecords(DeclaredTable target, String stage, int clock, IntegerField time) {
-        this.clock = clock;
+    HeldRecords(DeclaredTable target, String stage, int number, IntegerField time) {
+        this.number = number;
         this.time = time;
         table = target.job.addBuiltIn(new DeclaredTable(target.job, target.name + Catalog.HELD_INFIX + stage));
         next = new DeclaredTimer(table, "next", true, true);
-        records = table.bytes("records", MOST_BYTES);
+        records = table.bytes("records", ROW_BYTES);
     }
 
-    /** By time, and at one time in the order of their arrival. A client may have written the field, so lengths are checked. */
-    public List<Held> inOrder(RowView row) {
-        List<Held> held = new ArrayList<>();
-        byte[] bytes = row.get(records);
-        for (ByteBuffer in = ByteBuffer.wrap(bytes); in.remaining() >= HEADER_BYTES; ) {
-            long at = in.getLong();
-            int length = Math.clamp(in.getInt(), 0, in.remaining());
-            held.add(new Held(at, bytes, in.position(), length));
-            in.position(in.position() + length);
-        }
-        held.sort(Comparator.comparingLong(Held::time));
-        return held;
+    /** The timer of a key whose earliest record has that time. A record's time may be 0, but a timer's cannot. */
+    public static long timerFor(long earliest) {
+        return Math.max(1, earliest);
     }
 
     void hold(Tuple record, Row row, Context context) {
         long at = record.get(time);
-        long clockTime = ((Lateness) context).lateBefore(clock);
+        long clockTime = ((Lateness) context).lateBefore(number);
         if (at < clockTime)
             throw new MalformedException("the record is late: its '%s' is %s, and event time had reached %s"
                     .formatted(time.name(), Instant.ofEpochMilli(at), Instant.ofEpochMilli(clockTime)));
         Buffer packed = PACKED.get();
         packed.truncate(0);
         ((Slots) record).encode(packed);
-        int bytes = row.length(records) + HEADER_BYTES + packed.size();
-        if (bytes > CROWDED_BYTES) ((Lateness) context).keyCrowded();
-        if (bytes > MOST_BYTES)
-            throw new MalformedException("the key's records that wait for event time would pass " + MOST_BYTES
-                    + " bytes; combine them in an earlier stage");
-        ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + packed.size());
+        ByteBuffer entry = ByteBuffer.allocate(HeldQueue.HEADER_BYTES + packed.size());
         entry.putLong(at).putInt(packed.size()).put(packed.toArray());
+        int bytes = row.length(records) + entry.capacity();
+        if (bytes > CROWDED_BYTES) ((Lateness) context).keyCrowded();
+        if (bytes > ROW_BYTES) makeRoom((RowEditor) row, entry.capacity());
         ((RowEditor) row).append(records, entry.array());
-        if (row.timer(next) == 0 || at < row.timer(next)) dueAt(row, at);
+        if (row.timer(next) == 0 || at < row.timer(next)) row.setTimer(next, timerFor(at));
+    }
+
+    private void makeRoom(RowEditor row, int bytes) {
+        HeldQueue queue = new HeldQueue(row);
+        if (queue.bytesAfterPage() + bytes > ROW_BYTES)
+            throw new MalformedException("a record of " + bytes + " bytes is too large to wait for event time");
+        row.set(records, queue.startPage());
     }
 
     /** Drops the earliest records. The firing's time says how many. */
     void release(Tuple firing, Row row, Context context) {
-        List<Held> all = inOrder(row);
-        List<Held> left = all.subList(Math.clamp(firing.get(next.time()), 0, all.size()), all.size());
-        if (left.isEmpty()) {
+        HeldQueue queue = new HeldQueue((RowEditor) row);
+        for (long count = firing.get(next.time()); count > 0 && !queue.isEmpty(); count--) queue.take();
+        boolean empty = queue.isEmpty();
+        byte[] left = queue.saveLeft();
+        if (empty) {
             row.delete();
-            return;
+        } else {
+            row.set(records, left);
+            row.setTimer(next, timerFor(queue.nextTime()));
         }
-        ByteBuffer out = ByteBuffer.allocate(
-                left.stream().mapToInt(held -> HEADER_BYTES + held.length).sum());
-        for (Held held : left) out.putLong(held.time).putInt(held.length).put(held.bytes, held.from, held.length);
-        row.set(records, out.array());
-        dueAt(row, left.getFirst().time);
-    }
-
-    /** A record's time may be 0, but a timer's cannot. */
-    private void dueAt(Row row, long at) {
-        row.setTimer(next, Math.max(1, at));
     }
 }

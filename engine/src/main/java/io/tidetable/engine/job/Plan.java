@@ -2,13 +2,15 @@ package io.tidetable.engine.job;
 
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.engine.tuple.Shape;
+import io.tidetable.wire.Catalog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A job, fitted to a catalog.
  *
- * @param stages by id: dead letters, each table's import, the job's own, then each table's restore. Ids are stored in lineage.
+ * @param stages by id: dead letters, each table's import, the job's own, each table's restore, then those that take
+ *     the dead letters of stages in event time. Ids are stored in lineage.
  * @param inlets by source number
  */
 public record Plan(
@@ -16,6 +18,7 @@ public record Plan(
         int rounds,
         List<Target> tables,
         List<Stage> stages,
+        int firstRestoringStage,
         List<Inlet> inlets,
         List<Watch> watches,
         Timing timing) {
@@ -23,12 +26,22 @@ public record Plan(
 
     /** The stage that takes a table's rows with their deadlines, from a backup. */
     public Stage restoring(int table) {
-        return stages.get(stages.size() - tables.size() + table);
+        return stages.get(firstRestoringStage + table);
+    }
+
+    /** The stage that takes a table's rows whole, each with a new lifetime. */
+    public Stage importing(int table) {
+        return stages.get(1 + table);
     }
 
     public boolean isWatched(int table) {
         for (Watch watch : watches) if (watch.table() == table) return true;
         return false;
+    }
+
+    /** Whether a table's rows are records that wait for event time, be it for a stage that the job no longer has. */
+    public boolean isHeld(int table) {
+        return table < tables.size() && tables.get(table).shape().name().contains(Catalog.HELD_INFIX);
     }
 
     public record Target(Shape shape, long expiryMillis) {}
@@ -52,5 +65,9 @@ public record Plan(
             KeyedFlow.@Nullable Fold fold,
             Shape emits,
             List<Step> then,
-            String retrySource) {}
+            String retrySource) {
+        Stage with(int otherId, KeyedFlow.Fold otherFold) {
+            return new Stage(otherId, name, round, table, input, key, merge, otherFold, emits, then, retrySource);
+        }
+    }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Turns a job's definition, and the catalog that it was given, into a {@link Plan}. */
 public final class Planner {
@@ -37,7 +38,7 @@ public final class Planner {
             case DeclaredOutput output ->
                 catalog.sources().get(catalog.sourceIndex(output.catalogName())).fields();
             case DeclaredChanges.Fields change -> change.placed(catalog);
-            default -> schema.fields;
+            default -> schema.job.timing.widened(schema, catalog);
         };
     }
 
@@ -76,6 +77,7 @@ public final class Planner {
             inlets.set(
                     catalog.sourceIndex(stage.retrySource()),
                     new Plan.Inlet(stage.retrySource(), stage.input(), List.of(new Step.Send(stage.id()))));
+        int firstRestoringStage = stages.size();
         for (Plan.Stage imports : List.copyOf(stages.subList(1, 1 + tables.size()))) {
             List<Catalog.Field> fields =
                     catalog.sources().get(catalog.sourceIndex(imports.name())).fields();
@@ -89,7 +91,20 @@ public final class Planner {
         for (DeclaredTable table : job.all(DeclaredTable.class))
             if (table.changes != null) watches.add(table.changes.resolve(this, catalog));
         int rounds = 1 + stages.stream().mapToInt(Plan.Stage::round).max().orElse(0);
-        return new Plan(catalog.version(), rounds, tables, stages, inlets, watches, job.timing.plan(this, catalog));
+        Timing timing = job.timing.plan(this, catalog, stages, watches);
+        for (Timing.Sequence sequence : timing.sequences())
+            for (Timing.Waiting waiting : sequence.stages()) takeLettersOutOfTurn(sequence, waiting, stages, inlets);
+        return new Plan(catalog.version(), rounds, tables, stages, firstRestoringStage, inlets, watches, timing);
+    }
+
+    /** A record that came late would only be late again, so it goes straight to the job's own fold. */
+    private void takeLettersOutOfTurn(
+            Timing.Sequence sequence, Timing.Waiting waiting, List<Plan.Stage> stages, List<Plan.Inlet> inlets) {
+        Plan.Stage own = stages.get(waiting.stage());
+        Plan.Stage taker = own.with(stages.size(), job.timing.outOfTurn(Objects.requireNonNull(own.fold()), sequence));
+        stages.add(taker);
+        for (String source : List.of(own.retrySource(), stages.get(waiting.holding()).retrySource()))
+            inlets.set(catalog.sourceIndex(source), new Plan.Inlet(source, own.input(), List.of(new Step.Send(taker.id()))));
     }
 
     private static Plan.Stage builtIn(int id, int table, Shape input, int key) {

@@ -1,6 +1,7 @@
 package io.tidetable.engine.job;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The part of a {@link Plan} that runs on time. Its stages are ordinary ones, whose records an owner makes up when they are due.
@@ -29,11 +30,26 @@ public record Timing(
     /**
      * A stage in event time.
      *
+     * @param number its place among the job's, as this node has declared them
+     * @param holding the stage that takes the records as they arrive
      * @param stage folds the records, when their turn has come
      * @param release is due when a key's earliest waiting record is, and its stage drops those that have been folded
-     * @param timers those of the stage's table that run on event time
      */
-    public record Sequence(int clock, int stage, HeldRecords held, Timer release, List<Timer> timers) {}
+    public record Waiting(int number, int clock, int holding, int stage, Timer release) {}
+
+    /**
+     * A table's stages and timers in event time, which a key's row goes through in the order of their times.
+     *
+     * @param number its place among the job's, which is the same on every node
+     * @param feeders the numbers of the earlier sequences whose records and timers can lead to a record for this one
+     */
+    public record Sequence(
+            int number, int round, int table, List<Waiting> stages, List<Timer> timers, List<Integer> feeders) {
+        /** With those that are due when a waiting record is. */
+        public List<Timer> allTimers() {
+            return Stream.concat(stages.stream().map(Waiting::release), timers.stream()).toList();
+        }
+    }
 
     /** The table where records waited for a stage in event time that an earlier job had, and this one lacks. */
     public record Dropped(int table, String name) {}

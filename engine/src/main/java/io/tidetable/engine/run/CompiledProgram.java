@@ -22,6 +22,9 @@ public final class CompiledProgram implements Program {
     final Watchdog watchdog;
     final TimerCounts timerCounts;
 
+    /** The batch time of the last epoch that this has begun, or 0. */
+    volatile long lastTimeMillis;
+
     private final Deque<Lane> idleLanes = new ConcurrentLinkedDeque<>();
 
     public CompiledProgram(Plan plan, int partitions, Store store, Watchdog watchdog, TimerCounts timerCounts) {
@@ -45,6 +48,7 @@ public final class CompiledProgram implements Program {
     @Override
     public EpochRun begin(long epoch, long timeMillis, List<Task> tasks, Routing routing, Workers workers) {
         watchdog.nowRunning(plan.version());
+        lastTimeMillis = timeMillis;
         List<TaskState> states = tasks.stream()
                 .map(task -> new TaskState(
                         task,
@@ -93,6 +97,7 @@ public final class CompiledProgram implements Program {
         return plan.stages().stream()
                 .filter(stage -> stage.table() == table && stage.fold() != null)
                 .map(Plan.Stage::name)
+                .distinct()
                 .toList();
     }
 

@@ -44,12 +44,12 @@ final class EpochTimers {
 
     EpochTimers(Plan plan, int tasks) {
         this.plan = plan;
-        eventTimes = new EventTimes(plan.version(), plan.timing().clocks().size());
+        eventTimes = new EventTimes(plan.version(), plan.timing());
         spareSteps = new AtomicLong(STEPS);
         stepsPerTask = Math.ceilDiv(STEPS, Math.max(1, tasks));
     }
 
-    /** For the partition's writer, before the epoch has written a row. */
+    /** For the partition's writer, before the epoch has swept or written a row. */
     void prepare(TaskState task) {
         task.partition.keepTimersOf(plan.version());
         if (!plan.timing().unused()) task.timers = new TaskTimers(this, plan.timing(), task);

@@ -1,45 +1,86 @@
 package io.tidetable.engine.run;
 
-import io.tidetable.engine.memory.Bytes;
+import io.tidetable.engine.job.Timing;
 import io.tidetable.engine.memory.Warmer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * The sources' event times in one epoch on one node. A clock's owner works it out in the first round, and tells every
- * node in the shuffle that follows. That takes an {@link Outbox} segment of its own, with one run in a bucket that no partition has:
+ * The event times in one epoch on one node. A source's clock is worked out by its owner in the first round. A stage's clock
+ * is its source's, but no later than the earliest record or timer that an earlier stage in event time has yet to pass on to it.
+ * Both are told to every node in the shuffle that follows. Each takes an {@link Outbox} segment of its own, with one run in a
+ * bucket that no partition has:
  *
- * <pre>clock: int | its time before the epoch: long | its time now: long</pre>
+ * <pre>the number of the clock or the sequence: int | its time before the epoch: long | its time now: long</pre>
  */
 final class EventTimes {
-    private static final int BUCKET = -1;
+    private static final int CLOCKS = -1, DEBTS = -2;
     private static final int SEGMENT_BYTES = Outbox.HEADER_BYTES + Outbox.RUN_BYTES + Integer.BYTES + 2 * Long.BYTES;
 
-    /** By clock, from the second round on. */
-    final long[] before;
+    @FunctionalInterface
+    private interface Heard {
+        void accept(int number, long before, long now);
+    }
 
+    /** By clock, from the second round on. */
     final long[] now;
 
+    private final long[] before;
+
+    /** By sequence, the earliest time that it has yet to handle: on this node, and from the next round on, on any. */
+    private final AtomicLongArray owedBefore;
+
+    private final AtomicLongArray owedNow;
+
+    /** By {@link Timing.Waiting#number}. */
+    private final long[] lateBefore;
+
     private final int version;
+    private final List<Timing.Sequence> sequences;
     private final List<byte[]> announced = new ArrayList<>();
 
-    EventTimes(int version, int clocks) {
+    EventTimes(int version, Timing timing) {
         this.version = version;
-        before = new long[clocks];
-        now = new long[clocks];
+        sequences = timing.sequences();
+        before = new long[timing.clocks().size()];
+        now = new long[before.length];
+        long[] nothing = new long[sequences.size()];
+        Arrays.fill(nothing, Long.MAX_VALUE);
+        owedBefore = new AtomicLongArray(nothing);
+        owedNow = new AtomicLongArray(nothing);
+        lateBefore = new long[sequences.stream().mapToInt(sequence -> sequence.stages().size()).sum()];
     }
 
     /** On a worker. */
-    synchronized void announce(int clock, long before, long now) {
-        ByteBuffer segment = ByteBuffer.allocate(SEGMENT_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        segment.putInt(version).putInt(1).putInt(BUCKET).putInt(SEGMENT_BYTES);
-        announced.add(segment.putInt(clock).putLong(before).putLong(now).array());
+    void announce(int clock, long before, long now) {
+        announce(CLOCKS, clock, before, now);
+    }
+
+    /** On a worker: the earliest time that a partition had waiting for a sequence before the epoch, and that it has left. */
+    void owes(Timing.Sequence sequence, long before, long now) {
+        noteDebt(sequence.number(), before, now);
+    }
+
+    /** The time up to which a sequence may run in this epoch. */
+    long reached(Timing.Sequence sequence) {
+        long time = Long.MAX_VALUE;
+        for (Timing.Waiting stage : sequence.stages()) time = Math.min(time, now[stage.clock()]);
+        for (int feeder : sequence.feeders()) time = Math.min(time, owedNow.get(feeder));
+        return time;
+    }
+
+    /** A record for the stage with that number is late if its time is earlier than this. */
+    long lateBefore(int number) {
+        return lateBefore[number];
     }
 
     /** A round's blocks, each with what has been announced in that round. */
-    synchronized List<byte[]> addTo(List<byte[]> blocks) {
+    synchronized List<byte[]> addTo(int round, List<byte[]> blocks) {
+        for (Timing.Sequence sequence : sequences) if (sequence.round() == round) announceDebt(sequence.number());
         if (announced.isEmpty()) return blocks;
         List<byte[]> longer = new ArrayList<>();
         for (byte[] block : blocks) {
@@ -51,17 +92,49 @@ final class EventTimes {
         return longer;
     }
 
+    /** Before each round. */
     void hear(Inbox inbox) {
         if (now.length == 0) return;
+        hear(inbox, CLOCKS, (clock, earlier, later) -> {
+            before[clock] = earlier;
+            now[clock] = later;
+        });
+        hear(inbox, DEBTS, this::noteDebt);
+        for (Timing.Sequence sequence : sequences) {
+            long owed = sequence.feeders().stream().mapToLong(owedBefore::get).min().orElse(Long.MAX_VALUE);
+            for (Timing.Waiting stage : sequence.stages())
+                lateBefore[stage.number()] = Math.min(before[stage.clock()], owed);
+        }
+    }
+
+    private void noteDebt(int sequence, long before, long now) {
+        owedBefore.accumulateAndGet(sequence, before, Math::min);
+        owedNow.accumulateAndGet(sequence, now, Math::min);
+    }
+
+    /** A node that keeps up has nothing to tell, and so sends no more than its records. */
+    private void announceDebt(int feeder) {
+        boolean holdsBack = sequences.stream()
+                .filter(later -> later.feeders().contains(feeder))
+                .flatMap(later -> later.stages().stream())
+                .anyMatch(stage ->
+                        owedBefore.get(feeder) < before[stage.clock()] || owedNow.get(feeder) < now[stage.clock()]);
+        if (holdsBack) announce(DEBTS, feeder, owedBefore.get(feeder), owedNow.get(feeder));
+    }
+
+    private synchronized void announce(int bucket, int number, long before, long now) {
+        ByteBuffer segment = ByteBuffer.allocate(SEGMENT_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        segment.putInt(version).putInt(1).putInt(bucket).putInt(SEGMENT_BYTES);
+        announced.add(segment.putInt(number).putLong(before).putLong(now).array());
+    }
+
+    private static void hear(Inbox inbox, int bucket, Heard heard) {
         Inbox.Runs runs = new Inbox.Runs();
-        inbox.pick(BUCKET, BUCKET + 1, _ -> runs, new Warmer(0));
+        inbox.pick(bucket, bucket + 1, _ -> runs, new Warmer(0));
         for (int run = 0; run < runs.count(); run++) {
-            byte[] block = inbox.block(runs.block(run));
-            int clock = Bytes.getInt(block, runs.from(run));
-            ByteBuffer times = ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN);
-            times.position(runs.from(run) + Integer.BYTES);
-            before[clock] = times.getLong();
-            now[clock] = times.getLong();
+            ByteBuffer in = ByteBuffer.wrap(inbox.block(runs.block(run))).order(ByteOrder.LITTLE_ENDIAN);
+            in.position(runs.from(run));
+            heard.accept(in.getInt(), in.getLong(), in.getLong());
         }
     }
 }

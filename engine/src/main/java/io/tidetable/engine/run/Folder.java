@@ -1,6 +1,8 @@
 package io.tidetable.engine.run;
 
 import io.tidetable.api.Changes;
+import io.tidetable.engine.job.HeldQueue;
+import io.tidetable.engine.job.HeldRecords;
 import io.tidetable.engine.job.OutputLog;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.memory.Buffer;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * succeeded, so a replay never makes a dead letter of its own.
  */
 final class Folder {
+    private final Plan plan;
     private final Shuffle shuffle;
     private final DeadLetters letters;
     private final Activity activity;
@@ -46,7 +49,7 @@ final class Folder {
     private int untilCheck;
 
     Folder(CompiledProgram program, Shuffle shuffle, DeadLetters letters, HotKeys hotKeys, Activity activity) {
-        Plan plan = program.plan;
+        plan = program.plan;
         this.shuffle = shuffle;
         this.letters = letters;
         this.activity = activity;
@@ -68,12 +71,20 @@ final class Folder {
 
     /** Runs a round for the first time, and returns its input as a replay must get it. */
     byte[] run(TaskState task, int round, Buffer input) {
+        byte[] early = null;
+        if (round == 0 && task.timers != null && !task.timers.renewals.isEmpty()) {
+            task.timers.renewals.writeTo(again, plan);
+            foldRecords(task, round, again);
+            early = recorded.take();
+        }
         foldAll(task, round, input);
-        return recorded.take();
+        return early == null ? recorded.take() : RecordedInput.join(early, recorded.take());
     }
 
     void runAgain(TaskState task, int round, byte[] input) {
-        again.fill(input, 0, input.length);
+        int rest = RecordedInput.takeEarly(input, again);
+        if (rest > 0) foldRecords(task, round, again);
+        again.fill(input, rest, input.length - rest);
         foldAll(task, round, again);
     }
 
@@ -121,10 +132,13 @@ final class Folder {
             RowEditor row = open(task, probes.probe(i), updates[i].key());
             ChangeFeed feed = changes.of(task, updates[i].table());
             if (feed != null) feed.opening(row, probes.probe(i), key.start(), key.size());
+            HeldQueue dropped = updates[i].delete() && plan.isHeld(updates[i].table()) ? new HeldQueue(row) : null;
             try {
                 if (!row.apply(updates[i], saturating)) task.unapplied.add(from + i);
                 if (feed != null) feed.written(row, Changes.Cause.UPDATE);
+                boolean written = row.isWritten();
                 row.commit();
+                if (dropped != null && written) dropped.deletePages();
             } catch (ArithmeticException overflow) {
                 row.rollBack();
                 task.unapplied.add(from + i);
@@ -157,13 +171,14 @@ final class Folder {
         Slots record = batch.view(stage);
         StageContext context = contexts[stage.id()].in(task);
         ChangeFeed feed = changes.of(task, stage.table());
+        boolean checked = !task.replaying && !(stage.fold() instanceof HeldRecords.PagingFold);
         int unrecorded = from;
         for (int i = from; i < end; i++) {
             long probe = probes.probe(i);
             shuffle.order.nextRecord();
             activity.at(stage.id(), record.point(batch.slots(i)), stage.key());
             long seed = ProbeBatch.hash(probe) + ++task.records * 0xd1342543de82ef95L;
-            if (!task.replaying && untilCheck-- == 0) check(stage, record, row, context, probe, seed);
+            if (checked && untilCheck-- == 0) check(stage, record, row, context, probe, seed);
             if (feed != null) feed.opening(row, probe, record.address(stage.key()), record.length(stage.key()));
             Throwable failure = context.attempt(record, row, probe, seed);
             if (failure != null && task.replaying) failure = attemptOnDeepStack(context, record, row, probe, seed);

@@ -22,7 +22,7 @@ final class Lane {
         DeadLetters letters = new DeadLetters(plan);
         activity = new Activity(plan);
         hotKeys = new HotKeys(plan.tables().size());
-        shuffle = new Shuffle(plan, program.partitions, letters, activity);
+        shuffle = new Shuffle(plan, program.partitions, letters, activity, new StreamProgress(program));
         reader = new ReadTask(plan, program.partitions, shuffle, letters, activity);
         gatherer = new Gatherer(plan, shuffle.order, letters, hotKeys, activity);
         folder = new Folder(program, shuffle, letters, hotKeys, activity);

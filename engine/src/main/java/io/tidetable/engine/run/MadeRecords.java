@@ -3,8 +3,6 @@ package io.tidetable.engine.run;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Timing;
 import io.tidetable.engine.memory.Buffer;
-import io.tidetable.engine.memory.KeyHash;
-import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.table.RowEditor;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Packed;
@@ -22,7 +20,6 @@ final class MadeRecords {
 
     private final Editors editors;
     private final Folding folding;
-    private final ProbeBatch probes = new ProbeBatch();
     private final Buffer records = new Buffer();
     private final Buffer cancellations = new Buffer();
     private final Buffer key = new Buffer();
@@ -36,9 +33,9 @@ final class MadeRecords {
         for (Timing.Timer timer : plan.timing().timers()) firesTimer[timer.stage()] = !timer.builtIn();
     }
 
-    void addFiring(Timing.Timer timer, long key, int length, long time) {
+    void addFiring(Timing.Timer timer, byte[] name, long time) {
         if (!timer.builtIn()) fired++;
-        addFiring(records, timer.stage(), key, length, time, false);
+        addFiring(records, timer.stage(), key.fill(name, 0, name.length), name.length, time, false);
     }
 
     void add(int stage, Slots record) {
@@ -70,8 +67,7 @@ final class MadeRecords {
     /** A key's row, to be read before anything more is folded. */
     RowEditor row(TaskState task, int table, byte[] name) {
         RowEditor row = editors.of(task, table);
-        long at = key.fill(name, 0, name.length);
-        row.open(probes.set(0, table, KeyHash.of(at, name.length)), at, name.length);
+        row.open(name);
         return row;
     }
 

@@ -5,6 +5,8 @@ import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.tuple.Columns;
 import io.tidetable.engine.tuple.Slots;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Writes a task's input for one round as lineage keeps it, from the records that the fold has decoded anyway.
@@ -14,12 +16,16 @@ import io.tidetable.engine.tuple.Slots;
  * run:          stage: varint | count of records: byte | their {@link Columns}
  * </pre>
  *
+ * If the first round folded records ahead of its updates, their input comes first: {@code 0x81 0x00 | its length: int | input}.
+ *
  * Earlier releases kept the {@link Gatherer}'s form. That starts with a stage as a varint, and no varint is written as those two bytes.
  */
 final class RecordedInput {
     static final int MARK_BYTES = 2;
 
     private static final byte[] MARK = {(byte) 0x80, 0};
+    private static final byte[] EARLY_MARK = {(byte) 0x81, 0};
+    private static final int EARLY_HEADER_BYTES = MARK_BYTES + Integer.BYTES;
     private static final byte[] NOTHING = {};
 
     private final Buffer out = new Buffer();
@@ -28,6 +34,24 @@ final class RecordedInput {
         return input.size() >= MARK_BYTES
                 && Memory.getByte(input.start()) == MARK[0]
                 && Memory.getByte(input.start() + 1) == MARK[1];
+    }
+
+    /** A round's input, out of what it folded ahead of its updates and after them. */
+    static byte[] join(byte[] early, byte[] rest) {
+        return ByteBuffer.allocate(EARLY_HEADER_BYTES + early.length + rest.length)
+                .put(EARLY_MARK)
+                .putInt(early.length)
+                .put(early)
+                .put(rest)
+                .array();
+    }
+
+    /** Fills the buffer with what was folded ahead of the updates, which is mostly nothing, and returns where the rest starts. */
+    static int takeEarly(byte[] input, Buffer early) {
+        early.truncate(0);
+        if (input.length < EARLY_HEADER_BYTES || !Arrays.equals(input, 0, MARK_BYTES, EARLY_MARK, 0, MARK_BYTES)) return 0;
+        early.add(input, EARLY_HEADER_BYTES, ByteBuffer.wrap(input).getInt(MARK_BYTES));
+        return EARLY_HEADER_BYTES + early.size();
     }
 
     /** Adds records that lie {@code stride} bytes apart; at most a batch. */

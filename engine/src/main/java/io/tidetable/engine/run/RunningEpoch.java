@@ -71,7 +71,7 @@ final class RunningEpoch implements EpochRun {
             outputs.add(output);
             if (--running > 0) return;
             if (aborted) dropVersions();
-            else then.accept(timers.eventTimes.addTo(join(outputs)));
+            else then.accept(timers.eventTimes.addTo(round, join(outputs)));
         };
         if (count > 1 && Slices.firstDominates(slices)) {
             Queue<Slices.Slice> longest = new ArrayDeque<>(List.of(waiting.remove()));
@@ -135,8 +135,8 @@ final class RunningEpoch implements EpochRun {
         Buffer input = lane.gatherer.gather(inbox, round, lane.runs[2 * place], lane.runs[2 * place + 1]);
         long start = System.nanoTime();
         task.partition.write(() -> {
-            if (round == 0) task.partition.prepareFor(epoch, task.timeMillis, program.plan::isWatched);
             if (round == 0) timers.prepare(task);
+            if (round == 0) task.partition.prepareFor(epoch, task.timeMillis, program.plan::isWatched);
             task.inputs.add(lane.folder.run(task, round, input));
         });
         task.busyNanos += System.nanoTime() - start;

@@ -1,110 +1,136 @@
 package io.tidetable.engine.run;
 
-import io.tidetable.engine.job.HeldRecords.Held;
+import io.tidetable.engine.job.HeldQueue;
+import io.tidetable.engine.job.HeldQueue.Held;
+import io.tidetable.engine.job.HeldRecords;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Timing;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.table.RowEditor;
-import io.tidetable.engine.table.TimerQueue;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.MalformedException;
-import io.tidetable.wire.Partitioning;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a stage in event time, on one thread. For each key it takes the waiting records and the timers in the order of
- * their times, up to the clock. So what a key's row goes through does not depend on how the input fell into epochs.
+ * Runs a table's stages in event time, on one thread. For each key it takes their waiting records and the timers in the
+ * order of their times, up to the clock. So what a key's row goes through does not depend on how the input fell into epochs.
  */
 final class Sequencer {
-    /** A key that was taken from that timer's queue. */
-    private record Taken(Timing.Timer timer, byte[] key) {}
+    /** One stage's waiting records for the key in hand. */
+    private static final class Line {
+        final Timing.Waiting waiting;
+        final HeldQueue queue;
+        final long timer;
+        int folded;
 
-    private record Firing(Timing.Timer timer, long time) {}
+        Line(Timing.Waiting waiting, RowEditor row) {
+            this.waiting = waiting;
+            timer = row.integerAt(waiting.release().field());
+            queue = new HeldQueue(row);
+        }
 
+        /** A timer that a client has set too early would stay due for good, and hold back the later stages. */
+        boolean needsRelease() {
+            return folded > 0 || timer != (queue.isEmpty() ? 0 : HeldRecords.timerFor(queue.nextTime()));
+        }
+    }
+
+    private final Plan plan;
     private final Timing.Sequence sequence;
-    private final Plan.Stage stage;
     private final MadeRecords made;
     private final DeadLetters letters;
-    private final Slots record;
+    private final Slots[] records;
     private final Buffer packed = new Buffer();
     private final Buffer keyBytes = new Buffer();
 
     Sequencer(Plan plan, Timing.Sequence sequence, MadeRecords made, DeadLetters letters) {
+        this.plan = plan;
         this.sequence = sequence;
         this.made = made;
         this.letters = letters;
-        stage = plan.stages().get(sequence.stage());
-        record = new Slots(stage.input());
+        records = new Slots[plan.stages().size()];
+        // A record that waits has been acknowledged, so a later job's rules for events do not apply to it.
+        for (Timing.Waiting waiting : sequence.stages())
+            records[waiting.stage()] = new Slots(plan.stages().get(waiting.stage()).input().withoutRules());
     }
 
     int round() {
-        return stage.round();
+        return sequence.round();
     }
 
     void run(TaskState task, TaskTimers timers) {
-        long now = timers.epoch.eventTimes.now[sequence.clock()];
-        List<Taken> due = new ArrayList<>();
-        take(timers, sequence.release(), now, due);
-        for (Timing.Timer timer : sequence.timers()) take(timers, timer, now, due);
+        long now = timers.epoch.eventTimes.reached(sequence);
+        List<Timing.Timer> all = sequence.allTimers();
+        List<Firing> due = new ArrayList<>();
+        for (Timing.Timer timer : all) timers.takeDue(timer, now, due);
         // Each record that the task has held is one more to fold, and may set a timer.
         timers.renew(2 * task.records);
         boolean inBudget = true;
-        for (Taken taken : due) {
-            inBudget = inBudget && catchUp(task, timers, taken.key, now);
-            // Its hint is gone, and a fold that only postponed the timer has made no other.
-            long left = made.row(task, taken.timer.table(), taken.key).integerAt(taken.timer.field());
-            timers.queue(taken.timer).moved((int) Partitioning.hash(taken.key, 0, taken.key.length), 0, left);
+        for (Firing taken : due) {
+            inBudget = inBudget && catchUp(task, timers, taken.key(), now);
+            long left = timers.putBack(taken, made.row(task, taken.timer().table(), taken.key()));
             if (left != 0 && left <= now) timers.epoch.leftOver(now - Math.max(0, left));
         }
-        timers.epoch.waitingBytes.add(task.partition.rowBytes(sequence.release().table()));
-    }
-
-    private static void take(TaskTimers timers, Timing.Timer timer, long now, List<Taken> due) {
-        TimerQueue.Due keep = (key, length, _) -> due.add(new Taken(timer, Memory.read(key, length)));
-        timers.takeDue(timer, now, keep);
+        timers.epoch.eventTimes.owes(sequence, timers.earliestBefore(all), timers.earliest(all));
+        for (Timing.Waiting waiting : sequence.stages())
+            timers.epoch.waitingBytes.add(task.partition.rowBytes(waiting.release().table()));
     }
 
     /** Returns false if the budget ran out first. A timer goes before a record of the same time. */
     private boolean catchUp(TaskState task, TaskTimers timers, byte[] key, long now) {
-        List<Held> held =
-                sequence.held().inOrder(made.row(task, sequence.release().table(), key));
+        List<Line> lines = new ArrayList<>(sequence.stages().size());
+        for (Timing.Waiting waiting : sequence.stages())
+            lines.add(new Line(waiting, made.row(task, waiting.release().table(), key)));
         long keyAt = keyBytes.fill(key, 0, key.length);
-        int folded = 0;
         boolean inBudget = true;
         while (true) {
-            boolean hasRecord = folded < held.size() && held.get(folded).time() <= now;
-            Firing firing =
-                    earliestTimer(task, key, hasRecord ? held.get(folded).time() : now);
-            if (firing == null && !hasRecord) break;
+            Line line = earliestLine(lines, now);
+            Firing firing = sequence.timers().isEmpty()
+                    ? null
+                    : Firing.earliest(
+                            sequence.timers(),
+                            key,
+                            made.row(task, sequence.table(), key),
+                            line == null ? now : line.queue.nextTime());
+            if (firing == null && line == null) break;
             inBudget = timers.step();
             if (!inBudget) break;
-            if (firing != null) made.addFiring(firing.timer, keyAt, key.length, firing.time);
-            else add(held.get(folded++), keyAt, key.length);
+            if (firing != null) made.addFiring(firing.timer(), key, firing.time());
+            else if (line != null) add(line, keyAt, key.length);
             // A fold may move a timer. Without any, the records can be folded together.
             if (!sequence.timers().isEmpty()) made.fold(task, round());
         }
-        if (folded > 0) made.addFiring(sequence.release(), keyAt, key.length, folded);
+        for (Line line : lines)
+            if (line.needsRelease()) made.addFiring(line.waiting.release(), key, line.folded);
         made.fold(task, round());
         return inBudget;
     }
 
-    private @Nullable Firing earliestTimer(TaskState task, byte[] key, long latest) {
-        if (sequence.timers().isEmpty()) return null;
-        RowEditor row = made.row(task, stage.table(), key);
-        Firing earliest = null;
-        for (Timing.Timer timer : sequence.timers()) {
-            long time = row.integerAt(timer.field());
-            if (time != 0 && time <= latest && (earliest == null || time < earliest.time))
-                earliest = new Firing(timer, time);
+    /**
+     * Records of one time go stage by stage. More of just the clock's time may yet come for the first stage, so the others
+     * wait until the clock has passed theirs.
+     */
+    private static @Nullable Line earliestLine(List<Line> lines, long now) {
+        Line earliest = null;
+        long latest = now;
+        for (Line line : lines) {
+            if (!line.queue.isEmpty() && line.queue.nextTime() <= latest) {
+                if (earliest == null || line.queue.nextTime() < earliest.queue.nextTime()) earliest = line;
+            }
+            latest = now - 1;
         }
         return earliest;
     }
 
     /** The record may be of an earlier job, or a client may have written over it. */
-    private void add(Held held, long key, int keyLength) {
+    private void add(Line line, long key, int keyLength) {
+        Plan.Stage stage = plan.stages().get(line.waiting.stage());
+        Slots record = records[stage.id()];
+        Held held = line.queue.take();
+        line.folded++;
         long at = packed.fill(held.bytes(), held.from(), held.length());
         try {
             record.decodeChecked(at, at + held.length());

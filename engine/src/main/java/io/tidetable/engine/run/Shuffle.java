@@ -1,6 +1,7 @@
 package io.tidetable.engine.run;
 
 import io.tidetable.core.port.Routing;
+import io.tidetable.engine.job.HeldPages;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.tuple.RecordStore;
@@ -30,7 +31,7 @@ final class Shuffle {
 
     private int nextRound;
 
-    Shuffle(Plan plan, int partitions, DeadLetters letters, Activity activity) {
+    Shuffle(Plan plan, int partitions, DeadLetters letters, Activity activity, StreamProgress progress) {
         this.plan = plan;
         this.partitions = partitions;
         this.letters = letters;
@@ -39,7 +40,7 @@ final class Shuffle {
         combiner = new Combiner(plan, activity, this::reject);
         staged = combiner.staged;
         this.activity = activity;
-        progress = new StreamProgress(plan);
+        this.progress = progress;
     }
 
     void sendFromReadTask() {
@@ -65,7 +66,7 @@ final class Shuffle {
             sent++;
             return;
         }
-        int partition = stage.table() == 0 ? deadLetterPartition(record, key) : Partitioning.ofHash(hash, partitions);
+        int partition = stage.fold() == null ? importedPartition(stage, record, hash) : Partitioning.ofHash(hash, partitions);
         outbox.addOrdered(partition, stage.id(), record);
         sent += 1L << 32;
     }
@@ -114,7 +115,11 @@ final class Shuffle {
         outbox.addOrdered(partition, Plan.DEAD_LETTER_STAGE, letters.of(stage, record, cause));
     }
 
-    private int deadLetterPartition(Slots record, int key) {
-        return Partitioning.of(0, Memory.read(record.address(key), record.length(key)), partitions);
+    /** Dead letters and pages of waiting records have keys that name their partition. */
+    private int importedPartition(Plan.Stage stage, Slots record, long hash) {
+        int table = stage.table();
+        if (table != 0 && !plan.isHeld(table)) return Partitioning.ofHash(hash, partitions);
+        byte[] key = Memory.read(record.address(stage.key()), record.length(stage.key()));
+        return table == 0 ? Partitioning.of(0, key, partitions) : HeldPages.partitionOf(key, partitions);
     }
 }

@@ -72,8 +72,8 @@ final class StageContext extends Pipe implements Context, HeldRecords.Lateness {
     }
 
     @Override
-    public long lateBefore(int clock) {
-        return timers == null ? Long.MIN_VALUE : timers.epoch.eventTimes.before[clock];
+    public long lateBefore(int number) {
+        return timers == null ? Long.MIN_VALUE : timers.epoch.eventTimes.lateBefore(number);
     }
 
     @Override

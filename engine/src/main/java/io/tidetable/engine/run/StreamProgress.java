@@ -10,25 +10,34 @@ import java.util.List;
 
 /**
  * Finds the newest event time in one thread's read task, and reports it to the source's {@link EventClock}. Times in the
- * future count only if there is no other, since one of them in a backlog would make the rest of it late. A read task has
- * no batch time, so this machine's calendar judges that. If it is wrong, the report is still the time of one of the events.
+ * future count only if there is no other, since one of them in a backlog would make the rest of it late.
+ *
+ * <p>Only the epoch's batch time says what the future is, and a read task does not know it. So it reports a time that is past if
+ * any is, and offers newer ones, which the clock takes if they turn out to be past too. The last epoch's batch time and this
+ * machine's calendar only help to choose those. If they are wrong, the clock may wait for the next events, but never runs ahead.
  */
 final class StreamProgress {
     static final byte[] CLOCK_KEY = EventClock.KEY.getBytes(StandardCharsets.UTF_8);
 
     private static final int NO_CLOCK = -1;
 
+    private final CompiledProgram program;
     private final List<Plan.Stage> stages;
     private final List<Slots> reports;
 
     /** A read task has one source, and so one clock at most. */
     private int clock = NO_CLOCK;
 
+    private long lastEpochMillis;
     private long calendarMillis;
+    private long oldest;
+    private long newestByLastEpoch;
+    private long newestByCalendar;
     private long newest;
-    private long newestPast;
 
-    StreamProgress(Plan plan) {
+    StreamProgress(CompiledProgram program) {
+        this.program = program;
+        Plan plan = program.plan;
         stages = plan.timing().clocks().stream()
                 .map(each -> plan.stages().get(each.stage()))
                 .toList();
@@ -36,19 +45,33 @@ final class StreamProgress {
     }
 
     void saw(int clock, long time) {
-        if (this.clock == NO_CLOCK) calendarMillis = System.currentTimeMillis();
-        this.clock = clock;
-        if (time <= calendarMillis) newestPast = Math.max(newestPast, time);
+        if (this.clock == NO_CLOCK) start(clock);
+        oldest = Math.min(oldest, time);
+        if (time <= lastEpochMillis) newestByLastEpoch = Math.max(newestByLastEpoch, time);
+        if (time <= calendarMillis) newestByCalendar = Math.max(newestByCalendar, time);
         newest = Math.max(newest, time);
     }
 
+    private void start(int clock) {
+        this.clock = clock;
+        lastEpochMillis = program.lastTimeMillis;
+        calendarMillis = System.currentTimeMillis();
+        oldest = Long.MAX_VALUE;
+        newestByLastEpoch = newestByCalendar = newest = 0;
+    }
+
     /** At the end of a read task. */
-    void report(String stream, Shuffle shuffle) {
+    void report(String name, Shuffle shuffle) {
         if (clock == NO_CLOCK) return;
-        long time = newestPast > 0 ? newestPast : newest;
-        shuffle.send(stages.get(clock), fill(reports.get(clock), EpochRun.StreamHash.hash(stream), time));
+        Plan.Stage stage = stages.get(clock);
+        Slots report = reports.get(clock);
+        long stream = EpochRun.StreamHash.hash(name);
+        long reported = Math.max(oldest, newestByLastEpoch);
+        shuffle.send(stage, fill(report, stream, reported));
+        if (newestByCalendar > reported) shuffle.send(stage, fill(report, stream, EventClock.offer(newestByCalendar)));
+        if (newest > Math.max(reported, newestByCalendar))
+            shuffle.send(stage, fill(report, stream, EventClock.offer(newest)));
         clock = NO_CLOCK;
-        newest = newestPast = 0;
     }
 
     /** Makes a record for a clock's stage. */

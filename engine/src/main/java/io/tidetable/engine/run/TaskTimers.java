@@ -1,7 +1,10 @@
 package io.tidetable.engine.run;
 
 import io.tidetable.engine.job.Timing;
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.table.RowEditor;
 import io.tidetable.engine.table.TimerQueue;
+import io.tidetable.wire.Partitioning;
 import java.util.List;
 
 /** One partition's timer queues in a live epoch, and its share of the epoch's budget. */
@@ -9,8 +12,10 @@ final class TaskTimers {
     private static final int STEPS_AT_A_TIME = 64;
 
     final EpochTimers epoch;
+    final Renewals renewals = new Renewals();
 
     private final List<TimerQueue> queues;
+    private final long[] earliestBefore;
     private final long timeMillis;
     private long steps;
 
@@ -20,10 +25,24 @@ final class TaskTimers {
         queues = timing.timers().stream()
                 .map(timer -> task.partition.timerQueue(timer.table(), timer.field()))
                 .toList();
+        earliestBefore = queues.stream().mapToLong(TimerQueue::earliest).toArray();
+        for (Timing.Timer timer : timing.timers())
+            if (!timer.inEventTime())
+                queue(timer).findExpiredUnfired(timeMillis, (key, fields) -> renewals.add(timer.table(), key, fields));
     }
 
-    TimerQueue queue(Timing.Timer timer) {
-        return queues.get(timer.number());
+    /** None of those timers is due before this. */
+    long earliest(List<Timing.Timer> timers) {
+        long earliest = Long.MAX_VALUE;
+        for (Timing.Timer timer : timers) earliest = Math.min(earliest, queue(timer).earliest());
+        return earliest;
+    }
+
+    /** The same, as it was when the epoch began. */
+    long earliestBefore(List<Timing.Timer> timers) {
+        long earliest = Long.MAX_VALUE;
+        for (Timing.Timer timer : timers) earliest = Math.min(earliest, earliestBefore[timer.number()]);
+        return earliest;
     }
 
     /**
@@ -43,11 +62,29 @@ final class TaskTimers {
         return true;
     }
 
-    /** Passes on the rows that are due by then, earliest first, as far as the budget goes. */
-    void takeDue(Timing.Timer timer, long time, TimerQueue.Due due) {
+    /** Adds the rows that are due by then, earliest first, as far as the budget goes. Each must fire or be {@link #putBack}. */
+    void takeDue(Timing.Timer timer, long time, List<Firing> due) {
         TimerQueue queue = queue(timer);
+        if (!queue.hasDue(time)) return;
         renew(queue.latelyAdded());
-        while (queue.hasDue(time) && step()) queue.takeFirst(timeMillis, due);
+        TimerQueue.Due keep = (key, length, set) -> due.add(new Firing(timer, Memory.read(key, length), set));
+        while (queue.hasDue(time) && step()) queue.takeFirst(timeMillis, keep);
         if (queue.hasDue(time)) epoch.leftOver(time - Math.max(0, queue.earliest()));
+    }
+
+    /**
+     * Gives a taken timer a hint again if it is still set, since a fold that only postponed it has made none.
+     *
+     * @param row open at its key
+     * @return the time for which it is set, or 0
+     */
+    long putBack(Firing taken, RowEditor row) {
+        long time = row.integerAt(taken.timer().field());
+        queue(taken.timer()).moved((int) Partitioning.hash(taken.key(), 0, taken.key().length), 0, time);
+        return time;
+    }
+
+    private TimerQueue queue(Timing.Timer timer) {
+        return queues.get(timer.number());
     }
 }

@@ -18,6 +18,7 @@ final class Timekeeper {
     private final Plan plan;
     private final Timing timing;
     private final int partitions;
+    private final BatchTimers batchTimers;
     private final List<Sequencer> sequencers;
 
     Timekeeper(CompiledProgram program, Editors editors, DeadLetters letters, MadeRecords.Folding folding) {
@@ -25,6 +26,7 @@ final class Timekeeper {
         timing = plan.timing();
         partitions = program.partitions;
         made = new MadeRecords(plan, editors, folding);
+        batchTimers = new BatchTimers(timing, made);
         sequencers = timing.sequences().stream()
                 .map(sequence -> new Sequencer(plan, sequence, made, letters))
                 .toList();
@@ -36,7 +38,7 @@ final class Timekeeper {
             long[] before = eventTimes(task);
             if (!timing.paused()) {
                 if (before.length > 0) fireWithClocks(task, timers);
-                else fireOnBatchTime(task, timers);
+                else batchTimers.fire(task, timers);
             }
             long[] now = eventTimes(task);
             for (int clock = 0; clock < now.length; clock++)
@@ -53,7 +55,7 @@ final class Timekeeper {
         List<Map<Long, Long>> streams = timing.clocks().stream()
                 .map(clock -> clock.row().streamsIn(rowOf(clock, task)))
                 .toList();
-        fireOnBatchTime(task, timers);
+        batchTimers.fire(task, timers);
         List<EpochRun.StreamHash> ahead = new ArrayList<>();
         for (int number = 0; number < streams.size(); number++) {
             Timing.Clock clock = timing.clocks().get(number);
@@ -83,15 +85,6 @@ final class Timekeeper {
                     made.add(clock.stage(), StreamProgress.fill(report, hold.stream(), EventClock.BACKLOG));
         }
         made.fold(task, 0);
-    }
-
-    /** All that are due are found before any is folded, so a timer that is set again for now waits for the next epoch. */
-    private void fireOnBatchTime(TaskState task, TaskTimers timers) {
-        for (Timing.Timer timer : timing.timers()) {
-            if (timer.inEventTime() || !timers.queue(timer).hasDue(task.timeMillis)) continue;
-            timers.takeDue(timer, task.timeMillis, (key, length, time) -> made.addFiring(timer, key, length, time));
-            made.fold(task, 0);
-        }
     }
 
     /** By clock, if the task's partition holds the clocks' rows, which all have one key. Otherwise none. */

@@ -113,6 +113,11 @@ public class RowDraft {
         }
     }
 
+    /** The key of the row at which it is open. */
+    public final byte[] key() {
+        return Memory.read(key, keyLength);
+    }
+
     /** Shows the row although it has expired, if it has not been swept away. The draft must then be opened again. */
     public final boolean showExpired() {
         if (exists || head == 0) return false;

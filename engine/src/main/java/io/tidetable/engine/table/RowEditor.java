@@ -10,6 +10,7 @@ import io.tidetable.api.FloatsField;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Row;
 import io.tidetable.api.Timer;
+import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.KeyHash;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.memory.Varints;
@@ -42,6 +43,8 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     private final Transfer transfer = new Transfer();
     private @Nullable RowFilling filling;
     private @Nullable Shape filled;
+    private @Nullable ProbeBatch ownProbe;
+    private final Buffer ownKey = new Buffer();
     private long digest;
     private long committedDigest;
 
@@ -60,6 +63,13 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         bind(partition, table, epoch, timeMillis, overwrites);
         expireAt(expiryMillis == 0 ? Long.MAX_VALUE : Sums.saturated(timeMillis, expiryMillis));
         this.digest = committedDigest = digest;
+    }
+
+    /** Moves to a row that is in no batch. */
+    public void open(byte[] key) {
+        if (ownProbe == null) ownProbe = new ProbeBatch();
+        long at = ownKey.fill(key, 0, key.length);
+        open(ownProbe.set(0, table, KeyHash.of(at, key.length)), at, key.length);
     }
 
     public long digest() {
@@ -148,6 +158,17 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
     /** The integer at that position among the table's fields. */
     public long integerAt(int position) {
         return longAt(layout.offset(position));
+    }
+
+    /** The bytes at that position among the table's fields. */
+    public byte[] bytesAt(int position) {
+        int offset = layout.offset(position);
+        return offset < fixedBytes ? Memory.read(tail(offset), intAt(offset)) : new byte[0];
+    }
+
+    /** The caller sees to it that they fit the field. */
+    public void setBytesAt(int position, byte[] bytes) {
+        putBytes(layout.offset(position), transfer.offHeap(bytes), bytes.length);
     }
 
     /** Adds bytes to the end of a field, at a cost that does not grow with it if it is the table's last string or bytes field. */

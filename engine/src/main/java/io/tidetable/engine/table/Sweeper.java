@@ -13,13 +13,18 @@ final class Sweeper {
     private static final int EPOCHS_PER_PASS = 128;
     private static final int EPOCHS_PER_DRAINING_PASS = 16;
     private static final int LEAST_ROWS_PER_EPOCH = 32;
+    private static final long NOWHERE = -1;
 
     /** The keys of the expired rows that the last step found and left. */
     final List<byte[]> expired = new ArrayList<>(0);
 
     private final VersionedTable table;
     private boolean leavesExpired;
-    private long position;
+
+    /** The next hash to look at, and how many the pass under way has left. A pass goes round from where the last one ended. */
+    private long position = NOWHERE;
+
+    private long left;
     private boolean inspecting;
 
     // Lower bounds over the rows written or inspected since the last inspecting pass began.
@@ -41,6 +46,10 @@ final class Sweeper {
         earliestDeadline = Math.min(earliestDeadline, timeMillis);
     }
 
+    boolean mayHaveExpired(long timeMillis) {
+        return inspecting || earliestDeadline <= timeMillis;
+    }
+
     void noteTombstone(long changed) {
         earliestTombstone = Math.min(earliestTombstone, changed);
     }
@@ -55,27 +64,31 @@ final class Sweeper {
         this.leavesExpired = leavesExpired;
         expired.clear();
         boolean draining = table.heap.isDraining();
-        if (position == 0) {
+        if (left == 0) {
             inspecting = earliestDeadline <= timeMillis || earliestTombstone <= Math.min(floor, checkpointed);
             if (!inspecting && !draining) return;
             if (inspecting) earliestDeadline = earliestTombstone = Long.MAX_VALUE;
+            left = KeyIndex.HASH_LIMIT;
+            // If each new owner began at the same place, a partition that often changes hands would never get further.
+            if (position == NOWHERE) position = epoch % EPOCHS_PER_PASS * (KeyIndex.HASH_LIMIT / EPOCHS_PER_PASS);
         }
         long share = KeyIndex.HASH_LIMIT / (draining ? EPOCHS_PER_DRAINING_PASS : EPOCHS_PER_PASS);
         long least = KeyIndex.HASH_LIMIT * LEAST_ROWS_PER_EPOCH / (table.index.size() + 1);
-        long end = Math.min(KeyIndex.HASH_LIMIT, position + Math.max(share, least));
+        long leftAfter = Math.max(0, left - Math.max(share, least));
         Longs entries = new Longs();
-        while (position < end) {
+        while (left > leftAfter) {
             entries.truncate(0);
-            position = table.index.collect(position, end, entries);
+            long next = table.index.collect(position, Math.min(KeyIndex.HASH_LIMIT, position + left - leftAfter), entries);
             for (int i = 0; i < entries.size(); i++) {
                 int hash = KeyIndex.hash(entries.get(i));
                 int head = (int) entries.get(i);
                 boolean stays = !inspecting || inspect(hash, head, epoch, timeMillis, floor, checkpointed);
                 if (stays && table.heap.isDraining(head)) move(hash, head);
             }
-            if (inspecting) table.index.tidy((int) (position - 1));
+            if (inspecting) table.index.tidy((int) (next - 1));
+            left -= next - position;
+            position = next % KeyIndex.HASH_LIMIT;
         }
-        position %= KeyIndex.HASH_LIMIT;
     }
 
     /** Returns whether the version is still the key's newest. */

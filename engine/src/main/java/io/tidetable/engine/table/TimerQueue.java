@@ -3,6 +3,7 @@ package io.tidetable.engine.table;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
+import java.util.function.BiConsumer;
 
 /**
  * Finds the rows of one partition's table whose timer is due. The rows hold the timers, and this holds only hints: for
@@ -74,9 +75,9 @@ public final class TimerQueue {
         return hints.size() > 0 && hints.firstTime() <= time;
     }
 
-    /** No timer is due before this. Only while {@link #hasDue}. */
+    /** No timer is due before this. */
     public long earliest() {
-        return hints.firstTime();
+        return hints.size() == 0 ? Long.MAX_VALUE : hints.firstTime();
     }
 
     /**
@@ -100,6 +101,26 @@ public final class TimerQueue {
             if (set == time) due.accept(row + Version.HEADER_BYTES, Version.keyLength(form), time);
             else if (set > time) moved(hash, 0, set);
         }
+    }
+
+    /**
+     * Passes on the rows that have expired by that batch time, although their timer was due first and has yet to fire.
+     * It may pass one on twice. Call it before the epoch's sweep.
+     *
+     * @param rows gets the key and the packed fields
+     */
+    public void findExpiredUnfired(long timeMillis, BiConsumer<byte[], byte[]> rows) {
+        if (!table.sweeper.mayHaveExpired(timeMillis)) return;
+        hints.forEachUpTo(timeMillis, hash -> {
+            table.index.entriesOf(hash, entries);
+            while (!entries.isEmpty()) {
+                long row = table.heap.address((int) entries.removeLast());
+                int form = Version.form(row);
+                long set = timerOf(row);
+                if (set == 0 || set >= Version.mark(row, form) || Version.isLive(row, form, timeMillis)) continue;
+                rows.accept(Memory.read(row + Version.HEADER_BYTES, Version.keyLength(form)), table.pack(row));
+            }
+        });
     }
 
     void close() {

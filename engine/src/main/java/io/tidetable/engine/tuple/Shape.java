@@ -44,6 +44,17 @@ public final class Shape {
         this(name, fields, new int[0]);
     }
 
+    /** The same fields, for records that are past the rules for events: that a key is given, and an integer's lowest value. */
+    public Shape withoutRules() {
+        return new Shape(
+                name,
+                Arrays.stream(fields)
+                        .map(field -> new Catalog.Field(
+                                field.name(), field.type(), field.size(), field.choices(), Long.MIN_VALUE, false))
+                        .toList(),
+                positionOfId);
+    }
+
     public String name() {
         return name;
     }

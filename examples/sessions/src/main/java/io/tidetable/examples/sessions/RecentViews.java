@@ -54,17 +54,27 @@ final class RecentViews {
                 .keyBy(video)
                 .inEventTime(plays.clock(), stepEnd)
                 .fold("count", table, (sum, row, _) -> {
-                    window.change(row, sum.get(stepEnd), had -> had + sum.get(count));
-                    row.setTimer(slides, sum.get(stepEnd) + STEP_MILLIS);
+                    long end = sum.get(stepEnd);
+                    // Late plays that are sent again come out of turn: behind the window, or ahead of its slides.
+                    if (end + (STEPS + 1) * STEP_MILLIS <= row.timer(slides)) return;
+                    if (row.exists()) window.empty(row, row.timer(slides), end);
+                    window.change(row, end, had -> had + sum.get(count));
+                    row.setTimer(slides, end + STEP_MILLIS);
                 });
 
         // It fires before the records of the same time, and so empties their place in the ring.
         slides.onFire("slide", (timer, row, _) -> {
             long now = timer.get(slides.time());
-            window.change(row, now, _ -> 0);
+            window.empty(row, now, now);
             if (row.get(window.views) == 0) row.delete();
             else row.setTimer(slides, now + STEP_MILLIS);
         });
+    }
+
+    /** Empties the places of the steps that end from the first time to the last. */
+    private void empty(Row row, long first, long last) {
+        for (long end = Math.max(first, last - STEPS * STEP_MILLIS); end <= last; end += STEP_MILLIS)
+            change(row, end, _ -> 0);
     }
 
     /** Changes the views of the step that ends then, and the total with them. */

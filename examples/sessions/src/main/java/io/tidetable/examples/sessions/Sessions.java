@@ -23,9 +23,12 @@ final class Sessions {
                 .keyBy(plays.viewer())
                 .inEventTime(plays.clock(), plays.at())
                 .fold("watch", open, (play, row, _) -> {
-                    if (!row.exists()) row.set(startedAt, play.get(plays.at()));
+                    long at = play.get(plays.at());
+                    // Only a late play that is sent again can be so old. Its own session has been closed.
+                    if (row.exists() && at <= row.get(startedAt) - silence.toMillis()) return;
+                    if (!row.exists() || at < row.get(startedAt)) row.set(startedAt, at);
                     row.add(count, 1);
-                    row.setTimer(closes, play.get(plays.at()) + silence.toMillis());
+                    row.setTimer(closes, at + silence.toMillis());
                 });
 
         Output ended = job.output("ended_sessions", Duration.ofDays(1));

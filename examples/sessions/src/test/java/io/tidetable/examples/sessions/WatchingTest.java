@@ -61,6 +61,28 @@ class WatchingTest {
     }
 
     @Test
+    void latePlaysThatAreSentAgainCountWhereTheyBelong() {
+        try (JobTester job = new JobTester(new Watching())) {
+            for (long at = 5000; at < 60 * MINUTE; at += 10_000) new Play("ann", "cats", MORNING + at).send(job);
+            new Play("zed", "other", MORNING + 60 * MINUTE + 31_000).send(job);
+            long closesAt = job.runFor(QUIET).row("sessions", "ann").getLong("closes_at");
+
+            for (long minute : List.of(20L, 58L)) {
+                long at = MORNING + minute * MINUTE;
+                job.send("retry:held:watch", Map.of("viewer", "ann", "video", "cats", "at", at));
+                for (String video : List.of("cats", "dogs"))
+                    job.send("retry:held:count", Map.of("video", video, "step_end", at, "views", 1));
+            }
+            job.runFor(QUIET);
+
+            assertThat(column(job, "recent_views", "views")).isEqualTo(Map.of("cats", 31L, "dogs", 1L));
+            assertThat(column(job, "sessions", "plays")).containsEntry("ann", 362L);
+            assertThat(column(job, "sessions", "closes_at")).containsEntry("ann", closesAt);
+            assertThat(job.output("ended_sessions")).isEmpty();
+        }
+    }
+
+    @Test
     void aMuteLiftsOnBatchTime() {
         try (JobTester job = new JobTester(new Watching())) {
             job.update(Update.of("mutes", "ann").set("muted", true).set("lifts_at", job.timeMillis() + 10 * MINUTE));

@@ -1,0 +1,77 @@
+package io.tidetable.engine.job;
+
+import io.tidetable.wire.Catalog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The round in which each table's stages in event time run. They must share one, or the earlier would take a key's records
+ * up to the clock before the later had got any.
+ *
+ * @param version 1 for a job that an earlier release deployed, whose lineage replays only by the plan that it had then:
+ *     each stage runs in the round in which its records arrive, and a look-up does not wait at all
+ * @param byTable the round for each table whose stages' records arrive in different ones
+ */
+record EventRounds(int version, Map<String, Integer> byTable) {
+    /** The catalog of a job that has stages in event time by version 2 has this source, which takes nothing. */
+    static final Catalog.Source MARK = new Catalog.Source(Catalog.REPLACED_PREFIX + "event-time-1", List.of(), false);
+
+    static final EventRounds VERSION_1 = new EventRounds(1, Map.of());
+
+    /** The first round works out the clock. */
+    private static final int EARLIEST = 1;
+
+    /**
+     * A stage's round is fixed as it is declared, before the later stages on its table are known. So the job declares
+     * itself again, with what the last try has shown, until they agree. They never do if one of them feeds another.
+     */
+    static Definition settle(Function<EventRounds, Definition> declare) {
+        Definition first = declare.apply(new EventRounds(2, Map.of()));
+        Definition job = first;
+        for (int tries = 0; !apart(job).isEmpty(); tries++) {
+            if (tries == first.timing.sequences.size()) return first;
+            Map<String, Integer> latest = new HashMap<>();
+            for (DeclaredSequence stage : job.timing.sequences) latest.merge(stage.table.name, stage.round, Math::max);
+            job = declare.apply(new EventRounds(2, latest));
+        }
+        return job;
+    }
+
+    static boolean isMarked(Catalog catalog) {
+        return catalog.sourceIndex(MARK.name()) >= 0;
+    }
+
+    /** Refuses stages that cannot share a round, unless the cluster has them already, as after the restore of an old backup. */
+    static void check(Definition job, @Nullable Catalog previous) {
+        List<DeclaredSequence> apart = apart(job);
+        Definition.require(
+                apart.stream().allMatch(stage -> previous != null && isKnown(stage, previous)),
+                "stages " + apart.stream().map(stage -> stage.name).toList()
+                        + " are in event time and share a table, but one gets its records through another, so a row"
+                        + " cannot have them in the order of their times: give the later stage a table of its own");
+    }
+
+    private static boolean isKnown(DeclaredSequence stage, Catalog previous) {
+        return previous.tableIndex(stage.held.table.name) >= 0
+                || (!isMarked(previous) && previous.sourceIndex(Catalog.RETRY_PREFIX + stage.name) >= 0);
+    }
+
+    /** The stages whose table has one in another round. */
+    private static List<DeclaredSequence> apart(Definition job) {
+        List<DeclaredSequence> all = job.timing.sequences;
+        return all.stream()
+                .filter(stage -> all.stream().anyMatch(other -> other.table == stage.table && other.round != stage.round))
+                .toList();
+    }
+
+    int earliestFor(DeclaredTable table) {
+        return byTable.getOrDefault(table.name, EARLIEST);
+    }
+
+    boolean isVersion1() {
+        return version == 1;
+    }
+}
