@@ -100,11 +100,14 @@ class DeployTest {
     /** By that, the controller runs idle epochs and keeps batch time from jumping. */
     @Test
     void theCatalogKeepsTheShortestLifetimeThatRowsMayHaveBeenWrittenWith() {
-        for (Job next : List.<Job>of(job -> job.table("t"), job -> job.table("t").expireAfter(Duration.ofDays(1)))) {
+        for (Job next :
+                List.<Job>of(job -> job.table("t"), job -> job.table("t").expireAfter(Duration.ofDays(1)))) {
             try (Rig rig = new Rig(job -> job.table("t").expireAfter(Duration.ofSeconds(30)), 1, 1)) {
                 rig.deploy(next);
                 rig.deploy(job -> job.table("t"));
-                assertThat(rig.catalog.tables().stream().map(Catalog.Table::expiryMillis).filter(millis -> millis > 0))
+                assertThat(rig.catalog.tables().stream()
+                                .map(Catalog.Table::expiryMillis)
+                                .filter(millis -> millis > 0))
                         .containsExactly(30_000L);
             }
         }

@@ -59,7 +59,10 @@ class EventTimePropertyTest {
             events.filter(event -> event.get(kind) == PLAN)
                     .keyBy(viewer)
                     .inEventTime(clock, at)
-                    .fold("plan", viewers, (event, row, _) -> row.set(history, chain(row.get(history), ~event.get(at))));
+                    .fold(
+                            "plan",
+                            viewers,
+                            (event, row, _) -> row.set(history, chain(row.get(history), ~event.get(at))));
             plays.keyBy(viewer).inEventTime(clock, at).fold("watch", viewers, (event, row, _) -> {
                 row.set(history, chain(row.get(history), event.get(at)));
                 row.setTimer(silence, event.get(at) + SILENCE);
@@ -95,7 +98,10 @@ class EventTimePropertyTest {
             IntegerField ended = endings.integer("ended");
             ends.keyBy(silence.key())
                     .inEventTime(clock, silence.time())
-                    .fold("note", endings, (timer, row, _) -> row.set(ended, chain(row.get(ended), timer.get(silence.time()))));
+                    .fold(
+                            "note",
+                            endings,
+                            (timer, row, _) -> row.set(ended, chain(row.get(ended), timer.get(silence.time()))));
         };
     }
 
@@ -119,7 +125,9 @@ class EventTimePropertyTest {
     private static void check(long seed, int count, int mostPerBatch) {
         Random random = new Random(seed);
         List<Event> all = new ArrayList<>();
-        List<List<Event>> streams = IntStream.range(0, STREAMS).<List<Event>>mapToObj(_ -> new ArrayList<>()).toList();
+        List<List<Event>> streams = IntStream.range(0, STREAMS)
+                .<List<Event>>mapToObj(_ -> new ArrayList<>())
+                .toList();
         long now = LATENESS;
         for (int i = 0; i < count; i++) {
             now += random.nextInt(3);
@@ -140,9 +148,13 @@ class EventTimePropertyTest {
             for (int epoch = 0; epoch < 12 || (epoch < 200 && waits(rig)); epoch++) rig.commit();
             rig.recoverAll();
 
-            assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed).size()).as("dead letters").isZero();
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed).size())
+                    .as("dead letters")
+                    .isZero();
             assertThat(waits(rig)).as("records still wait").isFalse();
-            inOrder(all).forEach((table, rows) -> assertThat(rig.scan(table, rig.committed)).as(table).isEqualTo(rows));
+            inOrder(all)
+                    .forEach((table, rows) ->
+                            assertThat(rig.scan(table, rig.committed)).as(table).isEqualTo(rows));
         }
     }
 
@@ -166,7 +178,10 @@ class EventTimePropertyTest {
                 List<Event> events = streams.get(stream);
                 reached[stream] = Math.min(events.size(), sent[stream] + random.nextInt(mostPerBatch));
                 List<Event> batch = events.subList(sent[stream], reached[stream]);
-                rig.sendBatch("events", "s" + stream, Packing.batch(batch.stream().map(Event::packed).toList()));
+                rig.sendBatch(
+                        "events",
+                        "s" + stream,
+                        Packing.batch(batch.stream().map(Event::packed).toList()));
             }
             if (random.nextInt(8) == 0) {
                 rig.abortAfter(random.nextInt(rig.program.rounds() + 1));
@@ -190,8 +205,11 @@ class EventTimePropertyTest {
         Map<Long, List<Event>> byTime = new TreeMap<>();
         all.stream()
                 .sorted(Comparator.comparingLong(Event::kind))
-                .forEach(event -> byTime.computeIfAbsent(event.at, _ -> new ArrayList<>()).add(event));
-        byTime.put(Long.MAX_VALUE, all.stream().map(event -> new Event(event.viewer, "", 0, END)).toList());
+                .forEach(event ->
+                        byTime.computeIfAbsent(event.at, _ -> new ArrayList<>()).add(event));
+        byTime.put(
+                Long.MAX_VALUE,
+                all.stream().map(event -> new Event(event.viewer, "", 0, END)).toList());
         byTime.forEach((at, events) -> {
             for (Event event : events) {
                 if (silentAt.containsKey(event.viewer) && silentAt.get(event.viewer) <= at) {

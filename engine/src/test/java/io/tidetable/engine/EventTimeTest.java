@@ -215,7 +215,8 @@ class EventTimeTest {
     @Test
     void aLetterThatIsSentAgainMovesNoTimerBack() {
         try (Rig rig = new Rig(diary(0), 1, 1)) {
-            rig.send("events", Packing.pack("a", 800L), Packing.pack("b", 810 + LATENESS)).commit();
+            rig.send("events", Packing.pack("a", 800L), Packing.pack("b", 810 + LATENESS))
+                    .commit();
             rig.send("retry:held:note", Packing.pack("a", 100L)).commit();
             rig.recoverAll();
             assertThat(rig.read("diaries", "a")).containsExactly(chain(800, 100), 800 + SILENCE);
@@ -226,7 +227,8 @@ class EventTimeTest {
     void aLateRecordThatCameFromATimerIsFoldedWhenSentAgain() {
         Job job = builder -> {
             Source events = builder.source("events");
-            EventTime clock = events.eventTime(events.integer("at"), Duration.ZERO).waitForStreams(Duration.ZERO);
+            EventTime clock =
+                    events.eventTime(events.integer("at"), Duration.ZERO).waitForStreams(Duration.ZERO);
             Timer due = builder.table("alarms").timer("due");
             Table rings = builder.table("rings");
             IntegerField times = rings.integer("times");
@@ -237,8 +239,12 @@ class EventTimeTest {
         };
         try (Rig rig = new Rig(job, 1, 1)) {
             rig.send("events", Packing.pack(900L)).commit();
-            rig.update("alarms", "a", new RowUpdate.Edit(0, false, Packing.pack(5L))).commit();
-            List<Object> letter = rig.scan(Catalog.DEAD_LETTERS, rig.committed).values().iterator().next();
+            rig.update("alarms", "a", new RowUpdate.Edit(0, false, Packing.pack(5L)))
+                    .commit();
+            List<Object> letter = rig.scan(Catalog.DEAD_LETTERS, rig.committed)
+                    .values()
+                    .iterator()
+                    .next();
 
             rig.send((String) letter.get(2), Packing.pack("a", 5L, false)).commit();
             assertThat(rig.read("rings", "a")).containsExactly(1L);
@@ -249,17 +255,20 @@ class EventTimeTest {
     private static List<Long> crowd(Rig rig) {
         Random random = new Random(1);
         List<Long> times = random.longs(130_000, 900, 900 + LATENESS).boxed().toList();
-        rig.send("events", times.stream().map(at -> Packing.pack("hot", at)).toArray(byte[][]::new)).commit();
+        rig.send("events", times.stream().map(at -> Packing.pack("hot", at)).toArray(byte[][]::new))
+                .commit();
         assertThat(rig.scan("diaries:held:note", rig.committed)).hasSize(3);
         return times;
     }
 
     @Test
     void aKeysWaitingRecordsSpanRowsThatCanBeImportedIntoOtherPartitions() {
-        try (Rig from = new Rig(diary(0), 3, 1); Rig to = new Rig(diary(0), 61, 2)) {
+        try (Rig from = new Rig(diary(0), 3, 1);
+                Rig to = new Rig(diary(0), 61, 2)) {
             List<Long> times = crowd(from);
             from.scan("diaries:held:note", from.committed)
-                    .forEach((key, row) -> to.send("import:diaries:held:note", Packing.pack(key, row.get(0), row.get(1))));
+                    .forEach((key, row) ->
+                            to.send("import:diaries:held:note", Packing.pack(key, row.get(0), row.get(1))));
             to.commit();
             to.send("events", Packing.pack("other", 1900L));
             for (int epoch = 0; epoch < 6; epoch++) to.commit();
@@ -343,9 +352,16 @@ class EventTimeTest {
         }
     }
 
-    private enum Two { DISLIKE, LIKE }
+    private enum Two {
+        DISLIKE,
+        LIKE
+    }
 
-    private enum Sorted { ANGRY, DISLIKE, LIKE }
+    private enum Sorted {
+        ANGRY,
+        DISLIKE,
+        LIKE
+    }
 
     @Test
     void aDeployThatWouldMisreadWaitingRecordsIsRefused() {

@@ -30,7 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TimersTest {
     private static final long CANCEL = 0, DELETE = -1;
     private static final int DUE = 0;
-    static final JobSpec PAUSED = new JobSpec(new byte[0], List.of(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true")));
+    static final JobSpec PAUSED =
+            new JobSpec(new byte[0], List.of(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true")));
 
     /** An event sets its key's timer. Each firing is counted under that key in another table, a round later. */
     private static void alarms(JobBuilder job) {
@@ -174,7 +175,10 @@ class TimersTest {
     private static void digits(JobBuilder job) {
         Table rows = job.table("rows");
         IntegerField fired = rows.integer("fired");
-        List<Timer> timers = IntStream.range(0, 5).mapToObj(n -> rows.timer("at" + n)).toList().reversed();
+        List<Timer> timers = IntStream.range(0, 5)
+                .mapToObj(n -> rows.timer("at" + n))
+                .toList()
+                .reversed();
         for (int n = 0; n < timers.size(); n++) {
             int digit = n + 1;
             timers.get(n).onFire("fire" + digit, (_, row, _) -> {
@@ -189,7 +193,8 @@ class TimersTest {
     @Test
     void aRowsTimersFireInTheOrderOfTheirTimes() {
         try (Rig rig = new Rig(TimersTest::digits, 1, 1)) {
-            rig.send("import:rows", Packing.pack("a", 0L, 50L, 40L, 30L, 0L, 10L)).commit();
+            rig.send("import:rows", Packing.pack("a", 0L, 50L, 40L, 30L, 0L, 10L))
+                    .commit();
             assertThat(rig.read("rows", "a").getFirst()).isEqualTo(123L);
             rig.commit();
             rig.commit();
@@ -231,7 +236,13 @@ class TimersTest {
             rig.recoverAll();
 
             assertThat(rig.scan("carts", rig.committed))
-                    .isEqualTo(Map.of("idle", List.of(0L, 1L, 1L), "clicked", List.of(0L, 2L, 2L), "updated", List.of(0L, 6L, 6L)));
+                    .isEqualTo(Map.of(
+                            "idle",
+                            List.of(0L, 1L, 1L),
+                            "clicked",
+                            List.of(0L, 2L, 2L),
+                            "updated",
+                            List.of(0L, 6L, 6L)));
             rig.opened += 10;
             assertThat(rig.scan("carts", rig.commit())).isEmpty();
         }

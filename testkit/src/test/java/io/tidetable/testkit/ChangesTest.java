@@ -79,7 +79,9 @@ class ChangesTest {
             for (int key = 0; key < 20; key++) pay("busy" + key, 0);
             job.runEpoch();
         }
-        assertThat(job.output("log").stream().filter(record -> record.fields().getString("what").startsWith("EXPIRY")).count())
+        assertThat(job.output("log").stream()
+                        .filter(record -> record.fields().getString("what").startsWith("EXPIRY"))
+                        .count())
                 .isEqualTo(1000);
     }
 

@@ -78,10 +78,7 @@ public final class Catalogs {
         Catalog declared = new Catalog(version, List.copyOf(tables.values()), List.copyOf(sources.values()));
         for (DeclaredStage stage : job.stages) {
             String name = retrySource(stage, declared);
-            addLive(
-                    sources,
-                    name,
-                    job.timing.remembered(sources.get(name), Planner.placed(stage.input(), declared)));
+            addLive(sources, name, job.timing.remembered(sources.get(name), Planner.placed(stage.input(), declared)));
         }
         job.timing.mark(job, previous).ifPresent(mark -> sources.put(mark.name(), mark));
         return new Catalog(version, declared.tables(), List.copyOf(sources.values()));

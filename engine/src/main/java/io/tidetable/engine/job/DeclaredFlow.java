@@ -130,7 +130,14 @@ class DeclaredFlow implements Flow {
         @Override
         public Flow fold(String name, Table table, Schema emits, Fold fold) {
             if (order != null)
-                return new DeclaredSequence(DeclaredFlow.this, key, order, name, table, inTurn -> inTurn.fold(name, table, emits, fold)).output;
+                return new DeclaredSequence(
+                                DeclaredFlow.this,
+                                key,
+                                order,
+                                name,
+                                table,
+                                inTurn -> inTurn.fold(name, table, emits, fold))
+                        .output;
             schema.job.own(table, DeclaredTable.class).noteWriter(name, round);
             return addStage(checked(name), table, emits, fold);
         }
@@ -159,7 +166,14 @@ class DeclaredFlow implements Flow {
         @Override
         public Flow lookUp(String stage, Table table, Schema emits, LookUp lookUp) {
             if (order != null && !schema.job.timing.rounds.isVersion1())
-                return new DeclaredSequence(DeclaredFlow.this, key, order, stage, table, inTurn -> inTurn.lookUp(stage, table, emits, lookUp)).output;
+                return new DeclaredSequence(
+                                DeclaredFlow.this,
+                                key,
+                                order,
+                                stage,
+                                table,
+                                inTurn -> inTurn.lookUp(stage, table, emits, lookUp))
+                        .output;
             return schema.job.mustLeadOn(addStage(checked(stage), table, emits, lookUp::apply));
         }
     }

@@ -106,7 +106,9 @@ final class DeclaredTiming {
      * by an older one, a timer would fire too early, or again for times that it has fired for.
      */
     KeyedFlow.Fold outOfTurn(KeyedFlow.Fold fold, Timing.Sequence sequence) {
-        List<DeclaredTimer> own = sequence.timers().stream().map(timer -> timers.get(timer.number())).toList();
+        List<DeclaredTimer> own = sequence.timers().stream()
+                .map(timer -> timers.get(timer.number()))
+                .toList();
         return (record, row, context) -> {
             long[] before = own.stream().mapToLong(row::timer).toArray();
             fold.apply(record, row, context);

@@ -63,7 +63,8 @@ record EventRounds(int version, Map<String, Integer> byTable) {
     private static List<DeclaredSequence> apart(Definition job) {
         List<DeclaredSequence> all = job.timing.sequences;
         return all.stream()
-                .filter(stage -> all.stream().anyMatch(other -> other.table == stage.table && other.round != stage.round))
+                .filter(stage ->
+                        all.stream().anyMatch(other -> other.table == stage.table && other.round != stage.round))
                 .toList();
     }
 

@@ -30,7 +30,8 @@ public final class HeldPages {
     /** The partition of a row in a table of waiting records, be it a key's own or a page. */
     public static int partitionOf(byte[] row, int partitions) {
         Matcher page = NAME.matcher(new String(row, StandardCharsets.ISO_8859_1));
-        long hash = page.matches() ? HexFormat.fromHexDigitsToLong(page.group(1)) : Partitioning.hash(row, 0, row.length);
+        long hash =
+                page.matches() ? HexFormat.fromHexDigitsToLong(page.group(1)) : Partitioning.hash(row, 0, row.length);
         return Partitioning.ofHash(hash, partitions);
     }
 }

@@ -103,8 +103,11 @@ public final class Planner {
         Plan.Stage own = stages.get(waiting.stage());
         Plan.Stage taker = own.with(stages.size(), job.timing.outOfTurn(Objects.requireNonNull(own.fold()), sequence));
         stages.add(taker);
-        for (String source : List.of(own.retrySource(), stages.get(waiting.holding()).retrySource()))
-            inlets.set(catalog.sourceIndex(source), new Plan.Inlet(source, own.input(), List.of(new Step.Send(taker.id()))));
+        for (String source :
+                List.of(own.retrySource(), stages.get(waiting.holding()).retrySource()))
+            inlets.set(
+                    catalog.sourceIndex(source),
+                    new Plan.Inlet(source, own.input(), List.of(new Step.Send(taker.id()))));
     }
 
     private static Plan.Stage builtIn(int id, int table, Shape input, int key) {

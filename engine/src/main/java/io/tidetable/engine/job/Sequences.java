@@ -29,7 +29,8 @@ final class Sequences {
     List<Timing.Sequence> plan(DeclaredTiming declared, Planner planner, Catalog catalog) {
         for (int number = 0; number < declared.sequences.size(); number++) {
             DeclaredSequence stage = declared.sequences.get(number);
-            byPlace.computeIfAbsent(new Place(stage.round, catalog.tableIndex(stage.table.name)), _ -> new ArrayList<>())
+            byPlace.computeIfAbsent(
+                            new Place(stage.round, catalog.tableIndex(stage.table.name)), _ -> new ArrayList<>())
                     .add(new Timing.Waiting(
                             number,
                             stage.clock,
@@ -47,7 +48,8 @@ final class Sequences {
                     .filter(earlier -> reached.get(earlier).intersects(holding))
                     .boxed()
                     .toList();
-            var sequence = new Timing.Sequence(planned.size(), place.round, place.table, waiting, timersOf(place), feeders);
+            var sequence =
+                    new Timing.Sequence(planned.size(), place.round, place.table, waiting, timersOf(place), feeders);
             planned.add(sequence);
             reached.add(reachedFrom(sequence));
             // What a feeder owes this sequence, it also owes those that this one feeds.

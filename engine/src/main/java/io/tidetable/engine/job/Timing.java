@@ -47,7 +47,8 @@ public record Timing(
             int number, int round, int table, List<Waiting> stages, List<Timer> timers, List<Integer> feeders) {
         /** With those that are due when a waiting record is. */
         public List<Timer> allTimers() {
-            return Stream.concat(stages.stream().map(Waiting::release), timers.stream()).toList();
+            return Stream.concat(stages.stream().map(Waiting::release), timers.stream())
+                    .toList();
         }
     }
 

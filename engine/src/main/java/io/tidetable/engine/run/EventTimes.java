@@ -52,7 +52,10 @@ final class EventTimes {
         Arrays.fill(nothing, Long.MAX_VALUE);
         owedBefore = new AtomicLongArray(nothing);
         owedNow = new AtomicLongArray(nothing);
-        lateBefore = new long[sequences.stream().mapToInt(sequence -> sequence.stages().size()).sum()];
+        lateBefore = new long
+                [sequences.stream()
+                        .mapToInt(sequence -> sequence.stages().size())
+                        .sum()];
     }
 
     /** On a worker. */
@@ -101,7 +104,8 @@ final class EventTimes {
         });
         hear(inbox, DEBTS, this::noteDebt);
         for (Timing.Sequence sequence : sequences) {
-            long owed = sequence.feeders().stream().mapToLong(owedBefore::get).min().orElse(Long.MAX_VALUE);
+            long owed =
+                    sequence.feeders().stream().mapToLong(owedBefore::get).min().orElse(Long.MAX_VALUE);
             for (Timing.Waiting stage : sequence.stages())
                 lateBefore[stage.number()] = Math.min(before[stage.clock()], owed);
         }

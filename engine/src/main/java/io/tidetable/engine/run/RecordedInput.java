@@ -49,7 +49,8 @@ final class RecordedInput {
     /** Fills the buffer with what was folded ahead of the updates, which is mostly nothing, and returns where the rest starts. */
     static int takeEarly(byte[] input, Buffer early) {
         early.truncate(0);
-        if (input.length < EARLY_HEADER_BYTES || !Arrays.equals(input, 0, MARK_BYTES, EARLY_MARK, 0, MARK_BYTES)) return 0;
+        if (input.length < EARLY_HEADER_BYTES || !Arrays.equals(input, 0, MARK_BYTES, EARLY_MARK, 0, MARK_BYTES))
+            return 0;
         early.add(input, EARLY_HEADER_BYTES, ByteBuffer.wrap(input).getInt(MARK_BYTES));
         return EARLY_HEADER_BYTES + early.size();
     }

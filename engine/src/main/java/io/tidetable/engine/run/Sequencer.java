@@ -54,7 +54,8 @@ final class Sequencer {
         records = new Slots[plan.stages().size()];
         // A record that waits has been acknowledged, so a later job's rules for events do not apply to it.
         for (Timing.Waiting waiting : sequence.stages())
-            records[waiting.stage()] = new Slots(plan.stages().get(waiting.stage()).input().withoutRules());
+            records[waiting.stage()] =
+                    new Slots(plan.stages().get(waiting.stage()).input().withoutRules());
     }
 
     int round() {
@@ -76,7 +77,8 @@ final class Sequencer {
         }
         timers.epoch.eventTimes.owes(sequence, timers.earliestBefore(all), timers.earliest(all));
         for (Timing.Waiting waiting : sequence.stages())
-            timers.epoch.waitingBytes.add(task.partition.rowBytes(waiting.release().table()));
+            timers.epoch.waitingBytes.add(
+                    task.partition.rowBytes(waiting.release().table()));
     }
 
     /** Returns false if the budget ran out first. A timer goes before a record of the same time. */
@@ -103,8 +105,7 @@ final class Sequencer {
             // A fold may move a timer. Without any, the records can be folded together.
             if (!sequence.timers().isEmpty()) made.fold(task, round());
         }
-        for (Line line : lines)
-            if (line.needsRelease()) made.addFiring(line.waiting.release(), key, line.folded);
+        for (Line line : lines) if (line.needsRelease()) made.addFiring(line.waiting.release(), key, line.folded);
         made.fold(task, round());
         return inBudget;
     }

@@ -66,7 +66,8 @@ final class Shuffle {
             sent++;
             return;
         }
-        int partition = stage.fold() == null ? importedPartition(stage, record, hash) : Partitioning.ofHash(hash, partitions);
+        int partition =
+                stage.fold() == null ? importedPartition(stage, record, hash) : Partitioning.ofHash(hash, partitions);
         outbox.addOrdered(partition, stage.id(), record);
         sent += 1L << 32;
     }

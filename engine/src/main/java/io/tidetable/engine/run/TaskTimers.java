@@ -34,7 +34,8 @@ final class TaskTimers {
     /** None of those timers is due before this. */
     long earliest(List<Timing.Timer> timers) {
         long earliest = Long.MAX_VALUE;
-        for (Timing.Timer timer : timers) earliest = Math.min(earliest, queue(timer).earliest());
+        for (Timing.Timer timer : timers)
+            earliest = Math.min(earliest, queue(timer).earliest());
         return earliest;
     }
 

@@ -78,7 +78,8 @@ final class Sweeper {
         Longs entries = new Longs();
         while (left > leftAfter) {
             entries.truncate(0);
-            long next = table.index.collect(position, Math.min(KeyIndex.HASH_LIMIT, position + left - leftAfter), entries);
+            long next =
+                    table.index.collect(position, Math.min(KeyIndex.HASH_LIMIT, position + left - leftAfter), entries);
             for (int i = 0; i < entries.size(); i++) {
                 int hash = KeyIndex.hash(entries.get(i));
                 int head = (int) entries.get(i);
