@@ -1,6 +1,7 @@
 package io.tidetable.control;
 
 import io.tidetable.core.port.ControlLog;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -25,6 +26,11 @@ record GuardedMachine(ControlLog.Machine machine, Consumer<Throwable> onFailure)
             machine.restore(snapshot);
             return snapshot;
         });
+    }
+
+    @Override
+    public Set<String> retired() {
+        return machine.retired();
     }
 
     private byte[] guard(Supplier<byte[]> work) {

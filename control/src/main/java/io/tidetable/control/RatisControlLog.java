@@ -97,8 +97,13 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
     }
 
     @Override
-    public void retire(String node) {
-        seats.retire(node);
+    public void retire(String node, Runnable saved) {
+        seats.retire(node, saved);
+    }
+
+    @Override
+    public List<String> retired() {
+        return seats.retired();
     }
 
     @Override

@@ -16,8 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -34,12 +35,16 @@ final class SeatDriver {
 
     private static final Duration PROBLEM_LOG_DELAY = Duration.ofSeconds(3);
 
+    private record Retirement(String node, Runnable saved) {}
+
     private final ControlConfig config;
     private final SeatHost host;
     private final Dialer dialer;
     private final SeatKeeper keeper;
     private final Semaphore wake;
-    private final Set<String> retired = ConcurrentHashMap.newKeySet();
+    private final Queue<Retirement> asked = new ConcurrentLinkedQueue<>();
+    private final List<Retirement> unsaved = new ArrayList<>();
+    private volatile List<String> retired;
     private volatile List<Peer> candidates = List.of();
     private volatile List<String> voters;
     private volatile String problem;
@@ -64,6 +69,7 @@ final class SeatDriver {
             config.damage()
                     .foundAtOpening(DamageLog.Kind.CONTROL_LOG, "some of the control log's files cannot be read");
         this.voters = keeper.voters();
+        this.retired = keeper.retired();
         this.problem = keeper.problem();
     }
 
@@ -107,9 +113,13 @@ final class SeatDriver {
         candidates = List.copyOf(nodes);
     }
 
-    void retire(String node) {
-        retired.add(node);
+    void retire(String node, Runnable saved) {
+        asked.add(new Retirement(node, saved));
         wake.release();
+    }
+
+    List<String> retired() {
+        return retired;
     }
 
     List<String> voters() {
@@ -123,9 +133,9 @@ final class SeatDriver {
     private synchronized Map<String, Call> begin() {
         if (stopped) return Map.of();
         keeper.candidates(candidates);
-        for (String node : List.copyOf(retired)) {
-            retired.remove(node);
-            keeper.retire(node);
+        for (Retirement next = asked.poll(); next != null; next = asked.poll()) {
+            keeper.retire(next.node);
+            unsaved.add(next);
         }
         return keeper.begin();
     }
@@ -134,6 +144,12 @@ final class SeatDriver {
         if (stopped) return 0;
         long pauseMillis = keeper.conclude(answers);
         voters = keeper.voters();
+        retired = keeper.retired();
+        for (Retirement retirement : List.copyOf(unsaved)) {
+            if (!keeper.retirementSaved(retirement.node, answers.values())) continue;
+            unsaved.remove(retirement);
+            retirement.saved.run();
+        }
         publish(keeper.problem());
         return pauseMillis;
     }
@@ -141,6 +157,7 @@ final class SeatDriver {
     private synchronized Report answer(Call call) throws IOException {
         if (stopped) throw new IOException("this node has stopped");
         Report report = keeper.answer(call);
+        retired = keeper.retired();
         publish(keeper.problem());
         if (keeper.hurried()) wake.release();
         return report;

@@ -5,11 +5,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A machine whose state is one line per record: its text, or the size and checksum of a long one. */
 public final class Lines implements ControlLog.Machine {
     /** A record that starts with this is kept whole, however long it is. */
     static final byte KEPT = '=';
+
+    public static final String RETIRE = "retire ";
 
     private final List<String> lines = new ArrayList<>();
 
@@ -25,6 +29,14 @@ public final class Lines implements ControlLog.Machine {
     @Override
     public void apply(byte[] record) {
         lines.add(line(record));
+    }
+
+    @Override
+    public Set<String> retired() {
+        return lines.stream()
+                .filter(line -> line.startsWith(RETIRE))
+                .map(line -> line.substring(RETIRE.length()))
+                .collect(Collectors.toSet());
     }
 
     @Override

@@ -98,12 +98,45 @@ final class RegroupTest {
             cluster.start(0, 1, 2, 3, 5);
             cluster.awaitProblem(0, "n4 (" + cluster.address(4) + "), which does not answer");
             assertThat(cluster.leaders()).isEmpty();
-            cluster.node(5).log.retire("n4");
+            cluster.retire(5, "n4");
             cluster.commit("without it");
 
             cluster.kill(0, 1, 2, 3);
             cluster.start(0, 1, 2, 3);
             cluster.commit("retired for good");
+        }
+    }
+
+    @Test
+    void aRetirementIsKeptByNameThroughRestartsAlsoOfTheRetiredMachine() throws IOException {
+        try (TestCluster cluster = TestCluster.formed(root, 5)) {
+            cluster.kill(ALL);
+            cluster.start(0);
+            cluster.retire(0, "n4");
+            cluster.kill(0);
+            cluster.start(ALL);
+            cluster.commit("while it runs");
+            assertThat(cluster.node(2).log.retired()).containsExactly("n4");
+            assertThat(cluster.report(4).phase()).isEqualTo(Phase.FREE);
+            cluster.kill(ALL);
+            cluster.start(0, 1, 2, 3);
+            cluster.commit("without it");
+        }
+    }
+
+    @Test
+    void votersThatAreNoSeedsFindEachOtherAtNewAddresses() throws IOException {
+        try (TestCluster cluster = TestCluster.formed(root, 7)) {
+            cluster.candidates(2, 3, 4, 5, 6);
+            cluster.awaitSeated(2, 3, 4, 5, 6);
+            cluster.commit("on the added nodes");
+            cluster.kill(0, 1, 2, 3, 4, 5, 6);
+            cluster.move(5, 6);
+            cluster.start(0, 1, 2, 3, 5, 6);
+            cluster.awaitProblem(5, "waiting for n4 (" + cluster.address(4) + ")");
+            TestCluster.await().until(() -> !cluster.node(5).log.problem().contains("n6"));
+            cluster.start(4);
+            cluster.commit("regrouped");
         }
     }
 
@@ -114,7 +147,7 @@ final class RegroupTest {
             cluster.wipe(0, 1);
             cluster.start(0, 1);
             cluster.awaitProblem(3, "waiting for n2");
-            cluster.node(0).log.retire("n2");
+            cluster.retire(0, "n2");
             for (int i : new int[] {0, 3}) cluster.awaitProblem(i, "committed records may be lost", "n0", "n1", "n2");
             assertThat(cluster.leaders()).isEmpty();
 

@@ -29,6 +29,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -58,7 +59,7 @@ final class TestCluster implements AutoCloseable {
 
     TestCluster(Path root, int size) {
         this.root = root;
-        this.addresses = Stream.generate(TestCluster::freeAddress).limit(size).toList();
+        this.addresses = new CopyOnWriteArrayList<>(Stream.generate(TestCluster::freeAddress).limit(size).toList());
     }
 
     /** Five running voters, with one record committed. */
@@ -104,7 +105,7 @@ final class TestCluster implements AutoCloseable {
                                     folder(i),
                                     "127.0.0.1",
                                     address(i),
-                                    addresses.subList(0, 5),
+                                    List.copyOf(addresses.subList(0, 5)),
                                     tls,
                                     damage,
                                     onFatal),
@@ -141,6 +142,18 @@ final class TestCluster implements AutoCloseable {
 
     void wipe(int... indexes) throws IOException {
         for (int i : indexes) FileUtils.deleteFully(folder(i));
+    }
+
+    /** Gives nodes that do not run new addresses. */
+    void move(int... indexes) {
+        for (int i : indexes) addresses.set(i, freeAddress());
+    }
+
+    /** Returns once that node would answer the operator. */
+    void retire(int through, String name) {
+        var saved = new AtomicBoolean();
+        node(through).log.retire(name, () -> saved.set(true));
+        await().untilTrue(saved);
     }
 
     void cutOff(int... indexes) {

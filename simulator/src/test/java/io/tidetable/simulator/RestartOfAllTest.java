@@ -65,6 +65,19 @@ class RestartOfAllTest extends SettlingScript {
         slow.handicaps.diskDelayNanos = 0;
     }
 
+    @Test
+    void oneWhoseJournalCannotBeWrittenGivesItsTailsAndIsSidelined() {
+        long epoch = state.committed();
+        slow.drive().failWrites("journal-");
+        admit();
+        within(10, () -> state.committed() > epoch);
+        assertThat(state.sidelined()).containsExactly(slow.name);
+        world.timeline.runFor(SECOND);
+        assertThat(status().problems()).anyMatch(line -> line.startsWith(slow.name + ": its disk has failed"));
+        slow.drive().failWrites("");
+        within(30, () -> state.sidelined().isEmpty());
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4})
     void aLinkThatFailsOneWayBetweenTwoOtherNodesIsGotAround(int index) {

@@ -35,7 +35,7 @@ public final class Storage implements Closeable {
             Disk disk, Sizes sizes, Threads threads, DamageLog damage, long seed, List<ExecutorService> ownThreads)
             throws IOException {
         this.ownThreads = ownThreads;
-        var tasks = new Tasks(threads);
+        var tasks = new Tasks(threads, damage);
         try {
             disk.syncFolder();
             var aside = new SetAside(disk);

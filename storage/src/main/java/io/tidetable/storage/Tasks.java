@@ -1,5 +1,6 @@
 package io.tidetable.storage;
 
+import io.tidetable.core.port.DamageLog;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -13,11 +14,13 @@ final class Tasks {
     }
 
     private final Threads threads;
+    private final DamageLog damage;
     private final AtomicBoolean stopped = new AtomicBoolean();
     private final ReadWriteLock underWay = new ReentrantReadWriteLock();
     private volatile boolean closed;
 
-    Tasks(Threads threads) {
+    Tasks(Threads threads, DamageLog damage) {
+        this.damage = damage;
         this.threads = threads;
     }
 
@@ -45,7 +48,9 @@ final class Tasks {
     void fail(Throwable cause) {
         if (stopped.getAndSet(true)) return;
         threads.protocol().execute(() -> {
-            if (!closed) threads.failed().accept(cause);
+            if (closed) return;
+            if (cause instanceof IOException ofDisk) damage.diskFailed(ofDisk);
+            threads.failed().accept(cause);
         });
     }
 

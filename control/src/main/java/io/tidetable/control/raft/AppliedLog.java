@@ -29,6 +29,7 @@ final class AppliedLog extends BaseStateMachine {
     private final View group;
     private final ControlLog.Machine machine;
     private final Snapshots snapshots;
+    private final SegmentNames segments;
     private final Leadership leadership;
     private final Runnable onChange;
     private final Runnable silence;
@@ -48,12 +49,14 @@ final class AppliedLog extends BaseStateMachine {
             View group,
             ControlLog.Machine machine,
             Snapshots snapshots,
+            SegmentNames segments,
             Leadership leadership,
             Runnable silence,
             Runnable onChange) {
         this.group = group;
         this.machine = machine;
         this.snapshots = snapshots;
+        this.segments = segments;
         this.leadership = leadership;
         this.silence = silence;
         this.onChange = onChange;
@@ -115,6 +118,12 @@ final class AppliedLog extends BaseStateMachine {
     }
 
     private synchronized void apply(LogEntryProto entry) {
+        // A leader counts its own copy among the three, and nobody hears of the commit before this.
+        try {
+            if (!stopped) segments.sync();
+        } catch (IOException e) {
+            fail(e);
+        }
         if (entry.hasConfigurationEntry()) {
             roster = Members.roster(entry.getConfigurationEntry());
             if (roster.stable()) configuration = view(TermIndex.valueOf(entry));

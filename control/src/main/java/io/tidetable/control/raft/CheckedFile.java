@@ -2,6 +2,7 @@ package io.tidetable.control.raft;
 
 import io.tidetable.wire.Codec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -27,12 +28,16 @@ final class CheckedFile {
     private static final int OVERHEAD = 2 * Integer.BYTES;
     static final String UNFINISHED = ".tmp";
 
+    record Content(int version, byte[] body) {}
+
     private CheckedFile() {}
 
     static <T> void write(Path file, Codec<T> codec, T value) throws IOException {
-        byte[] body = codec.encode(value);
-        ByteBuffer bytes =
-                ByteBuffer.allocate(body.length + OVERHEAD).putInt(VERSION).put(body);
+        write(file, new Content(VERSION, codec.encode(value)));
+    }
+
+    static void write(Path file, Content content) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(content.body.length + OVERHEAD).putInt(content.version).put(content.body);
         bytes.putInt(checksum(bytes.array()));
         Path unfinished = file.resolveSibling(file.getFileName() + UNFINISHED);
         Files.write(unfinished, bytes.array());
@@ -47,15 +52,21 @@ final class CheckedFile {
      * @throws IllegalStateException if it is whole but of another version
      */
     static <T> Optional<T> read(Path file, Codec<T> codec) throws IOException {
+        return read(file, VERSION).map(content -> codec.decode(content.body));
+    }
+
+    /** The same, for a file of any version up to the newest. */
+    static Optional<Content> read(Path file, int newestVersion) throws IOException {
         if (Files.notExists(file)) return Optional.empty();
         byte[] bytes = Files.readAllBytes(file);
         ByteBuffer fields = ByteBuffer.wrap(bytes);
         if (bytes.length < OVERHEAD || fields.getInt(bytes.length - Integer.BYTES) != checksum(bytes))
             return Optional.empty();
-        if (fields.getInt(0) != VERSION)
+        int version = fields.getInt(0);
+        if (version < 1 || version > newestVersion)
             throw new IllegalStateException(
-                    file + " has format version " + fields.getInt(0) + ", but this program reads only " + VERSION);
-        return Optional.of(codec.decode(Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length - Integer.BYTES)));
+                    file + " has format version " + version + ", but this program reads up to " + newestVersion);
+        return Optional.of(new Content(version, Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length - Integer.BYTES)));
     }
 
     static void sync(Path fileOrFolder) throws IOException {
@@ -69,6 +80,8 @@ final class CheckedFile {
         if (Files.notExists(folder)) return List.of();
         try (Stream<Path> files = Files.list(folder)) {
             return files.sorted().toList();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         }
     }
 

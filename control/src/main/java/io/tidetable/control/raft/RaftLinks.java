@@ -63,6 +63,7 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
     private final Seat self;
     private final Dialer dialer;
     private final Snapshots snapshots;
+    private final SegmentNames segments;
     private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
     private final Map<RaftPeerId, Long> answeredNanos = new ConcurrentHashMap<>();
     private volatile @Nullable RaftServer server;
@@ -71,10 +72,11 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
     private volatile boolean open;
     private @Nullable Long greetedNanos;
 
-    RaftLinks(Seat self, Dialer dialer, Snapshots snapshots) {
+    RaftLinks(Seat self, Dialer dialer, Snapshots snapshots, SegmentNames segments) {
         this.self = self;
         this.dialer = dialer;
         this.snapshots = snapshots;
+        this.segments = segments;
     }
 
     Parameters asParameters() {
@@ -158,6 +160,8 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
 
     private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
         AppendEntriesReplyProto reply = addressee(request.getServerRequest()).appendEntries(request);
+        // Also for a heartbeat, whose answer vouches for the entries before it.
+        segments.sync();
         if (reply.getResult() != AppendResult.NOT_LEADER) ledNanos = System.nanoTime();
         return reply;
     }

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -35,7 +36,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class RatisHost implements SeatHost {
     private static final Logger LOG = LoggerFactory.getLogger(RatisHost.class);
-    private static final Codec<Ledger> LEDGER = Codec.of(Ledger.class);
     private static final Codec<View> PROMISE = Codec.of(View.class);
     private static final String SEAT = "seat-";
 
@@ -48,7 +48,11 @@ public final class RatisHost implements SeatHost {
      * @param onChange runs when a configuration commits or the server stops leading; it must not block
      */
     public record Shared(
-            Supplier<ControlLog.Machine> machines, Leadership leadership, Dialer dialer, Runnable onChange) {}
+            Supplier<ControlLog.Machine> machines, Leadership leadership, Dialer dialer, Runnable onChange, SegmentNames.Sync folderSync) {
+        public Shared(Supplier<ControlLog.Machine> machines, Leadership leadership, Dialer dialer, Runnable onChange) {
+            this(machines, leadership, dialer, onChange, CheckedFile::sync);
+        }
+    }
 
     private final Path folder;
     private final Shared shared;
@@ -75,7 +79,7 @@ public final class RatisHost implements SeatHost {
 
     /** Whether a ledger that was read or written can no longer be read. Any thread. */
     public boolean ledgerDamaged() throws IOException {
-        return ledgerStored && CheckedFile.read(ledgerFile(), LEDGER).isEmpty();
+        return ledgerStored && !ledgerFile().readable();
     }
 
     /** The running seat, if its files would not give back all that it has stored. Any thread. */
@@ -97,8 +101,6 @@ public final class RatisHost implements SeatHost {
 
     @Override
     public Contents read() throws IOException {
-        Optional<Ledger> ledger = CheckedFile.read(ledgerFile(), LEDGER);
-        ledgerStored |= ledger.isPresent();
         List<Holding> holdings = new ArrayList<>();
         for (Path seat : CheckedFile.list(folder)) {
             String name = seat.getFileName().toString();
@@ -107,13 +109,25 @@ public final class RatisHost implements SeatHost {
                         .ifPresent(holdings::add);
             else if (name.endsWith(CheckedFile.UNFINISHED)) FileUtils.deleteFully(seat);
         }
-        return new Contents(ledger.orElse(Ledger.EMPTY), ledger.isEmpty() && Files.exists(ledgerFile()), holdings);
+        Optional<Ledger> ledger = ledgerFile().read(holdings, () -> retiredInNewestLog(holdings));
+        ledgerStored |= ledger.isPresent();
+        return new Contents(ledger.orElse(Ledger.EMPTY), ledger.isEmpty() && Files.exists(ledgerFile().path()), holdings);
+    }
+
+    private List<String> retiredInNewestLog(List<Holding> holdings) throws IOException {
+        Optional<Holding> newest = holdings.stream()
+                .filter(held -> held.log().exists())
+                .max(Comparator.comparing(held -> held.log().at()));
+        if (newest.isEmpty()) return List.of();
+        ControlLog.Machine machine = shared.machines().get();
+        new StoredLog(seatFolder(newest.get().seat())).applyTo(machine);
+        return List.copyOf(machine.retired());
     }
 
     @Override
     public void save(Ledger ledger) throws IOException {
         Files.createDirectories(folder);
-        CheckedFile.write(ledgerFile(), LEDGER, ledger);
+        ledgerFile().write(ledger);
         ledgerStored = true;
     }
 
@@ -141,7 +155,9 @@ public final class RatisHost implements SeatHost {
     public byte[] image(Holding holding) throws IOException {
         StoredLog log = new StoredLog(seatFolder(holding.seat()));
         if (!log.end().equals(holding.log())) throw new IOException("the log has changed since it was reported");
-        return log.image(shared.machines().get());
+        ControlLog.Machine machine = shared.machines().get();
+        log.applyTo(machine);
+        return machine.snapshot();
     }
 
     @Override
@@ -201,8 +217,8 @@ public final class RatisHost implements SeatHost {
         return Optional.ofNullable(voter);
     }
 
-    private Path ledgerFile() {
-        return folder.resolve("ledger");
+    private LedgerFile ledgerFile() {
+        return new LedgerFile(folder.resolve("ledger"));
     }
 
     private Path seatFolder(long id) {

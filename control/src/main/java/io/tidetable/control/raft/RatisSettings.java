@@ -23,6 +23,11 @@ final class RatisSettings {
         return seatFolder.resolve("log");
     }
 
+    /** @param groupFolder in the {@link #logFolder}, and named after the group's id */
+    static Path segmentFolder(Path groupFolder) {
+        return groupFolder.resolve("current");
+    }
+
     static RaftProperties of(Path seatFolder) {
         RaftProperties properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new RaftLinks.Type());

@@ -1,6 +1,7 @@
 package io.tidetable.control.raft;
 
 import io.tidetable.control.seats.Position;
+import io.tidetable.control.seats.Roster;
 import io.tidetable.control.seats.View;
 import io.tidetable.core.port.ControlLog;
 import java.io.IOException;
@@ -25,6 +26,7 @@ final class StoredLog {
     private final List<String> unreadable = new ArrayList<>();
     private byte[] state = new byte[0];
     private View end = View.NONE;
+    private Roster roster = Roster.NONE;
     private boolean intact = true;
 
     StoredLog(Path seatFolder) throws IOException {
@@ -37,6 +39,7 @@ final class StoredLog {
         }
         state = snapshot.state();
         end = snapshot.view();
+        roster = end.roster();
         for (LogSegmentPath segment : segments) {
             // A disk that cannot be read at all is a fault to wait out, not damage.
             Files.newInputStream(segment.getPath()).close();
@@ -72,12 +75,11 @@ final class StoredLog {
         return intact;
     }
 
-    /** The state after every entry. */
-    byte[] image(ControlLog.Machine machine) {
+    /** Brings the machine to the state after every entry. */
+    void applyTo(ControlLog.Machine machine) {
         machine.restore(state);
         Fragments fragments = new Fragments();
         tail.forEach(entry -> fragments.add(entry).ifPresent(machine::apply));
-        return machine.snapshot();
     }
 
     private void add(LogEntryProto entry) {
@@ -86,16 +88,20 @@ final class StoredLog {
         // An older term is a deposed leader's tail, left behind by an installed snapshot.
         if (entry.getIndex() != at.index() + 1 || entry.getTerm() < at.term()) return;
         tail.add(entry);
+        Roster before = roster;
+        if (entry.hasConfigurationEntry()) roster = Members.roster(entry.getConfigurationEntry());
+        // A log that ends with a term's first entry may have lost power before OpeningEntry put the old side back.
+        boolean oldSideInDoubt = entry.getTerm() > at.term() && !before.stable() && roster.stable();
         end = new View(
                 end.cluster(),
                 new Position(at.generation(), entry.getTerm(), entry.getIndex()),
-                entry.hasConfigurationEntry() ? Members.roster(entry.getConfigurationEntry()) : end.roster());
+                oldSideInDoubt ? before : roster);
     }
 
     private static List<LogSegmentPath> segments(Path seatFolder) throws IOException {
         List<LogSegmentPath> segments = new ArrayList<>();
         for (Path group : CheckedFile.list(RatisSettings.logFolder(seatFolder))) {
-            for (Path file : CheckedFile.list(group.resolve("current")))
+            for (Path file : CheckedFile.list(RatisSettings.segmentFolder(group)))
                 Optional.ofNullable(LogSegmentPath.matchLogSegment(file)).ifPresent(segments::add);
         }
         segments.sort(Comparator.comparing(LogSegmentPath::getStartEnd));

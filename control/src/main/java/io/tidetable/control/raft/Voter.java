@@ -79,8 +79,10 @@ final class Voter {
         this.groupId = Members.group(group);
         this.leadership = shared.leadership();
         Snapshots snapshots = new Snapshots(folder);
-        this.links = new RaftLinks(self, shared.dialer(), snapshots);
-        this.applied = new AppliedLog(group, shared.machines().get(), snapshots, leadership, links::close, () -> {
+        Path root = RatisSettings.logFolder(folder).resolve(groupId.getUuid().toString());
+        var segments = new SegmentNames(RatisSettings.segmentFolder(root), shared.folderSync());
+        this.links = new RaftLinks(self, shared.dialer(), snapshots, segments);
+        this.applied = new AppliedLog(group, shared.machines().get(), snapshots, segments, leadership, links::close, () -> {
             roleChanged.release();
             shared.onChange().run();
         });
@@ -101,7 +103,6 @@ final class Voter {
         try {
             server.start();
             this.division = server.getDivision(groupId);
-            Path root = division.getRaftStorage().getStorageDir().getRoot().toPath();
             for (Path made : List.of(root, RatisSettings.logFolder(folder), folder)) CheckedFile.sync(made);
         } catch (IOException | RuntimeException e) {
             stop();

@@ -6,9 +6,9 @@ import java.util.List;
 /**
  * A request from one node to another. Each is answered with a {@link Report}, and may be repeated.
  *
- * @param retiring machines that an operator has retired on the calling node
+ * @param retired the names in the calling node's ledger
  */
-public record Call(Seat from, long cluster, List<String> retiring, Request request) {
+public record Call(Seat from, long cluster, List<String> retired, Request request) {
     public sealed interface Request {}
 
     public record Probe() implements Request {}

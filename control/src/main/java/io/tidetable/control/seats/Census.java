@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The answers to one round of calls, by the address that was called. */
@@ -16,9 +17,14 @@ record Census(Map<String, Report> answers) {
 
     /** Leaves out the nodes of other clusters, whose word counts for nothing. */
     Census within(long cluster) {
-        Map<String, Report> own = new TreeMap<>(answers);
-        own.values().removeIf(report -> report.cluster() != 0 && report.cluster() != cluster);
-        return new Census(own);
+        return without(report -> report.cluster() != 0 && report.cluster() != cluster);
+    }
+
+    /** As if those nodes had not answered. */
+    Census without(Predicate<Report> ignored) {
+        Map<String, Report> rest = new TreeMap<>(answers);
+        rest.values().removeIf(ignored);
+        return new Census(rest);
     }
 
     /** The answer of the seat's machine, which may have restarted at another address. */

@@ -3,6 +3,7 @@ package io.tidetable.control.seats;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,15 +43,28 @@ final class Regroup {
         return new Verdict.Found(seats.getFirst(), Optional.empty(), nextGeneration(census), Roster.of(seats), seats);
     }
 
-    /** Takes the answers from within one cluster. */
+    /**
+     * Takes the answers from within one cluster. A retired machine may stop or fail at any time, so its log and its offer are used
+     * only if the others cannot do without them.
+     */
     static Verdict ofSurvivors(Census census, long cluster, View known, Predicate<Seat> retired) {
+        // The holder of the winning log must write a promise, so a disk that fails counts as one that did not answer.
+        Census sound = census.without(report -> !report.diskFault().isEmpty());
+        Function<Seat, Optional<String>> obstacle = seat -> obstacle(seat, census, retired);
+        Verdict verdict = judge(sound.without(report -> retired.test(report.self())), cluster, known, obstacle);
+        return verdict instanceof Verdict.Found ? verdict : judge(sound, cluster, known, obstacle);
+    }
+
+    /** @param obstacle why a seat's machine must be waited for, if it must */
+    private static Verdict judge(Census census, long cluster, View known, Function<Seat, Optional<String>> obstacle) {
         Optional<Copy> best = census.reports().stream()
                 .flatMap(report -> report.holdings().stream().map(held -> new Copy(report.self(), held)))
                 .filter(copy -> copy.holding().log().cluster() == cluster)
                 .max(Comparator.comparing((Copy copy) -> copy.holding().log().at())
                         .thenComparing(copy -> copy.holder().node(), Comparator.reverseOrder()));
         View log = best.map(copy -> copy.holding().log()).orElse(View.NONE);
-        View newest = known.newerThan(log) ? known : log;
+        // At the same position the ledger knows better: a log cannot tell whether the change before its last entry committed.
+        View newest = log.newerThan(known) ? log : known;
 
         // A promise to a later group means that it may have run, so its founders must be heard as well.
         Stream<View> promised = holdings(census)
@@ -61,7 +75,7 @@ final class Regroup {
                 .distinct()
                 .toList();
         List<String> awaited = needed.stream()
-                .flatMap(seat -> obstacle(seat, census, retired).stream())
+                .flatMap(seat -> obstacle.apply(seat).stream())
                 .distinct()
                 .toList();
         if (!awaited.isEmpty())
@@ -72,7 +86,7 @@ final class Regroup {
                 .flatMap(report -> report.holding(seat.id()))
                 .filter(held -> held.intact() && held.under().generation() == newest.generation())
                 .isPresent();
-        if (best.isEmpty() || known.newerThan(log) || !log.roster().majority(vouches))
+        if (best.isEmpty() || known.newerThan(log) || !newest.roster().majority(vouches))
             return new Verdict.Wait(refusal(newest.roster(), vouches), needed);
 
         Seat founder = best.get().holder();

@@ -2,12 +2,12 @@ package io.tidetable.control.seats;
 
 import io.tidetable.core.port.Peer;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -38,11 +38,9 @@ public final class SeatKeeper {
     private final Tenure tenure;
     private final Reseating reseating;
     private final Contacts contacts = new Contacts();
-    private final Set<String> retiring = new TreeSet<>();
 
     /** What held when a round's calls went out. The answers say nothing of seats that were made later. */
-    private record Round(
-            Seat self, Phase phase, SeatHost.Standing standing, Set<String> called, Set<String> retiring) {}
+    private record Round(Seat self, Phase phase, SeatHost.Standing standing, Set<String> called) {}
 
     private Round round;
     private @Nullable Founding founding;
@@ -51,6 +49,7 @@ public final class SeatKeeper {
     private @Nullable Long adriftSinceMillis;
     private long newClusterUntilMillis = Long.MIN_VALUE;
     private boolean hurried;
+    private boolean retirementUntold;
     private String problem = "looking for the control group";
 
     public SeatKeeper(
@@ -67,7 +66,7 @@ public final class SeatKeeper {
         this.shelf = new Shelf(host);
         this.tenure = new Tenure(node, address, host, shelf, random);
         this.reseating = new Reseating(host, random);
-        this.round = new Round(tenure.self(), Phase.FREE, SeatHost.Standing.NONE, Set.of(), Set.of());
+        this.round = new Round(tenure.self(), Phase.FREE, SeatHost.Standing.NONE, Set.of());
         shelf.reload();
         contacts.add(shelf.known().roster().all());
     }
@@ -80,8 +79,9 @@ public final class SeatKeeper {
         Map<String, Call> calls = new TreeMap<>();
         requests(standing)
                 .forEach((address, request) ->
-                        calls.put(address, new Call(tenure.self(), tenure.cluster(), List.copyOf(retiring), request)));
-        round = new Round(tenure.self(), tenure.phase(), standing, Set.copyOf(calls.keySet()), Set.copyOf(retiring));
+                        calls.put(address, new Call(tenure.self(), tenure.cluster(), retired(), request)));
+        retirementUntold = false;
+        round = new Round(tenure.self(), tenure.phase(), standing, Set.copyOf(calls.keySet()));
         return calls;
     }
 
@@ -117,7 +117,8 @@ public final class SeatKeeper {
                 hurried = true;
                 if (host.standing().leading() && problem.isEmpty()) noteUnfilled(List.of(call.from()));
             }
-            call.retiring().forEach(this::retireSeatsOf);
+            // Names are kept for good, so an empty node takes none from a cluster that it may never join.
+            if (call.cluster() == 0 || call.cluster() == tenure.cluster()) shelf.retire(call.retired());
             switch (call.request()) {
                 case Call.Probe _ -> {}
                 case Call.Plan plan -> tenure.promise(plan, call.from());
@@ -150,6 +151,7 @@ public final class SeatKeeper {
                 tenure.cluster() == 0 && shelf.blank(),
                 shelf.ledger(),
                 shelf.holdings(),
+                contacts.callers(),
                 founding == null ? 0 : founding.generation(),
                 shelf.fault(),
                 problem);
@@ -179,9 +181,20 @@ public final class SeatKeeper {
     }
 
     public void retire(String node) {
-        retiring.add(node);
+        shelf.retire(List.of(node));
+        retirementUntold = true;
         leaderAddress = null;
         hurried = true;
+    }
+
+    public List<String> retired() {
+        return shelf.ledger().retired();
+    }
+
+    /** Whether the name is on this node's disk, or on that of a node that has answered. */
+    public boolean retirementSaved(String node, Collection<Report> answers) {
+        return Stream.concat(Stream.of(report()), answers.stream())
+                .anyMatch(report -> report.diskFault().isEmpty() && report.ledger().retired().contains(node));
     }
 
     public List<String> voters() {
@@ -225,7 +238,7 @@ public final class SeatKeeper {
         if (tenure.phase() == Phase.PROMISED) probed = List.of(tenure.founder().address());
         else if (tenure.phase() == Phase.FREE && leaderAddress != null) probed = List.of(leaderAddress);
         else if (standing.led())
-            probed = standing.leading() || !retiring.isEmpty() || tenure.self().equals(damagedSeat)
+            probed = standing.leading() || retirementUntold || tenure.self().equals(damagedSeat)
                     ? contacts.addresses()
                     : List.of();
         else
@@ -241,15 +254,10 @@ public final class SeatKeeper {
     private void learn(Census census) {
         census.reports().forEach(report -> shelf.learn(report.ledger().known()));
         contacts.add(shelf.known().roster().all());
-        retiring.forEach(this::retireSeatsOf);
-        for (Seat seat : contacts.seats()) {
-            if (census.reports().stream()
-                    .anyMatch(report -> report.ledger().retired().contains(seat.id()))) shelf.retire(seat.id());
+        for (Report report : census.reports()) {
+            shelf.retire(report.ledger().retired());
+            contacts.reported(report.callers());
         }
-    }
-
-    private void retireSeatsOf(String node) {
-        contacts.named(node).forEach(seat -> shelf.retire(seat.id()));
     }
 
     private long whileFree(Census census, Census everyone, long cluster) {
@@ -325,7 +333,8 @@ public final class SeatKeeper {
                 .toList());
         SeatHost.Standing now = host.standing();
         if (!now.equals(before) || now.changing() || !now.applied().roster().equals(now.roster())) return BUSY_MILLIS;
-        if (reseating.review(census, now.applied(), tenure.self(), clockMillis.getAsLong())) return 0;
+        Census staying = census.without(report -> shelf.retired(report.self()));
+        if (reseating.review(staying, now.applied(), tenure.self(), clockMillis.getAsLong())) return 0;
         return host.standing().changing() ? BUSY_MILLIS : CALM_MILLIS;
     }
 
@@ -359,7 +368,6 @@ public final class SeatKeeper {
     private void settle() {
         problem = "";
         adriftSinceMillis = null;
-        retiring.removeAll(round.retiring());
     }
 
     private boolean outOfPatience() {

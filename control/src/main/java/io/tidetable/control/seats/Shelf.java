@@ -8,8 +8,6 @@ import java.util.stream.Stream;
 
 /** The node's disk, as last read or written. A failure is remembered until a fresh read and write both succeed. */
 final class Shelf {
-    private static final int RETIRED_KEPT = 32;
-
     private final SeatHost host;
     private final List<Holding> holdings = new ArrayList<>();
     private Ledger ledger = Ledger.EMPTY;
@@ -44,7 +42,7 @@ final class Shelf {
             SeatHost.Contents contents = host.read();
             holdings.addAll(contents.holdings());
             damaged |= contents.damaged();
-            if (!known().exists()) ledger = contents.ledger();
+            if (!known().exists()) ledger = contents.ledger().withRetired(ledger.retired());
             if (faulted) host.save(ledger);
         });
     }
@@ -53,13 +51,8 @@ final class Shelf {
         if (committed.newerThan(known())) save(new Ledger(committed, ledger.retired()));
     }
 
-    void retire(long seatId) {
-        if (ledger.retired().contains(seatId)) return;
-        save(new Ledger(
-                known(),
-                Stream.concat(Stream.of(seatId), ledger.retired().stream())
-                        .limit(RETIRED_KEPT)
-                        .toList()));
+    void retire(List<String> nodes) {
+        if (!ledger.retired().containsAll(nodes)) save(ledger.withRetired(nodes));
     }
 
     boolean promise(long seatId, View under) {
@@ -98,7 +91,7 @@ final class Shelf {
     }
 
     boolean retired(Seat seat) {
-        return ledger.retired().contains(seat.id());
+        return ledger.retired().contains(seat.node());
     }
 
     View known() {

@@ -72,6 +72,23 @@ class NewLeaderTest {
         soon().until(() -> group.voter.standing().applied().roster().equals(Roster.of(CHANGING.seats())));
     }
 
+    /** A power cut can leave this log, between a new leader's two writes of its first entry. */
+    @Test
+    void aStoredLogThatEndsWithAnOpeningEntryStillNamesTheOldSide() throws IOException {
+        LogEntryProto opening = entry(3, Roster.of(CHANGING.seats())).toBuilder().setIndex(BASE.getIndex() + 2).build();
+        assertThat(group.append(List.of(entry(2, CHANGING), opening), BASE.getIndex())).isEqualTo(AppendResult.SUCCESS);
+        assertThat(group.stored().end().roster()).isEqualTo(CHANGING);
+    }
+
+    @Test
+    void aSegmentsNameIsSyncedBeforeItsEntriesCount() throws IOException {
+        assertThat(group.append(2, FOUNDERS)).isEqualTo(AppendResult.SUCCESS);
+        assertThat(group.syncedNames).as("as a follower").contains(group.segment("log_inprogress_2"));
+        following = FOUNDERS.seats();
+        soon().until(() -> group.voter.standing().applied().at().index() > BASE.getIndex() + 1);
+        assertThat(group.syncedNames).as("as a leader").contains(group.segment("log_inprogress_3"));
+    }
+
     /** A log is purged by segments, and a new one starts with each term. So this is where a deposed leader stands. */
     @Test
     void aPeerWhoseLogEndsWhereThePurgedPartEndsCatchesUp() throws IOException {

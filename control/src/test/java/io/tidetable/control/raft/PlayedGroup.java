@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -41,11 +43,15 @@ final class PlayedGroup {
     private static final View GROUP = new View(7, Position.base(1), FOUNDERS);
 
     final Voter voter;
+
+    /** The files that a power cut would leave in the folder of segments. */
+    final Set<Path> syncedNames = ConcurrentHashMap.newKeySet();
+
     private final Path folder;
 
     PlayedGroup(Path folder, Dialer peers) throws IOException {
         this.folder = folder;
-        var shared = new RatisHost.Shared(Lines::new, new Leadership(), peers, () -> {});
+        var shared = new RatisHost.Shared(Lines::new, new Leadership(), peers, () -> {}, synced -> syncedNames.addAll(CheckedFile.list(synced)));
         voter = new Voter(SELF, GROUP, Optional.of(new byte[0]), folder, shared);
     }
 
@@ -65,6 +71,10 @@ final class PlayedGroup {
         return AppendEntriesReplyProto.parseFrom(
                         voter.handle(Kind.APPEND, request.build().toByteArray()))
                 .getResult();
+    }
+
+    StoredLog stored() throws IOException {
+        return new StoredLog(folder);
     }
 
     Path segment(String name) throws IOException {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +26,10 @@ final class Ordeal {
     private final boolean withinPromise;
     private final Set<ModelMachine> harmed = new HashSet<>();
     private final List<ModelMachine> destroyed = new ArrayList<>();
+
+    /** Those that are destroyed, and those that run on though they were retired. */
+    private final Set<ModelMachine> retired = new LinkedHashSet<>();
+
     private final Map<ModelMachine, List<ModelMachine.Disk>> oldDisks = new HashMap<>();
 
     Ordeal(long seed) {
@@ -157,19 +162,19 @@ final class Ordeal {
     }
 
     private void destroy(ModelMachine machine) {
-        if (destroyed.size() == 2 || !world.chance(0.3) || !mayHarm(machine)) return;
+        if (retired.size() == 2 || !world.chance(0.3) || !mayHarm(machine)) return;
         machine.crash();
         destroyed.add(machine);
         retire(machine);
     }
 
-    /** An operator's mistake, which costs that machine's copy. */
+    /** An operator's mistake, which costs that machine for good. */
     private void retireTheLiving(ModelMachine machine) {
-        if (world.chance(0.3) && mayHarm(machine)) retire(machine);
+        if (retired.size() < 2 && world.chance(0.3) && mayHarm(machine)) retire(machine);
     }
 
     private void retire(ModelMachine machine) {
-        world.retiringUntilMillis = world.now() + World.LATEST_CALL_MILLIS;
+        retired.add(machine);
         Optional.ofNullable(any().keeper).ifPresent(keeper -> keeper.retire(machine.name));
     }
 
@@ -185,6 +190,7 @@ final class Ordeal {
 
     private void offerCandidates(Predicate<Peer> chosen) {
         List<Peer> peers = living().stream()
+                .filter(machine -> !retired.contains(machine))
                 .map(machine -> new Peer(machine.name, 1, machine.address))
                 .filter(chosen)
                 .toList();
@@ -199,11 +205,11 @@ final class Ordeal {
         world.run(20_000);
         startAll();
         offerCandidates(peer -> true);
-        destroyed.forEach(this::retire);
+        List.copyOf(retired).forEach(this::retire);
         int before = world.history().size();
         for (long waited = 0; waited < RECOVERY_MILLIS; waited += 1000) {
             world.run(1000);
-            if (world.history().size() > before && (living().size() < Roster.SEATS || seated())) return;
+            if (world.history().size() > before && (world.machines.size() - retired.size() < Roster.SEATS || seated())) return;
         }
         List<String> problems = running()
                 .map(machine -> machine.name + ": " + machine.keeper.problem())
@@ -227,12 +233,11 @@ final class Ordeal {
 
     /** Seated, every harmed machine knows it, and no voter is counted as retired. */
     private boolean whole() {
-        if (!seated() || world.now() < world.retiringUntilMillis) return false;
+        if (!seated()) return false;
         View committed = leader().orElseThrow().applied();
-        return living().stream()
-                .allMatch(machine -> (!harmed.contains(machine)
-                                || machine.disk.ledger().known().equals(committed))
-                        && machine.disk.ledger().retired().stream().noneMatch(committed.roster()::has));
+        return retired.stream().noneMatch(machine -> committed.roster().names(machine.name))
+                && living().stream()
+                        .allMatch(machine -> !harmed.contains(machine) || machine.disk.ledger().known().equals(committed));
     }
 
     private Optional<SeatHost.Standing> leader() {

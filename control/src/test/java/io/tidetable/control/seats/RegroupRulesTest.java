@@ -15,6 +15,7 @@ final class RegroupRulesTest {
 
     private final Map<String, Report> answers = new TreeMap<>();
     private View known = View.NONE;
+    private String failing = "";
 
     @Test
     void theHighestTermWinsOverALongerLog() {
@@ -69,6 +70,29 @@ final class RegroupRulesTest {
     }
 
     @Test
+    void aRetiredMachineThatAnswersNeitherFoundsNorGetsASeat() {
+        report("abcde", view(1, 2, 8, FIVE));
+        assertThat(found("a").founder().node()).isEqualTo("b");
+        assertThat(found("a").roster().seats()).containsAll(seats("a"));
+    }
+
+    @Test
+    void aMachineWhoseDiskFailsIsAwaitedOrElseLeftOut() {
+        failing = "af";
+        report("abcde", view(1, 2, 8, FIVE));
+        report("f", view(1, 2, 9, FIVE));
+        assertThat(waiting("")).contains("a (a), whose disk fails");
+        assertThat(found("a").witnesses()).extracting(Seat::node).containsExactly("b", "c", "d", "e");
+    }
+
+    @Test
+    void aChangeThatALedgerKnowsToHaveEndedNeedsOnlyItsNewSide() {
+        report("abcdf", view(1, 3, 9, new Roster(seats("abcdf"), seats("abcde"))));
+        known = view(1, 3, 9, Roster.of(seats("abcdf")));
+        assertThat(found("").witnesses()).hasSize(5);
+    }
+
+    @Test
     void anyTraceOfAClusterRulesOutANewOne() {
         List<String> founders = List.of("a", "b", "c", "d", "e");
         report("abcde", List.of());
@@ -100,7 +124,7 @@ final class RegroupRulesTest {
             answers.put(
                     old.address(),
                     new Report(
-                            offer, Phase.FREE, false, blank ? 0 : CLUSTER, blank, Ledger.EMPTY, holdings, 0, "", ""));
+                            offer, Phase.FREE, false, blank ? 0 : CLUSTER, blank, Ledger.EMPTY, holdings, List.of(), 0, failing.contains(old.node()) ? "full" : "", ""));
         }
     }
 

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 /** Seeded time and a faulty network around some machines, and the one history that all their commits must extend. */
 final class World {
     private static final long TIMEOUT_MILLIS = 1000;
-    static final long LATEST_CALL_MILLIS = 20_000;
+    private static final long LATEST_CALL_MILLIS = 20_000;
 
     private record Event(long atMillis, long order, Runnable action) {}
 
@@ -24,8 +24,6 @@ final class World {
     final Set<List<String>> cutLinks = new HashSet<>();
     double lossRate;
     double powerCutRate;
-    /** Until then an operator's word may still be on its way, and cost a machine's copy. */
-    long retiringUntilMillis;
     /** Runs when a promise, a start or a change of configuration has just reached a disk. */
     Runnable onCriticalMoment = () -> {};
 
@@ -104,7 +102,6 @@ final class World {
         Map<String, Report> answers = new TreeMap<>();
         long latency = random.nextLong(2, 60);
         calls.forEach((to, call) -> {
-            if (!call.retiring().isEmpty()) retiringUntilMillis = nowMillis + LATEST_CALL_MILLIS;
             if (loses()) after(random.nextLong(LATEST_CALL_MILLIS), () -> deliver(from, to, call));
             after(
                     random.nextLong(latency),

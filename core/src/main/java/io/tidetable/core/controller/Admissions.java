@@ -70,6 +70,7 @@ final class Admissions {
             return;
         }
         retire(join.retiring());
+        retire(context.ports().controlLog().retired());
         noteSuccessor(peer);
         if (state.retired().contains(peer.name()))
             context.hail(
@@ -94,9 +95,7 @@ final class Admissions {
     }
 
     void retire(List<String> nodes) {
-        for (String node : nodes) {
-            if (state.knows(node) || context.ports().controlLog().voters().contains(node)) retiring.add(node);
-        }
+        retiring.addAll(nodes);
     }
 
     /**
@@ -108,7 +107,7 @@ final class Admissions {
         List<Decision> decisions = new ArrayList<>(0);
         for (ToController.Join join : joining.values()) {
             Member member = join.member();
-            if (state.member(member.name()) != null || state.wasExpelled(member.peer())) continue;
+            if (state.member(member.name()) != null || state.wasExpelled(member.peer()) || retiring.contains(member.name())) continue;
             LOG.info("admitting {}", member.peer());
             decisions.add(new Decision.Admit(member));
             if (join.diskFull()) decisions.add(sidelines.diskFailed(member.name()));
@@ -118,7 +117,7 @@ final class Admissions {
         for (String node : retiring) {
             if (state.retired().contains(node)) continue;
             decisions.add(new Decision.Retire(node));
-            context.ports().controlLog().retire(node);
+            context.ports().controlLog().retire(node, () -> {});
         }
         retiring.clear();
         if (reviewDue) decisions.addAll(sidelines.review(expel(decisions, canWait)));

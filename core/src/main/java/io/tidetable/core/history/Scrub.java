@@ -54,8 +54,8 @@ public final class Scrub {
         copies.suspect(files.takeHarmed());
         copies.beat();
         if (files.filesSetAside() > 0 && allPartitionsWhole()) files.deleteSetAside();
-        if (noticed != damage.count()) {
-            noticed = damage.count();
+        if (noticed != damage.count() + damage.failures()) {
+            noticed = damage.count() + damage.failures();
             noticedNanos = context.now();
         }
     }
@@ -75,8 +75,11 @@ public final class Scrub {
     /** For the status. They do not make it unhealthy, since a copy that is still lacking is a problem of its own. */
     public List<String> notices() {
         List<String> notices = new ArrayList<>();
-        if (noticed > 0 && context.now() - noticedNanos < NOTICE_LASTS.toNanos())
-            notices.add("damage was found on its disk (%d so far); the latest: %s".formatted(noticed, damage.latest()));
+        boolean recent = noticed > 0 && context.now() - noticedNanos < NOTICE_LASTS.toNanos();
+        if (recent && damage.count() > 0)
+            notices.add("damage was found on its disk (%d so far); the latest: %s".formatted(damage.count(), damage.latest()));
+        if (recent && damage.failures() > 0)
+            notices.add("its disk has failed (%d times so far); the latest: %s".formatted(damage.failures(), damage.latestFailure()));
         if (files.filesSetAside() > 0)
             notices.add(files.filesSetAside()
                     + " unreadable files are set aside until all partitions have three whole copies");

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +39,6 @@ public final class Membership {
     private final Lease lease;
     private final Runnable changed;
     private final Set<Peer> linked = new LinkedHashSet<>();
-    private final Set<String> retiring = new TreeSet<>();
     private final Map<String, Long> knockedNanos = new TreeMap<>();
 
     /** By sender, since a former controller may still be sending its state when the next one begins. */
@@ -70,7 +68,7 @@ public final class Membership {
         var join = new ToController.Join(
                 new Member(config.self(), config.weight(), config.domain(), false),
                 context.ports().mark().cluster(),
-                disk.full(),
+                disk.full() || context.ports().damage().failedSinceAdmission(),
                 retiring());
         Set<String> addresses = new LinkedHashSet<>(config.seeds());
         addresses.add(config.self().address());
@@ -132,6 +130,7 @@ public final class Membership {
             context.host().restart("expelled from the cluster");
         } else if (state.isMember(context.self())) {
             if (mark.cluster() == 0) mark.claim(state.cluster());
+            if (linked.isEmpty()) context.ports().damage().admitted();
             forgetExpelled();
             changed.run();
         }
@@ -152,10 +151,8 @@ public final class Membership {
                 .formatted(onDisk, cluster);
     }
 
-    /** Needs no quorum: the node repeats it to the controller until the control log has it. */
     public void retire(String node) {
-        retiring.add(node);
-        context.ports().controlLog().retire(node);
+        context.ports().controlLog().retire(node, () -> {});
     }
 
     /** Whether the name is surely no node's. A node that reaches no controller cannot tell. */
@@ -166,8 +163,8 @@ public final class Membership {
                 && !context.ports().controlLog().voters().contains(node);
     }
 
+    /** A retirement needs no quorum. Every node that knows of one repeats it to the controller, until the control log has it. */
     public List<String> retiring() {
-        retiring.removeIf(node -> state.retired().contains(node) || stranger(node));
-        return List.copyOf(retiring);
+        return context.ports().controlLog().retired().stream().filter(node -> !state.retired().contains(node)).toList();
     }
 }

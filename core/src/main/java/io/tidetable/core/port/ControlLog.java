@@ -1,6 +1,7 @@
 package io.tidetable.core.port;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 
 /** The replicated log of decisions. It runs for the life of the process, across incarnations. */
@@ -14,6 +15,9 @@ public interface ControlLog {
         byte[] snapshot();
 
         void restore(byte[] snapshot);
+
+        /** The nodes that the log has retired. An older ledger did not keep their names. */
+        Set<String> retired();
     }
 
     interface Listener {
@@ -50,8 +54,15 @@ public interface ControlLog {
     /** The names of the voters, as last known. */
     List<String> voters();
 
-    /** Stops waiting for that machine, for good. Needs no quorum. */
-    void retire(String node);
+    /**
+     * Stops waiting for the machine of that name, for good. Needs no quorum.
+     *
+     * @param saved runs on any thread, once the name is on a disk and the nodes that answer have been told
+     */
+    void retire(String node, Runnable saved);
+
+    /** The names that were retired through this node or another, whether or not the log has them yet. */
+    List<String> retired();
 
     /** What the group is waiting for, in plain words; empty if nothing. Any thread. */
     String problem();

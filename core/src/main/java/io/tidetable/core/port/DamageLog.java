@@ -1,5 +1,7 @@
 package io.tidetable.core.port;
 
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
@@ -25,7 +27,10 @@ public final class DamageLog {
     private final AtomicLong foundRunning = new AtomicLong();
     private final AtomicLong scrubbedBytes = new AtomicLong();
     private final AtomicLong passes = new AtomicLong();
+    private final AtomicBoolean failureUntold = new AtomicBoolean();
+    private final AtomicLong failures = new AtomicLong();
     private volatile String latest = "";
+    private volatile String latestFailure = "";
 
     /** For what was amiss when the files were opened. A crash in the middle of a write can look the same. */
     public void foundAtOpening(Kind kind, String what) {
@@ -38,6 +43,30 @@ public final class DamageLog {
     public void found(Kind kind, String what) {
         foundRunning.incrementAndGet();
         foundAtOpening(kind, what);
+    }
+
+    /** For a read, write or sync that failed, and so ends the incarnation. */
+    public void diskFailed(IOException cause) {
+        latestFailure = cause.toString();
+        failures.incrementAndGet();
+        failureUntold.set(true);
+    }
+
+    /** Whether the disk has failed since this node was last admitted. Trial writes go to other files, and may all succeed. */
+    public boolean failedSinceAdmission() {
+        return failureUntold.get();
+    }
+
+    public void admitted() {
+        failureUntold.set(false);
+    }
+
+    public long failures() {
+        return failures.get();
+    }
+
+    public String latestFailure() {
+        return latestFailure;
     }
 
     public void scrubbed(Scrubber.Step step) {

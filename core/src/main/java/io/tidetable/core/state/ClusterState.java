@@ -279,6 +279,7 @@ public final class ClusterState implements ControlLog.Machine {
         return nodes.expelled.contains(peer.incarnation());
     }
 
+    @Override
     public Set<String> retired() {
         return nodes.retired;
     }

@@ -30,6 +30,7 @@ public final class Settled {
                 && status.problems().stream()
                         .allMatch(problem -> problem.contains("nodes are up")
                                 || problem.contains("damage was found")
+                                || problem.contains("its disk has failed")
                                 || problem.startsWith(Status.NOTE + "the event time"));
     }
 

@@ -34,6 +34,7 @@ public final class Drive {
     private boolean full;
     private boolean isCopy;
     private int syncsToFail;
+    private String failingFiles = "";
 
     /** @param watcher sees bytes at the moment from which no power cut can take them */
     public Drive(Dice dice, int blockBytes, Consumer<byte[]> watcher) {
@@ -52,6 +53,15 @@ public final class Drive {
 
     public void setFull(boolean full) {
         this.full = full;
+    }
+
+    /** Writes fail to the files whose names start so, as with bad blocks. An empty start ends that. */
+    public void failWrites(String nameStart) {
+        failingFiles = nameStart;
+    }
+
+    boolean failsWrites(String name) {
+        return !failingFiles.isEmpty() && name.startsWith(failingFiles);
     }
 
     public void failSyncs(int count) {

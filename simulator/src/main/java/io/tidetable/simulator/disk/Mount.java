@@ -51,7 +51,7 @@ public final class Mount implements Disk {
     @Override
     public File open(String name) throws IOException {
         change();
-        return new OpenFile(drive.open(name));
+        return new OpenFile(name, drive.open(name));
     }
 
     @Override
@@ -81,9 +81,11 @@ public final class Mount implements Disk {
     }
 
     private final class OpenFile implements File {
+        private final String name;
         private final Inode inode;
 
-        OpenFile(Inode inode) {
+        OpenFile(String name, Inode inode) {
+            this.name = name;
             this.inode = inode;
         }
 
@@ -100,6 +102,7 @@ public final class Mount implements Disk {
         @Override
         public void write(ByteBuffer from, long offset) throws IOException {
             change();
+            if (drive.failsWrites(name)) throw new InjectedException("input/output error");
             if (drive.full() && offset + from.remaining() > inode.size())
                 throw new InjectedException("no space left on device");
             inode.write(from, aligned(from, offset));

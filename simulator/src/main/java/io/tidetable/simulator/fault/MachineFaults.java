@@ -41,6 +41,7 @@ final class MachineFaults {
                 new Fault(
                         "failed sync",
                         (victim, _) -> Fault.toggle(on -> victim.drive().failSyncs(on ? 1 : 0))),
+                new Fault("bad blocks", this::badBlocks),
                 new Fault("full disk", (victim, _) -> Fault.toggle(victim.drive()::setFull)),
                 new Fault(
                         "all disks full",
@@ -82,6 +83,12 @@ final class MachineFaults {
             world.timeline.after(at + pause, () -> victim.setPaused(false));
         }
         return Fault.NOTHING_TO_UNDO;
+    }
+
+    /** The disk's trial writes go to other files, and succeed. */
+    private Runnable badBlocks(Server victim, long nanos) {
+        String files = world.dice.pick(List.of("journal-", "lineage-", "checkpoint-"));
+        return Fault.toggle(on -> victim.drive().failWrites(on ? files : ""));
     }
 
     private static Runnable holdUp(Server victim, long nanos) {

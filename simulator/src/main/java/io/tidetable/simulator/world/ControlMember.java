@@ -62,8 +62,15 @@ final class ControlMember implements ControlLog {
     }
 
     @Override
-    public void retire(String node) {
+    public void retire(String node, Runnable saved) {
         group().seats.retire(server.world.serverAt(node));
+        server.retiredNames.add(node);
+        saved.run();
+    }
+
+    @Override
+    public List<String> retired() {
+        return List.copyOf(server.retiredNames);
     }
 
     @Override

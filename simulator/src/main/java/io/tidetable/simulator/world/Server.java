@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A machine, and the process on it. The process runs one {@link Incarnation} at a time, and one {@link ControlMember}. */
@@ -32,6 +33,9 @@ public final class Server {
     public double weight = 1;
     /** Counts from its next incarnation. */
     public Sources sources = Sources.NONE;
+
+    /** As in the control log's ledger, which outlasts the process. */
+    final Set<String> retiredNames = new TreeSet<>();
 
     final World world;
     public final long clockOffsetNanos;
