@@ -23,7 +23,7 @@ Sources are the source jars of Ratis 3.2.2 and 3.3.0, kafka-clients 4.4.0, Netty
 | A new seat is added only after it has caught up. | `LeaderStateImpl.checkProgress` | True, to within 8 entries. |
 | `notifyTermIndexUpdated` is for committed entries only; `notifyConfigurationChanged` is not. | `RaftServerImpl.applyLogToStateMachine`, `SnapshotInstallationHandler` | True. |
 | A sender gives up on an `InterruptedIOException`, which a socket's timeout is. | `LogAppenderDefault` | True, and guarded. |
-| Neither an installed snapshot nor a new segment's name is synced. | `SnapshotManager`, `SegmentedRaftLogWorker` | True. We sync the first, and rely on the file system for the second. |
+| Neither an installed snapshot nor a new segment's name is synced. | `SnapshotManager`, `SegmentedRaftLogWorker` | True. We sync both. |
 
 ### The change of seats
 
@@ -40,7 +40,7 @@ change, and then a partition. The test's real server committed with just those t
 | Patch Ratis's class as it loads | Exact, but harder to read than one entry written again. |
 
 Writing the entry again costs one more sync, in that election only, and two reflective calls. The first entry is on disk for a
-moment. A power cut just then leaves a log that names only the new side, so a regroup would not wait for the old seat.
+moment. A power cut just then leaves a log that names only the new side, which [`StoredLog` makes up for](bugs/control-opening-entry-power-cut.md).
 
 The reflection stays. In 3.3.0 the only public call that changes seats is `setConfiguration`, which starts a new change on a leader that is ready, and
 that is after the opening entry has been sent. `ServerState` and `ConfigurationManager.addConfiguration` are package-private. `NewLeaderTest` fails if a later Ratis moves them.

@@ -71,7 +71,10 @@ class UnfitNodesTest extends SettlingScript {
     void aFullDiskCostsOneOutageAndReturnsOnceFreed() {
         node.drive().setFull(true);
         assertStaysOut(30);
-        assertThat(status().problems()).containsExactly(node.name + ": its disk is full or failing");
+        assertThat(status().problems())
+                .satisfiesExactly(
+                        problem -> assertThat(problem).isEqualTo(node.name + ": its disk is full or failing"),
+                        notice -> assertThat(notice).contains("its disk has failed", "no space left"));
         node.drive().setFull(false);
         within(20, () -> places() > 0);
     }

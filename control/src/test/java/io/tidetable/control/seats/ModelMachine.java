@@ -67,6 +67,10 @@ final class ModelMachine implements SeatHost {
         return report.isEmpty() ? null : report.getFirst();
     }
 
+    void retire(String node) {
+        inProcess(keeper, () -> keeper.retire(node));
+    }
+
     private void round() {
         SeatKeeper process = keeper;
         // The operator keeps founding until the cluster has committed something.

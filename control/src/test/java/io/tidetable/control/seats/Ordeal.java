@@ -175,7 +175,7 @@ final class Ordeal {
 
     private void retire(ModelMachine machine) {
         retired.add(machine);
-        Optional.ofNullable(any().keeper).ifPresent(keeper -> keeper.retire(machine.name));
+        any().retire(machine.name);
     }
 
     /** @param ragged cuts single links at random instead, each in one direction */
