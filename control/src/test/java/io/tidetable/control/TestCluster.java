@@ -59,7 +59,8 @@ final class TestCluster implements AutoCloseable {
 
     TestCluster(Path root, int size) {
         this.root = root;
-        this.addresses = new CopyOnWriteArrayList<>(Stream.generate(TestCluster::freeAddress).limit(size).toList());
+        this.addresses = new CopyOnWriteArrayList<>(
+                Stream.generate(TestCluster::freeAddress).limit(size).toList());
     }
 
     /** Five running voters, with one record committed. */

@@ -37,7 +37,9 @@ final class CheckedFile {
     }
 
     static void write(Path file, Content content) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(content.body.length + OVERHEAD).putInt(content.version).put(content.body);
+        ByteBuffer bytes = ByteBuffer.allocate(content.body.length + OVERHEAD)
+                .putInt(content.version)
+                .put(content.body);
         bytes.putInt(checksum(bytes.array()));
         Path unfinished = file.resolveSibling(file.getFileName() + UNFINISHED);
         Files.write(unfinished, bytes.array());
@@ -66,7 +68,8 @@ final class CheckedFile {
         if (version < 1 || version > newestVersion)
             throw new IllegalStateException(
                     file + " has format version " + version + ", but this program reads up to " + newestVersion);
-        return Optional.of(new Content(version, Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length - Integer.BYTES)));
+        return Optional.of(
+                new Content(version, Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length - Integer.BYTES)));
     }
 
     static void sync(Path fileOrFolder) throws IOException {

@@ -48,7 +48,11 @@ public final class RatisHost implements SeatHost {
      * @param onChange runs when a configuration commits or the server stops leading; it must not block
      */
     public record Shared(
-            Supplier<ControlLog.Machine> machines, Leadership leadership, Dialer dialer, Runnable onChange, SegmentNames.Sync folderSync) {
+            Supplier<ControlLog.Machine> machines,
+            Leadership leadership,
+            Dialer dialer,
+            Runnable onChange,
+            SegmentNames.Sync folderSync) {
         public Shared(Supplier<ControlLog.Machine> machines, Leadership leadership, Dialer dialer, Runnable onChange) {
             this(machines, leadership, dialer, onChange, CheckedFile::sync);
         }
@@ -111,7 +115,10 @@ public final class RatisHost implements SeatHost {
         }
         Optional<Ledger> ledger = ledgerFile().read(holdings, () -> retiredInNewestLog(holdings));
         ledgerStored |= ledger.isPresent();
-        return new Contents(ledger.orElse(Ledger.EMPTY), ledger.isEmpty() && Files.exists(ledgerFile().path()), holdings);
+        return new Contents(
+                ledger.orElse(Ledger.EMPTY),
+                ledger.isEmpty() && Files.exists(ledgerFile().path()),
+                holdings);
     }
 
     private List<String> retiredInNewestLog(List<Holding> holdings) throws IOException {

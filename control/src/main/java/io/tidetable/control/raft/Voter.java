@@ -82,10 +82,11 @@ final class Voter {
         Path root = RatisSettings.logFolder(folder).resolve(groupId.getUuid().toString());
         var segments = new SegmentNames(RatisSettings.segmentFolder(root), shared.folderSync());
         this.links = new RaftLinks(self, shared.dialer(), snapshots, segments);
-        this.applied = new AppliedLog(group, shared.machines().get(), snapshots, segments, leadership, links::close, () -> {
-            roleChanged.release();
-            shared.onChange().run();
-        });
+        this.applied =
+                new AppliedLog(group, shared.machines().get(), snapshots, segments, leadership, links::close, () -> {
+                    roleChanged.release();
+                    shared.onChange().run();
+                });
         if (image.isPresent()) {
             Snapshots.Snapshot first = new Snapshots.Snapshot(group, View.NONE, image.get());
             snapshots.write(first);

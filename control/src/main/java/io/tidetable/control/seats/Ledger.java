@@ -15,6 +15,10 @@ public record Ledger(View known, List<String> retired) {
 
     public Ledger withRetired(Collection<String> more) {
         return new Ledger(
-                known, Stream.concat(retired.stream(), more.stream()).distinct().sorted().toList());
+                known,
+                Stream.concat(retired.stream(), more.stream())
+                        .distinct()
+                        .sorted()
+                        .toList());
     }
 }

@@ -63,7 +63,8 @@ final class Regroup {
                 .max(Comparator.comparing((Copy copy) -> copy.holding().log().at())
                         .thenComparing(copy -> copy.holder().node(), Comparator.reverseOrder()));
         View log = best.map(copy -> copy.holding().log()).orElse(View.NONE);
-        // At the same position the ledger knows better: a log cannot tell whether the change before its last entry committed.
+        // At the same position the ledger knows better: a log cannot tell whether the change before its last entry
+        // committed.
         View newest = log.newerThan(known) ? log : known;
 
         // A promise to a later group means that it may have run, so its founders must be heard as well.

@@ -194,7 +194,8 @@ public final class SeatKeeper {
     /** Whether the name is on this node's disk, or on that of a node that has answered. */
     public boolean retirementSaved(String node, Collection<Report> answers) {
         return Stream.concat(Stream.of(report()), answers.stream())
-                .anyMatch(report -> report.diskFault().isEmpty() && report.ledger().retired().contains(node));
+                .anyMatch(report -> report.diskFault().isEmpty()
+                        && report.ledger().retired().contains(node));
     }
 
     public List<String> voters() {

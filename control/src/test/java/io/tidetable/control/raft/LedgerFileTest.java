@@ -19,10 +19,14 @@ final class LedgerFileTest {
     @Test
     void theFirstVersionGetsItsNamesFromItsSeatsAndFromTheLog(@TempDir Path folder) throws IOException {
         View known = new View(7, Position.base(1), FOUNDERS);
-        CheckedFile.write(folder.resolve("ledger"), LedgerFile.VERSION_1, new LedgerFile.Version1(known, List.of(RIVAL.id(), 99L)));
+        CheckedFile.write(
+                folder.resolve("ledger"),
+                LedgerFile.VERSION_1,
+                new LedgerFile.Version1(known, List.of(RIVAL.id(), 99L)));
         byte[] state = (Lines.RETIRE + "n5").getBytes(StandardCharsets.UTF_8);
         new Snapshots(folder.resolve("seat-0000000000000001")).write(new Snapshots.Snapshot(known, known, state));
-        var host = new RatisHost(folder, new RatisHost.Shared(Lines::new, new Leadership(), (_, _, body, _) -> body, () -> {}));
+        var host = new RatisHost(
+                folder, new RatisHost.Shared(Lines::new, new Leadership(), (_, _, body, _) -> body, () -> {}));
 
         Ledger migrated = host.read().ledger();
         assertThat(migrated).isEqualTo(new Ledger(known, List.of(RIVAL.node(), "n5")));

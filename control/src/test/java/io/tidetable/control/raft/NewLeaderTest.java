@@ -75,8 +75,11 @@ class NewLeaderTest {
     /** A power cut can leave this log, between a new leader's two writes of its first entry. */
     @Test
     void aStoredLogThatEndsWithAnOpeningEntryStillNamesTheOldSide() throws IOException {
-        LogEntryProto opening = entry(3, Roster.of(CHANGING.seats())).toBuilder().setIndex(BASE.getIndex() + 2).build();
-        assertThat(group.append(List.of(entry(2, CHANGING), opening), BASE.getIndex())).isEqualTo(AppendResult.SUCCESS);
+        LogEntryProto opening = entry(3, Roster.of(CHANGING.seats())).toBuilder()
+                .setIndex(BASE.getIndex() + 2)
+                .build();
+        assertThat(group.append(List.of(entry(2, CHANGING), opening), BASE.getIndex()))
+                .isEqualTo(AppendResult.SUCCESS);
         assertThat(group.stored().end().roster()).isEqualTo(CHANGING);
     }
 

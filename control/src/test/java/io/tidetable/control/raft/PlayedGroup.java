@@ -51,7 +51,8 @@ final class PlayedGroup {
 
     PlayedGroup(Path folder, Dialer peers) throws IOException {
         this.folder = folder;
-        var shared = new RatisHost.Shared(Lines::new, new Leadership(), peers, () -> {}, synced -> syncedNames.addAll(CheckedFile.list(synced)));
+        var shared = new RatisHost.Shared(
+                Lines::new, new Leadership(), peers, () -> {}, synced -> syncedNames.addAll(CheckedFile.list(synced)));
         voter = new Voter(SELF, GROUP, Optional.of(new byte[0]), folder, shared);
     }
 

@@ -209,7 +209,8 @@ final class Ordeal {
         int before = world.history().size();
         for (long waited = 0; waited < RECOVERY_MILLIS; waited += 1000) {
             world.run(1000);
-            if (world.history().size() > before && (world.machines.size() - retired.size() < Roster.SEATS || seated())) return;
+            if (world.history().size() > before && (world.machines.size() - retired.size() < Roster.SEATS || seated()))
+                return;
         }
         List<String> problems = running()
                 .map(machine -> machine.name + ": " + machine.keeper.problem())
@@ -237,7 +238,8 @@ final class Ordeal {
         View committed = leader().orElseThrow().applied();
         return retired.stream().noneMatch(machine -> committed.roster().names(machine.name))
                 && living().stream()
-                        .allMatch(machine -> !harmed.contains(machine) || machine.disk.ledger().known().equals(committed));
+                        .allMatch(machine -> !harmed.contains(machine)
+                                || machine.disk.ledger().known().equals(committed));
     }
 
     private Optional<SeatHost.Standing> leader() {

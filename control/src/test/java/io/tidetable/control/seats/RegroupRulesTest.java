@@ -124,7 +124,17 @@ final class RegroupRulesTest {
             answers.put(
                     old.address(),
                     new Report(
-                            offer, Phase.FREE, false, blank ? 0 : CLUSTER, blank, Ledger.EMPTY, holdings, List.of(), 0, failing.contains(old.node()) ? "full" : "", ""));
+                            offer,
+                            Phase.FREE,
+                            false,
+                            blank ? 0 : CLUSTER,
+                            blank,
+                            Ledger.EMPTY,
+                            holdings,
+                            List.of(),
+                            0,
+                            failing.contains(old.node()) ? "full" : "",
+                            ""));
         }
     }
 

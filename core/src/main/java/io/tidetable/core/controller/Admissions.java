@@ -107,7 +107,9 @@ final class Admissions {
         List<Decision> decisions = new ArrayList<>(0);
         for (ToController.Join join : joining.values()) {
             Member member = join.member();
-            if (state.member(member.name()) != null || state.wasExpelled(member.peer()) || retiring.contains(member.name())) continue;
+            if (state.member(member.name()) != null
+                    || state.wasExpelled(member.peer())
+                    || retiring.contains(member.name())) continue;
             LOG.info("admitting {}", member.peer());
             decisions.add(new Decision.Admit(member));
             if (join.diskFull()) decisions.add(sidelines.diskFailed(member.name()));

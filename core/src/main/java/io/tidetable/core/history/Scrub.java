@@ -77,9 +77,11 @@ public final class Scrub {
         List<String> notices = new ArrayList<>();
         boolean recent = noticed > 0 && context.now() - noticedNanos < NOTICE_LASTS.toNanos();
         if (recent && damage.count() > 0)
-            notices.add("damage was found on its disk (%d so far); the latest: %s".formatted(damage.count(), damage.latest()));
+            notices.add("damage was found on its disk (%d so far); the latest: %s"
+                    .formatted(damage.count(), damage.latest()));
         if (recent && damage.failures() > 0)
-            notices.add("its disk has failed (%d times so far); the latest: %s".formatted(damage.failures(), damage.latestFailure()));
+            notices.add("its disk has failed (%d times so far); the latest: %s"
+                    .formatted(damage.failures(), damage.latestFailure()));
         if (files.filesSetAside() > 0)
             notices.add(files.filesSetAside()
                     + " unreadable files are set aside until all partitions have three whole copies");

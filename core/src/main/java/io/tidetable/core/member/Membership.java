@@ -165,6 +165,8 @@ public final class Membership {
 
     /** A retirement needs no quorum. Every node that knows of one repeats it to the controller, until the control log has it. */
     public List<String> retiring() {
-        return context.ports().controlLog().retired().stream().filter(node -> !state.retired().contains(node)).toList();
+        return context.ports().controlLog().retired().stream()
+                .filter(node -> !state.retired().contains(node))
+                .toList();
     }
 }
