@@ -5,7 +5,7 @@ import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.Lookups;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Rows;
-import io.tidetable.engine.job.Catalogs;
+import io.tidetable.engine.job.DeclaredOrder;
 import io.tidetable.engine.job.Definition;
 import io.tidetable.engine.job.JarLoader;
 import io.tidetable.engine.job.Plan;
@@ -47,7 +47,7 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
 
     @Override
     public Catalog describe(JobSpec job, @Nullable Catalog previous) {
-        return Catalogs.extend(Definition.of(job, jobs), previous);
+        return DeclaredOrder.deploy(Definition.of(job, jobs), previous);
     }
 
     @Override

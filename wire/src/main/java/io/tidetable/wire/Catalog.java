@@ -40,6 +40,9 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     /** Before the source's name, in the dead letter of a record that must be decoded before the source can take it. */
     public static final String UNDECODED_PREFIX = "undecoded:";
 
+    /** A source that takes nothing. Its fields name the job's stages, in the order that gives them their ids on every node. */
+    public static final String DECLARED_ORDER = "declared:order";
+
     /** A restore gives this prefix to the cluster's own tables and sources, which are empty, to free their names. */
     public static final String REPLACED_PREFIX = "replaced:";
 

@@ -106,6 +106,7 @@ final class Topology {
                     name,
                     schemas.keySet().stream()
                             .filter(known -> !Catalog.isReplaced(known) && !known.contains(Outputs.PREFIX))
+                            .filter(known -> !known.equals(Catalog.DECLARED_ORDER))
                             .toList());
         return schema;
     }

@@ -11,9 +11,11 @@ import io.tidetable.api.IntegerField;
 import io.tidetable.api.StringField;
 import io.tidetable.wire.Catalog;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** A table's changes as the job declared them. A change has only those fields of the row that the job has asked for. */
 final class DeclaredChanges extends DeclaredFlow implements Changes {
@@ -25,6 +27,15 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
         private Fields(DeclaredTable table) {
             super(table.job, "change of table", table.name);
             this.table = table;
+        }
+
+        @Override
+        void arrange(Comparator<String> byName) {
+            super.arrange(byName);
+            List<Copy> arranged = copies.keySet().stream()
+                    .sorted(Comparator.comparing(Copy::name, byName))
+                    .toList();
+            for (Copy copy : arranged) copies.put(copy, Objects.requireNonNull(copies.remove(copy)));
         }
 
         /** A row may hold longer values and more choices than this job declares, if an earlier one did. */
@@ -41,9 +52,12 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
             return row.stream().map(Catalog.Field::name).toList().indexOf(field);
         }
 
+        String name() {
+            return (after ? "after_" : "before_") + field;
+        }
+
         Catalog.Field of(Catalog.Field original) {
-            String name = (after ? "after_" : "before_") + field;
-            return new Catalog.Field(name, original.type(), original.size(), original.choices(), Long.MIN_VALUE, false);
+            return new Catalog.Field(name(), original.type(), original.size(), original.choices(), Long.MIN_VALUE, false);
         }
     }
 

@@ -18,6 +18,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 
@@ -85,6 +86,11 @@ class DeclaredSchema implements Schema {
         Catalog.Field field =
                 new Catalog.Field(name, FieldType.CHOICE, 0, choices, Long.MIN_VALUE, this instanceof Source);
         return add(field, new ChoiceField<>(name, job.fieldCount, constants));
+    }
+
+    /** Changes the packed order of its fields. Their handles find them by name. */
+    void arrange(Comparator<String> byName) {
+        fields.sort(Comparator.comparing(Catalog.Field::name, byName));
     }
 
     boolean declares(Field handle) {

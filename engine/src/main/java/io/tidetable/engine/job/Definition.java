@@ -25,6 +25,9 @@ public final class Definition implements JobBuilder {
     private static final String PLATFORM_PARAMETERS = "kafka.";
 
     final List<DeclaredSchema> schemas = new ArrayList<>();
+    /** Those of them that came from {@link #schema}. */
+    final List<DeclaredSchema> declaredAsSchema = new ArrayList<>();
+
     final List<DeclaredStage> stages = new ArrayList<>();
     final DeclaredTiming timing;
     int fieldCount;
@@ -115,7 +118,8 @@ public final class Definition implements JobBuilder {
 
     @Override
     public Schema schema(String name) {
-        return add(new DeclaredSchema(this, "schema", name));
+        declaredAsSchema.add(add(new DeclaredSchema(this, "schema", name)));
+        return declaredAsSchema.getLast();
     }
 
     <T extends DeclaredSchema> List<T> all(Class<T> kind) {

@@ -4,6 +4,7 @@ import io.tidetable.engine.tuple.Shape;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deadlines;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,17 +16,22 @@ public final class Planner {
     private final Catalog catalog;
     private final Map<DeclaredSchema, Shape> shapes = new HashMap<>();
 
-    private Planner(Definition job, Catalog catalog) {
+    private final List<DeclaredStage> stagesById;
+
+    private Planner(Definition job, Catalog catalog, DeclaredOrder order) {
+        stagesById = order.stages(job);
         this.job = job;
         this.catalog = catalog;
     }
 
     public static Plan plan(Definition job, Catalog catalog) {
+        var order = new DeclaredOrder(catalog);
+        order.arrangeFields(job);
         Catalog expected = Catalogs.extend(job, catalog);
         Definition.require(
-                expected.tables().equals(catalog.tables()) && expected.sources().equals(catalog.sources()),
+                order.fits(job) && expected.tables().equals(catalog.tables()) && expected.sources().equals(catalog.sources()),
                 "the job does not declare what it did when it was deployed");
-        return new Planner(job, catalog).plan();
+        return new Planner(job, catalog, order).plan();
     }
 
     /** The fields of a schema's records, in their packed order. */
@@ -51,7 +57,18 @@ public final class Planner {
     }
 
     int stageId(int declared) {
-        return 1 + catalog.tables().size() + declared;
+        return 1 + catalog.tables().size() + stagesById.indexOf(job.stages.get(declared));
+    }
+
+    /** The job's clocks by number. They go by their stages, so that a number means the same on every node. */
+    List<EventClock> clocks() {
+        return job.timing.clocks.stream()
+                .sorted(Comparator.comparingInt(clock -> stageId(clock.stage)))
+                .toList();
+    }
+
+    int clockNumber(int declared) {
+        return clocks().indexOf(job.timing.clocks.get(declared));
     }
 
     private Plan plan() {
@@ -71,7 +88,7 @@ public final class Planner {
                     Catalog.IMPORT_PREFIX + tables.get(table).shape().name());
             stages.add(builtIn(stages.size(), table, inlets.get(source).shape(), 0));
         }
-        for (DeclaredStage stage : job.stages) stages.add(stage(stages.size(), stage));
+        for (DeclaredStage stage : stagesById) stages.add(stage(stages.size(), stage));
 
         for (Plan.Stage stage : stages.subList(1, stages.size()))
             inlets.set(

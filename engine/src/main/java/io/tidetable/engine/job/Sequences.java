@@ -33,7 +33,7 @@ final class Sequences {
                             new Place(stage.round, catalog.tableIndex(stage.table.name)), _ -> new ArrayList<>())
                     .add(new Timing.Waiting(
                             number,
-                            stage.clock,
+                            planner.clockNumber(stage.clock),
                             planner.stageId(stage.holding),
                             planner.stageId(stage.stage),
                             timers.get(declared.timers.indexOf(stage.held.next))));

@@ -1,0 +1,91 @@
+package io.tidetable.engine.job;
+
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The order in which a job declared its stages, and the fields of the records between them, when it was deployed. Stage
+ * ids and packed records follow that order, in the shuffle and in lineage. A job that loops over a {@code Set.of} or a
+ * {@code HashMap} declares them in another order in each JVM, so the catalog keeps the order, and every node adopts it.
+ *
+ * <p>It is kept as the field names of a source that takes nothing. A job that an earlier release deployed has none, and
+ * goes by the order in which it declares itself.
+ */
+public final class DeclaredOrder {
+    private static final String SOURCE = Catalog.DECLARED_ORDER;
+
+    private final Map<String, Integer> places = new HashMap<>();
+
+    DeclaredOrder(@Nullable Catalog catalog) {
+        int source = catalog == null ? -1 : catalog.sourceIndex(SOURCE);
+        if (catalog == null || source < 0) return;
+        for (Catalog.Field entry : catalog.sources().get(source).fields()) places.put(entry.name(), places.size());
+    }
+
+    /** The catalog for a deploy. Fields keep the places that they had, so that waiting records and dead letters still fit. */
+    public static Catalog deploy(Definition job, @Nullable Catalog previous) {
+        new DeclaredOrder(previous).arrangeFields(job);
+        Catalog catalog = Catalogs.extend(job, previous);
+        var order = new Catalog.Source(
+                SOURCE,
+                entries(job)
+                        .map(entry -> DeclaredSchema.plain(entry, FieldType.BOOLEAN, 0))
+                        .toList(),
+                false);
+        List<Catalog.Source> sources = new ArrayList<>(catalog.sources());
+        int place = catalog.sourceIndex(SOURCE);
+        if (place < 0) sources.add(order);
+        else sources.set(place, order);
+        return new Catalog(catalog.version(), catalog.tables(), List.copyOf(sources));
+    }
+
+    /** Fields that are new go last. */
+    void arrangeFields(Definition job) {
+        for (DeclaredSchema schema : job.schemas)
+            if (isBetweenStages(schema)) schema.arrange(Comparator.comparingInt(field -> place(entry(schema, field))));
+    }
+
+    /** Whether the job declares the same stages and fields, in whichever order. */
+    boolean fits(Definition job) {
+        return places.isEmpty()
+                || (entries(job).count() == places.size() && entries(job).allMatch(places::containsKey));
+    }
+
+    List<DeclaredStage> stages(Definition job) {
+        return job.stages.stream()
+                .sorted(Comparator.comparingInt(stage -> place(entry(stage))))
+                .toList();
+    }
+
+    private int place(String entry) {
+        return places.getOrDefault(entry, Integer.MAX_VALUE);
+    }
+
+    private static Stream<String> entries(Definition job) {
+        return Stream.concat(
+                job.stages.stream().map(DeclaredOrder::entry),
+                job.schemas.stream()
+                        .filter(DeclaredOrder::isBetweenStages)
+                        .flatMap(schema -> schema.fields.stream().map(field -> entry(schema, field.name()))));
+    }
+
+    /** The catalog places the fields of tables, sources and outputs, and the engine those of its own schemas. */
+    private static boolean isBetweenStages(DeclaredSchema schema) {
+        return schema instanceof DeclaredChanges.Fields || schema.job.declaredAsSchema.contains(schema);
+    }
+
+    private static String entry(DeclaredStage stage) {
+        return "stage '" + stage.name() + "' on " + stage.table() + " in round " + stage.round();
+    }
+
+    private static String entry(DeclaredSchema schema, String field) {
+        return "field '" + field + "' of " + schema;
+    }
+}
