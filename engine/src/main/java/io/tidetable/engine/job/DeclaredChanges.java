@@ -57,7 +57,8 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
         }
 
         Catalog.Field of(Catalog.Field original) {
-            return new Catalog.Field(name(), original.type(), original.size(), original.choices(), Long.MIN_VALUE, false);
+            return new Catalog.Field(
+                    name(), original.type(), original.size(), original.choices(), Long.MIN_VALUE, false);
         }
     }
 

@@ -29,7 +29,9 @@ public final class Planner {
         order.arrangeFields(job);
         Catalog expected = Catalogs.extend(job, catalog);
         Definition.require(
-                order.fits(job) && expected.tables().equals(catalog.tables()) && expected.sources().equals(catalog.sources()),
+                order.fits(job)
+                        && expected.tables().equals(catalog.tables())
+                        && expected.sources().equals(catalog.sources()),
                 "the job does not declare what it did when it was deployed");
         return new Planner(job, catalog, order).plan();
     }
