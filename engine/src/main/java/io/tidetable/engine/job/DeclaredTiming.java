@@ -34,7 +34,7 @@ final class DeclaredTiming {
         require(clocks.stream().noneMatch(other -> other.source == source), source + " has an event time already");
         int number = clocks.size();
         clocks.add(new EventClock(source, lateness));
-        source.flow.steps.add(_ -> new Step.Progress(number, time));
+        source.flow.steps.add(planner -> new Step.Progress(planner.clockNumber(number), time));
         return clocks.getLast();
     }
 
@@ -132,7 +132,7 @@ final class DeclaredTiming {
         return new Timing(
                 paused,
                 planned,
-                clocks.stream()
+                planner.clocks().stream()
                         .map(clock -> new Timing.Clock(clock, clock.source.name, planner.stageId(clock.stage)))
                         .toList(),
                 new Sequences(stages, watches, planned).plan(this, planner, catalog),
