@@ -85,7 +85,9 @@ class DeclaredOrderTest {
 
             rig.deploy(counting(KINDS.reversed()));
 
-            assertThat(rig.catalog.sources()).as("no stage needs a new source for its dead letters").hasSize(sources);
+            assertThat(rig.catalog.sources())
+                    .as("no stage needs a new source for its dead letters")
+                    .hasSize(sources);
         }
     }
 
