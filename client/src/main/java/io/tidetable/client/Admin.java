@@ -1,5 +1,6 @@
 package io.tidetable.client;
 
+import java.util.List;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
@@ -19,6 +20,12 @@ public interface Admin {
      * just those that the job gives.
      */
     void deploy(JobSpec job, Set<String> dropped);
+
+    /** Sets and drops parameters, and keeps the jar that is running by then, which another deploy may just have changed. */
+    void changeParameters(List<JobSpec.Parameter> parameters, Set<String> dropped);
+
+    /** Sets parameters that were worked out from that job. It is refused if another job has been deployed since. */
+    void changeParameters(List<JobSpec.Parameter> parameters, Reply.CurrentJob basis);
 
     /** The first step of a restore: switches to this job, with that catalog's tables in place of an empty cluster's own. */
     void restoreJob(JobSpec job, Catalog catalog);

@@ -45,7 +45,7 @@ public interface Tidetable extends Operator {
     CompletableFuture<DatedKey> newKey();
 
     /**
-     * Completes once every owner has that committed epoch, or has had two intervals to get it. A server that waits for this
+     * Completes once every owner has that committed epoch, or knows that it is cut off and so marks its reads stale. A server that waits for this
      * before it passes a read on keeps its callers' epochs from going backward, even if they have no token.
      */
     CompletableFuture<Void> whenEverywhere(long epoch);
@@ -53,7 +53,7 @@ public interface Tidetable extends Operator {
     /** The newest map that this client has seen, with the catalog. */
     Reply.ClusterMap map();
 
-    /** Completes once a node has been asked for the map again, as is needed to see a table that was just deployed. */
+    /** Completes once {@link #map} has every deploy that had ended before this call. It fails while there is no quorum. */
     CompletableFuture<Void> refresh();
 
     /** @throws UnknownNameException if {@link #map} lacks it */

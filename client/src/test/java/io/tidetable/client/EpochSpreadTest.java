@@ -1,5 +1,7 @@
 package io.tidetable.client;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CountDownLatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.wire.Reply;
@@ -42,6 +44,24 @@ class EpochSpreadTest {
         cluster.move(2, 1);
 
         assertThat(spread).succeedsWithin(SOON);
+    }
+
+    @Test
+    void anOwnerThatCannotBeReachedIsWaitedForToo() throws InterruptedException {
+        CountDownLatch tries = new CountDownLatch(2);
+        cluster.script = got -> {
+            if (epochOf(got) != 10) return;
+            if (got.node() != 0) answer(got);
+            else {
+                tries.countDown();
+                got.hangUp();
+            }
+        };
+
+        CompletableFuture<Void> spread = client.whenEverywhere(10);
+
+        assertThat(tries.await(SOON.toSeconds(), TimeUnit.SECONDS)).isTrue();
+        assertThat(spread).isNotDone();
     }
 
     @Test

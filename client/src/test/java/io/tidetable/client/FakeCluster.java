@@ -95,6 +95,8 @@ public final class FakeCluster implements AutoCloseable {
     }
 
     final Set<Integer> paused = ConcurrentHashMap.newKeySet();
+    final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
+    final Set<Long> meantFor = ConcurrentHashMap.newKeySet();
     final AtomicLong epoch = new AtomicLong(10);
     volatile int intervalMillis = 500;
     volatile int epochsPerMap;
@@ -185,7 +187,13 @@ public final class FakeCluster implements AutoCloseable {
         return "127.0.0.1:" + servers.get(node).getLocalPort();
     }
 
-    private synchronized Reply map(long id) {
+    /** A node that is cut off has stayed at the first epoch and the first job. */
+    private Reply lastMap(long id) {
+        Reply.ClusterMap now = map(id);
+        return new Reply.LastMap(new Reply.ClusterMap(id, ID, 1, 1, intervalMillis, now.nodes(), now.owners(), catalog(1, ROW_FIELDS)));
+    }
+
+    private synchronized Reply.ClusterMap map(long id) {
         var nodes = IntStream.range(0, 3)
                 .mapToObj(i -> new Reply.Endpoint("n" + i, address(i)))
                 .toList();
@@ -215,7 +223,9 @@ public final class FakeCluster implements AutoCloseable {
             if (got.request() instanceof Request.Hello hello) {
                 if (hello.secret().equals(secret)) got.reply(Reply.Done::new);
                 else got.refuse(Refusal.UNAUTHENTICATED);
-            } else if (got.request() instanceof Request.GetMap) got.reply(this::map);
+            } else if (got.request() instanceof Request.MeantFor meant) meantFor.add(meant.cluster());
+            else if (got.request() instanceof Request.GetMap)
+                got.reply(id -> cutOff.contains(node) ? lastMap(id) : map(id));
             else if (got.request() instanceof Request.Watermark || got.request() instanceof Request.Leave)
                 watermarks.add(got);
             else if (got.request() instanceof Request.GetStandbys) got.reply(this::standbys);

@@ -217,6 +217,7 @@ class ReadTest {
 
     @Test
     void aSnapshotPinsEveryOwnerAgainIfItWasTooLateAndPassesOverEmptyPages() {
+        cluster.epoch.set(30);
         AtomicLong epoch = new AtomicLong(20);
         cluster.script = got -> {
             if (got.request() instanceof Request.Sync) got.reply(id -> new Reply.AtEpoch(id, epoch.getAndIncrement()));
@@ -239,6 +240,7 @@ class ReadTest {
     /** One node knows of epoch 21 already. Epoch 22 is aborted, so 23 may lack an update that was acknowledged before. */
     @Test
     void aSnapshotBehindABacklogTakesTheSecondEpochThatCommitsAfterIt() {
+        cluster.epoch.set(30);
         NavigableSet<Long> committed = new TreeSet<>(List.of(20L, 21L, 23L, 24L, 25L));
         cluster.script = got -> {
             if (got.request() instanceof Request.Sync) got.refuse(Refusal.UNAVAILABLE);
@@ -255,6 +257,7 @@ class ReadTest {
 
     @Test
     void aReaderStartsAgainOnANewerSnapshotIfAPartitionMovesButNotForEver() {
+        cluster.epoch.set(30);
         AtomicLong epoch = new AtomicLong(20);
         AtomicInteger moves = new AtomicInteger(2);
         cluster.script = got -> {

@@ -14,6 +14,7 @@ final class HeartbeatRole implements Role {
     private long beats;
     private long sentNanos;
     private long greetedTakeover;
+    private long toldGeneration;
 
     HeartbeatRole(Context context, Supplier<ToController.Heartbeat> heartbeats) {
         this.context = context;
@@ -24,9 +25,14 @@ final class HeartbeatRole implements Role {
         context.host().after(beat, this::fillGap);
     }
 
-    /** A new controller gives no partition a new owner until it has heard from every member. */
+    /** This role comes last, so readers are served by the new state before the controller is told so. */
     @Override
     public void reconcile() {
+        if (toldGeneration != context.state().generation()) {
+            toldGeneration = context.state().generation();
+            context.tellController(new ToController.Follows(toldGeneration));
+        }
+        // A new controller gives no partition a new owner until it has heard from every member.
         if (greetedTakeover == context.state().takeovers()) return;
         greetedTakeover = context.state().takeovers();
         context.tellController(next());

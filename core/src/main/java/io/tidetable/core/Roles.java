@@ -54,7 +54,7 @@ final class Roles {
         heartbeats = new HeartbeatRole(context, this::heartbeat);
         epochs.runner.onPrepared(heartbeats::accompany);
         roles = List.of(rows, reading, log, epochs, upkeep, heartbeats);
-        var ownReads = new OwnReads(context, lease, reading.reads, log.logs, log.copies);
+        var ownReads = new OwnReads(context, reading.reads, log.logs, log.copies);
         frontDoor = new FrontDoor(
                 context, reading.reads, ownReads, reading.loans, reading.scans, log.updates, epochs.intake);
         context.every(BEAT, () -> roles.forEach(Role::beat));

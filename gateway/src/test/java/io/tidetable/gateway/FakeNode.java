@@ -62,6 +62,11 @@ public final class FakeNode implements AutoCloseable {
     private long epoch = 1;
 
     public volatile boolean stale;
+    public volatile Catalog catalog = CATALOG;
+
+    /** Whether it is cut off, and so refuses the reads of an account's own updates. */
+    public volatile boolean cutOff;
+
     public volatile Status status = Statuses.healthy(address());
 
     /** Answers in place of the node where it gives a reply. It may block, which delays only that request. */
@@ -128,8 +133,9 @@ public final class FakeNode implements AutoCloseable {
                 if (request instanceof Request.Hello hello) account = hello.account();
                 received.add(new Received(account, request));
                 var _ = threads.submit(() -> {
-                    byte[] reply = Reply.CODEC.encode(
-                            Objects.requireNonNullElseGet(interceptor.apply(request), () -> answer(request)));
+                    byte[] reply = Reply.CODEC.encode(cutOff && sent instanceof Request.ReadOwn
+                            ? new Reply.Refused(sent.id(), Refusal.UNAVAILABLE, "this node is cut off")
+                            : Objects.requireNonNullElseGet(interceptor.apply(request), () -> answer(request)));
                     synchronized (out) {
                         out.write(ByteBuffer.allocate(4 + reply.length)
                                 .putInt(reply.length)
@@ -147,7 +153,7 @@ public final class FakeNode implements AutoCloseable {
         return switch (request) {
             case Request.GetMap _ ->
                 new Reply.ClusterMap(
-                        id, CLUSTER, 1, epoch, 500, List.of(new Reply.Endpoint("n0", address())), List.of(0), CATALOG);
+                        id, CLUSTER, 1, epoch, 500, List.of(new Reply.Endpoint("n0", address())), List.of(0), catalog);
             case Request.GetStandbys _ -> new Reply.Standbys(id, 1, List.of(), List.of());
             case Request.ReadCopy copy -> answer(copy.read());
 

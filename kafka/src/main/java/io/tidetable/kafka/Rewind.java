@@ -40,7 +40,7 @@ public final class Rewind {
 
     private static Topic next(SourceSettings settings, List<Reply.StreamOffset> streams) {
         Topic named = new Topic(settings.topic(), "", 0);
-        return streams.stream()
+        Topic next = streams.stream()
                 .filter(at -> at.source() == settings.sourceNumber()
                         && at.stream().startsWith(named.namePrefix())
                         && named.isStartStream(at.stream())
@@ -51,5 +51,11 @@ public final class Rewind {
                         .next())
                 .orElseThrow(() -> new IllegalArgumentException(
                         "topic " + settings.topic() + " is not being read yet, or waits for a start: see status"));
+        // A reading starts once. That one may start at any moment, and would then ignore the new place.
+        if (next.reading().equals(settings.startFor()))
+            throw new IllegalArgumentException(
+                    ("an earlier rewind of topic %s has yet to take effect, so try again. If status says that it cannot, deploy with %s=WHERE@%s")
+                            .formatted(settings.topic(), settings.startParameter(), next.reading()));
+        return next;
     }
 }

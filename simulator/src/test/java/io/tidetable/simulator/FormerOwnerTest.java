@@ -1,5 +1,10 @@
 package io.tidetable.simulator;
 
+import io.tidetable.simulator.job.Ledger;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import io.tidetable.core.port.Lookups;
+import io.netty.buffer.Unpooled;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,7 +43,7 @@ class FormerOwnerTest extends AccountScript {
         within(30, () -> !owner(partition(ACCOUNT)).equals(former));
         cutOffFormer();
 
-        assertNoFreshReadLacksTheUpdate();
+        assertNoReadLacksTheUpdate();
     }
 
     @ParameterizedTest
@@ -48,7 +53,33 @@ class FormerOwnerTest extends AccountScript {
         cutOffFormer();
         within(5, () -> !owner(partition(ACCOUNT)).equals(former));
 
-        assertNoFreshReadLacksTheUpdate();
+        assertNoReadLacksTheUpdate();
+    }
+
+    /** A firewall that rejects connections has the owner expelled at once, while its lease still runs. */
+    @Test
+    void afterItIsExpelledAlive() {
+        cutOffFormer();
+        former.handicaps.slandered = true;
+        within(5, () -> !owner(partition(ACCOUNT)).equals(former));
+        assertNoReadLacksTheUpdate();
+    }
+
+    @Test
+    void afterItIsExpelledAliveByANewController() {
+        former = leader();
+        Ledger.Key row = IntStream.range(0, 1000)
+                .mapToObj(i -> new Ledger.Key(Ledger.ACCOUNTS, "b" + i))
+                .filter(key -> owner(partition(key)).equals(former))
+                .findFirst()
+                .orElseThrow();
+        long before = state.committed();
+        cutOffFormer();
+        former.handicaps.slandered = true;
+        within(5, () -> !owner(partition(row)).equals(former) && state.layout().settled());
+
+        var read = new Request.Read(0, 0, row.table(), row.bytes(), before, false, 0);
+        assertThat(askAs(former, SERVICE, new Request.ReadOwn(read, SERVICE))).singleElement().isInstanceOf(Reply.Refused.class);
     }
 
     private void cutOffFormer() {
@@ -59,7 +90,7 @@ class FormerOwnerTest extends AccountScript {
         }
     }
 
-    private void assertNoFreshReadLacksTheUpdate() {
+    private void assertNoReadLacksTheUpdate() {
         List<List<Reply>> tries = new ArrayList<>();
         while (tries.stream().flatMap(List::stream).noneMatch(Reply.Saved.class::isInstance)) {
             assertThat(tries).hasSizeLessThan(1000);
@@ -68,8 +99,17 @@ class FormerOwnerTest extends AccountScript {
         }
 
         var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
-        List<Reply> replies = askAs(former, SERVICE, new Request.ReadOwn(read, SERVICE));
+        var own = new Request.ReadOwn(read, SERVICE);
+        Lookups batch = new Lookups();
+        byte[] frame = Request.CODEC.encode(own);
+        batch.requests.add(Unpooled.wrappedBuffer(frame), 0, frame.length);
+        Objects.requireNonNull(former.incarnation()).node().read(batch);
+        assertThat(batch.replyEnd(0)).as("the end of an answer in a batch").isZero();
+        List<Reply> replies = askAs(former, SERVICE, own);
+        List<Reply> plain = ask(former, read);
         within(5, () -> !replies.isEmpty());
-        assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && !row.found() && !row.stale());
+
+        assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && !row.found());
+        assertThat(plain).noneMatch(reply -> reply instanceof Reply.Row row && !row.found() && !row.stale());
     }
 }

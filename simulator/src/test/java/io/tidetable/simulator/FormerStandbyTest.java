@@ -21,7 +21,7 @@ class FormerStandbyTest extends AccountScript {
     }
 
     @Test
-    void noFreshReadLacksTheUpdate() {
+    void noReadLacksTheUpdate() {
         serve();
         world.timeline.runFor(2 * SECOND);
         Server former = world.serverAt(placement().standby().address());
@@ -41,7 +41,7 @@ class FormerStandbyTest extends AccountScript {
         var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
         List<Reply> replies = askAs(former, SERVICE, new Request.ReadStandby(read, true, SERVICE));
         within(5, () -> !replies.isEmpty());
-        assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && !row.found() && !row.stale());
+        assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && !row.found());
     }
 
     private Placement placement() {

@@ -61,7 +61,8 @@ class StreamsTest extends Script {
         assertThat(read.found()).isFalse();
         assertThat(read.stale()).isTrue();
         within(2, () -> state.layout().settled());
-        world.timeline.runFor(SECOND);
+        // Producers get two intervals from the end of the recovery, and the tick after those makes reads fresh.
+        world.timeline.runFor(3 * state.intervalNanos());
         assertThat(status().serving()).isTrue();
     }
 

@@ -2,7 +2,7 @@ package io.tidetable.wire;
 
 /** The stated limits that clients and nodes share. */
 public final class Limits {
-    public static final int WIRE_VERSION = 3;
+    public static final int WIRE_VERSION = 4;
     /** Versions since this one have only added messages, so nodes serve their clients too. */
     public static final int OLDEST_WIRE_VERSION = 1;
 
@@ -22,6 +22,9 @@ public final class Limits {
 
     /** For about how long a node holds a producer's watermark at most, before it asks for the next. */
     public static final int WATERMARK_HOLD_MILLIS = 1000;
+
+    /** For how long after the controller last heard it a node goes on giving its rows, map and job as current. */
+    public static final int VOUCH_MILLIS = 700;
 
     private Limits() {}
 }

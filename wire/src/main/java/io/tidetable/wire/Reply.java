@@ -24,6 +24,17 @@ public sealed interface Reply {
             Catalog catalog)
             implements Reply {}
 
+    /** The map of a node that is cut off. The cluster may have gone on to other owners, epochs and schemas since. */
+    record LastMap(ClusterMap map) implements Reply {
+        /** Earlier clients get the bare map, which they need to read stale rows while there is no quorum. */
+        public static final int WIRE_VERSION = 4;
+
+        @Override
+        public long id() {
+            return map.id();
+        }
+    }
+
     record Endpoint(String node, String address) {}
 
     /** @param standbys for each partition an index into {@code addresses}, or -1; empty if the cluster keeps none */

@@ -16,7 +16,10 @@ public sealed interface Request {
     /** Answered by {@link Reply.Done}. The account is empty on a cluster that needs no credentials. */
     record Hello(long id, int wireVersion, String account, String secret) implements Request {}
 
-    /** Answered by {@link Reply.ClusterMap}. */
+    /** The connection's later requests are meant for this cluster, so any other refuses them. Answered by {@link Reply.Done}. */
+    record MeantFor(long id, long cluster) implements Request {}
+
+    /** Answered by {@link Reply.ClusterMap}, or by {@link Reply.LastMap}. */
     record GetMap(long id) implements Request {}
 
     /** Answered by {@link Reply.Standbys}. */
@@ -47,7 +50,10 @@ public sealed interface Request {
     /** A read of a hot row that any node answers, from a copy that it borrows from the owner once an epoch. */
     record ReadCopy(Read read) implements RowRead {}
 
-    /** A read at an epoch that holds every update of the row that the account has had acknowledged, through any node. */
+    /**
+     * A read at an epoch that holds every update of the row that the account has had acknowledged, through any node. A node
+     * that is cut off refuses it.
+     */
     record ReadOwn(Read read, String account) implements RowRead {}
 
     /**
@@ -149,7 +155,10 @@ public sealed interface Request {
      */
     record GetEpoch(long id, long generation, int members) implements Request {}
 
-    /** Answered by {@link Reply.AtEpoch} with this node's newest epoch, once that is at least the given one. */
+    /**
+     * Answered by {@link Reply.AtEpoch} with this node's newest epoch, once that is at least the given one, and no former
+     * owner that it knows of can still give an earlier one as current.
+     */
     record AwaitEpoch(long id, long epoch, int waitMillis) implements Request {}
 
     /**
@@ -238,6 +247,15 @@ public sealed interface Request {
     /** A {@link Deploy} that does not carry the named parameters over. A name that ends in {@code *} is a prefix. */
     record DeployDropping(long id, JobSpec job, List<String> dropped) implements Admin {}
 
+    /**
+     * A {@link DeployDropping} of whichever jar is running when the controller gets to it.
+     *
+     * @param version the job version from which the parameters were worked out, which must still be running; or {@link #ANY}
+     */
+    record ChangeParameters(long id, List<JobSpec.Parameter> parameters, List<String> dropped, int version) implements Admin {
+        public static final int ANY = 0;
+    }
+
     /** Switches to a backup's job, with the backup's tables and sources in place of the cluster's own. */
     record RestoreJob(long id, JobSpec job, Catalog catalog) implements Admin {}
 
@@ -259,6 +277,6 @@ public sealed interface Request {
     /** Starts removing from all disks what they hold of that committed epoch and the earlier ones, but for the rows that were live then. */
     record Purge(long id, long epoch) implements Admin {}
 
-    /** Answered by {@link Reply.CurrentJob}. Parameters may hold secrets, so it needs the admin right. */
+    /** Answered by {@link Reply.CurrentJob}. Parameters may hold secrets, so it needs the admin right. A node that is cut off refuses it. */
     record GetJob(long id) implements Admin {}
 }

@@ -51,17 +51,14 @@ public final class JobCommand {
             var named = parameters.entrySet().stream()
                     .map(entry -> new JobSpec.Parameter(entry.getKey(), entry.getValue()))
                     .toList();
-            client.admin().deploy(new JobSpec(jarBytes(client), named), dropped);
+            if (jar != null) client.admin().deploy(new JobSpec(read(jar), named), dropped);
+            else if (named.isEmpty() && dropped.isEmpty()) throw new IOException("name a jar, or a parameter to change");
+            else client.admin().changeParameters(named, dropped);
             var job = new JobSummary(client.admin().job());
             report("deployed as " + job.text(), job.json());
         }
 
-        private byte[] jarBytes(Tidetable client) throws IOException {
-            if (jar == null) {
-                if (parameters.isEmpty() && dropped.isEmpty())
-                    throw new IOException("name a jar, or a parameter to change");
-                return client.admin().job().job().jar();
-            }
+        private static byte[] read(Path jar) throws IOException {
             if (!Files.isRegularFile(jar) || Files.size(jar) > Limits.JAR_BYTES)
                 throw new IOException(jar + " is not a file of at most " + Limits.JAR_BYTES + " bytes");
             return Files.readAllBytes(jar);

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.Reply;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.kafka.Rewind;
@@ -32,15 +33,16 @@ public final class RewindCommand extends DataCommand {
 
     @Override
     void run(Tidetable client) {
-        JobSpec running = client.admin().job().job();
+        Reply.CurrentJob running = client.admin().job();
+        List<Reply.StreamOffset> streams = client.withSnapshot(Snapshot::streams);
         List<JobSpec.Parameter> starts = Rewind.parameters(
                 source,
                 topic,
                 where,
-                running.parameters(),
+                running.job().parameters(),
                 client.map().catalog(),
-                client.withSnapshot(Snapshot::streams));
-        client.admin().deploy(new JobSpec(running.jar(), starts));
+                streams);
+        client.admin().changeParameters(starts, running);
         var job = new JobSummary(client.admin().job());
         report("source '" + source + "' goes on from " + where + ", as " + job.text(), job.json());
     }

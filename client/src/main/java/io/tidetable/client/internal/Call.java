@@ -27,6 +27,7 @@ abstract class Call<T> implements Exchange {
 
     final Dispatcher dispatcher;
     private final CompletableFuture<T> result = new CompletableFuture<>();
+    private long begunNanos;
     private long deadlineNanos;
     private long dueNanos;
     private int failures;
@@ -35,7 +36,6 @@ abstract class Call<T> implements Exchange {
     private boolean doubtful;
     private boolean awaitsMap;
     private boolean ended;
-    private long mapsSeenAtUnknownName = -1;
 
     Call(Dispatcher dispatcher) {
         this.dispatcher = dispatcher;
@@ -105,7 +105,8 @@ abstract class Call<T> implements Exchange {
         return reason == Refusal.NOT_OWNER || reason == Refusal.UNAVAILABLE || reason == Refusal.BUSY;
     }
 
-    final void begin(long deadline) {
+    final void begin(long now, long deadline) {
+        begunNanos = now;
         deadlineNanos = deadline;
     }
 
@@ -121,12 +122,11 @@ abstract class Call<T> implements Exchange {
         else {
             try {
                 send(now);
-            } catch (UnknownNameException e) {
-                onUnknownName(e);
             } catch (RefusedException e) {
-                onRefusal(e);
+                if (e.reason() == Refusal.INVALID) onInvalid(e);
+                else onRefusal(e);
             } catch (MalformedException e) {
-                fail(RefusedException.invalid(String.valueOf(e.getMessage())));
+                onInvalid(RefusedException.invalid(String.valueOf(e.getMessage())));
             }
         }
     }
@@ -229,7 +229,7 @@ abstract class Call<T> implements Exchange {
 
     private void send(long now) {
         String node = route(now);
-        if (node == null) retryWithFreshMap();
+        if (node == null) awaitCurrentMap("no node that reaches the controller has answered");
         else {
             address = node;
             Reply atHome = askHome(node);
@@ -249,13 +249,15 @@ abstract class Call<T> implements Exchange {
         } else dispatcher.send(node, lane(), this, now);
     }
 
-    /** The name may have been deployed since the map was fetched, so the refusal stands only after a newer one. */
-    private void onUnknownName(UnknownNameException refusal) {
-        long mapsSeen = dispatcher.view().mapsSeen();
-        if (mapsSeenAtUnknownName < 0) mapsSeenAtUnknownName = mapsSeen;
-        lastFailure = refusal;
-        if (mapsSeen > mapsSeenAtUnknownName) fail(refusal);
-        else retryWithFreshMap();
+    /** A deploy may have added the name, the choice or the room that is lacking, so the refusal stands only by a current map. */
+    private void onInvalid(RefusedException refusal) {
+        if (dispatcher.view().confirmedSince(begunNanos)) fail(refusal);
+        else awaitCurrentMap("no node has confirmed the schema, by which: " + refusal.getMessage());
+    }
+
+    private void awaitCurrentMap(String failure) {
+        lastFailure = new RefusedException(Refusal.UNAVAILABLE, failure);
+        retryWithFreshMap();
     }
 
     private void onRefusal(RefusedException refusal) {

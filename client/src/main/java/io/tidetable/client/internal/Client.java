@@ -41,6 +41,7 @@ public final class Client implements Tidetable {
     /** A node that reaches no controller takes about this long to fall back on its own view. */
     private static final Duration STATUS_WAIT = Duration.ofSeconds(2);
 
+    private static final Duration CURRENT_MAP_WAIT = Duration.ofNanos(2 * Call.GRACE_NANOS);
     private static final int KEY_DATE_INTERVALS = 10;
 
     private final ClientOptions.Network network;
@@ -62,9 +63,18 @@ public final class Client implements Tidetable {
 
     public static CompletableFuture<Tidetable> connect(ClientOptions options) {
         Client client = new Client(options);
-        return client.refresh().<Tidetable>thenApply(done -> client).whenComplete((connected, failure) -> {
+        return client.firstMap().<Tidetable>thenApply(done -> client).whenComplete((connected, failure) -> {
             if (failure != null) client.close();
         });
+    }
+
+    /** A current map is tried for briefly. Without a quorum there is none, and a node's last one serves for stale reads. */
+    private CompletableFuture<?> firstMap() {
+        return dispatcher
+                .submit(MapCall.any(dispatcher))
+                .thenCompose(first -> first instanceof Reply.LastMap
+                        ? dispatcher.submit(MapCall.current(dispatcher, 0), CURRENT_MAP_WAIT, false).exceptionally(none -> first)
+                        : CompletableFuture.completedFuture(first));
     }
 
     @Override
@@ -95,7 +105,7 @@ public final class Client implements Tidetable {
     @Override
     public CompletableFuture<Void> refresh() {
         return dispatcher
-                .submit(new NodeCall<>(dispatcher, Reply.ClusterMap.class, Request.GetMap::new))
+                .submit(MapCall.current(dispatcher, 0))
                 .thenAccept(map -> {});
     }
 
@@ -138,7 +148,7 @@ public final class Client implements Tidetable {
 
     @Override
     public Listing list(String table, Predicate<Listing.Entry> keep, int limit, long cursor) {
-        return Lister.page(this, dispatcher, table(table), keep, limit, cursor);
+        return Lister.page(this, dispatcher, table, keep, limit, cursor);
     }
 
     @Override

@@ -38,6 +38,16 @@ final class ClientAdmin implements Admin {
     }
 
     @Override
+    public void changeParameters(List<JobSpec.Parameter> parameters, Set<String> dropped) {
+        change(id -> new Request.ChangeParameters(id, parameters, List.copyOf(dropped), Request.ChangeParameters.ANY), DEPLOY_TIMEOUT);
+    }
+
+    @Override
+    public void changeParameters(List<JobSpec.Parameter> parameters, Reply.CurrentJob basis) {
+        change(id -> new Request.ChangeParameters(id, parameters, List.of(), basis.version()), DEPLOY_TIMEOUT);
+    }
+
+    @Override
     public void restoreJob(JobSpec job, Catalog catalog) {
         change(id -> new Request.RestoreJob(id, job, catalog), DEPLOY_TIMEOUT);
     }

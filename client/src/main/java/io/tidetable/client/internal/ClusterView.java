@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import java.util.concurrent.TimeUnit;
 import io.tidetable.wire.Reply;
 import java.util.List;
 import java.util.Objects;
@@ -12,8 +13,10 @@ final class ClusterView {
     private volatile @Nullable Topology topology;
     private volatile long epoch;
     private List<String> contacts;
-    private volatile long epochSeenNanos;
-    private long mapsSeen;
+    private volatile long epochSeenNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
+
+    /** When the latest map that a node gave as current was asked for. */
+    private long confirmedNanos = epochSeenNanos;
 
     ClusterView(List<String> seeds) {
         this.seeds = seeds;
@@ -33,8 +36,15 @@ final class ClusterView {
         return now - epochSeenNanos;
     }
 
-    long mapsSeen() {
-        return mapsSeen;
+    /** Whether the catalog is known to hold every deploy that had ended by that time. */
+    boolean confirmedSince(long nanos) {
+        return confirmedNanos - nanos >= 0;
+    }
+
+    /** The cluster's id, or 0 before the first map. */
+    long cluster() {
+        Topology known = topology;
+        return known == null ? 0 : known.cluster();
     }
 
     /** The seeds, in the order given, and then the other members. */
@@ -59,12 +69,17 @@ final class ClusterView {
         epochSeenNanos = now;
     }
 
-    /** Keeps the newest map: a node that is cut off still hands out its last one. Says whether this one was news. */
-    boolean sawMap(Reply.ClusterMap map, long now) {
+    /**
+     * Keeps the newest map, and says whether this one was news.
+     *
+     * @param current false for the last map of a node that is cut off
+     */
+    boolean sawMap(Reply.ClusterMap map, boolean current, long askedNanos, long now) {
         Reply.ClusterMap known = topology == null ? null : topology.map();
         if (known != null && known.cluster() != map.cluster()) return false;
-        mapsSeen++;
-        sawEpoch(map.epoch(), now);
+        epoch = Math.max(epoch, map.epoch());
+        if (current) epochSeenNanos = now;
+        if (current && !confirmedSince(askedNanos)) confirmedNanos = askedNanos;
         if (known != null && !supersedes(map, known)) return false;
         Topology next = new Topology(map);
         topology = next;

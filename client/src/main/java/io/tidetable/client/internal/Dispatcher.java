@@ -43,7 +43,7 @@ final class Dispatcher {
         loop = network.loops().next();
         view = new ClusterView(options.addresses());
         Packets packets = new Packets(loop, () -> view.topology().addresses().size());
-        links = new Links(options, loop, packets, network.channelType());
+        links = new Links(options, loop, packets, view, network.channelType());
         outbox = new Outbox(loop, packets, options.gather());
     }
 
@@ -54,7 +54,7 @@ final class Dispatcher {
     /** Any thread. */
     <T> CompletableFuture<T> submit(Call<T> call, Duration timeout, boolean patient) {
         long now = System.nanoTime();
-        call.begin(now + timeout.toNanos());
+        call.begin(now, now + timeout.toNanos());
         if (callsUnderWay.incrementAndGet() > MAX_CALLS)
             call.fail(new RefusedException(Refusal.BUSY, "this client has " + MAX_CALLS + " calls under way"));
         else if (closed) call.fail(closedRefusal());
@@ -98,9 +98,13 @@ final class Dispatcher {
         if (!closed && maps.rested(now)) maps.want(now);
     }
 
-    void onMap(Reply.ClusterMap map) {
+    /** Takes that node's answer to a request for the map. */
+    void onMap(String address, Reply answer, long askedNanos) {
         long now = System.nanoTime();
-        boolean news = view.sawMap(map, now);
+        boolean current = answer instanceof Reply.ClusterMap;
+        if (!current) links.suspect(address, now);
+        Reply.ClusterMap map = answer instanceof Reply.LastMap last ? last.map() : (Reply.ClusterMap) answer;
+        boolean news = view.sawMap(map, current, askedNanos, now);
         wake(call -> call.awaitsMap() || (news && call.dueByNewMap(now)), now);
     }
 

@@ -1,5 +1,7 @@
 package io.tidetable.client.internal;
 
+import java.util.Set;
+import io.tidetable.wire.Limits;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.time.Duration;
@@ -15,7 +17,7 @@ import java.util.stream.Collectors;
  * shown the epoch sooner, and keeps no token, can get an older one from its next read. Any thread.
  */
 final class EpochSpread {
-    /** An owner that is behind for longer marks its reads stale, and must not hold up the reads of all others. */
+    /** An owner is waited for this long, or {@link Limits#VOUCH_MILLIS} if that is more. It then has the epoch, or vouches for no read. */
     private static final int PATIENCE_INTERVALS = 2;
 
     /** An owner that falls silent cannot say what it has, so a reader that comes now and then has later epochs asked for too. */
@@ -23,10 +25,10 @@ final class EpochSpread {
     /** While an owner is late, this is how often it is looked up whether it still owns anything. */
     private static final long LOOK_MILLIS = 20;
 
-    private record Round(long epoch, CompletableFuture<Void> spread) {}
+    private record Round(long epoch, CompletableFuture<Void> spread, long endNanos) {}
 
     private final Dispatcher dispatcher;
-    private volatile Round round = new Round(0, CompletableFuture.completedFuture(null));
+    private volatile Round round = new Round(0, CompletableFuture.completedFuture(null), 0);
 
     /** Questions about the next epoch, asked early so that their answers arrive with the first reads of that epoch. */
     private Map<String, CompletableFuture<Long>> early = Map.of();
@@ -48,10 +50,9 @@ final class EpochSpread {
     private synchronized Round start(long epoch) {
         if (epoch <= round.epoch) return round;
         List<String> owners = dispatcher.view().topology().owning();
-        Map<String, CompletableFuture<Long>> answers = forEach(owners, owner -> reached(owner, epoch));
-        Round started = new Round(epoch, allOf(answers));
+        Round started = new Round(epoch, new CompletableFuture<>(), System.nanoTime() + patience().toNanos());
         round = started;
-        if (!started.spread.isDone()) excuseReplaced(answers);
+        confirm(started, forEach(owners, owner -> reached(owner, epoch)));
         Map<String, CompletableFuture<Long>> next = forEach(owners, owner -> ask(owner, epoch + 1));
         early = next;
         var unused = allOf(next).thenRun(() -> dispatcher.loop().execute(() -> follow(next)));
@@ -66,18 +67,32 @@ final class EpochSpread {
         if (everywhere <= wanted + EPOCHS_FOLLOWED) start(everywhere);
     }
 
-    /** Epochs go on without an owner that has been passed over, and the map may be from before that. */
-    private void excuseReplaced(Map<String, CompletableFuture<Long>> answers) {
-        Runnable look = () -> {
-            List<String> owning = dispatcher.view().topology().owning();
-            answers.forEach((owner, answer) -> {
-                if (!owning.contains(owner)) answer.complete(0L);
-            });
-            if (allOf(answers).isDone()) return;
-            dispatcher.wantMap(System.nanoTime());
-            excuseReplaced(answers);
-        };
-        var unused = dispatcher.loop().schedule(look, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    /** An owner that cannot be reached is not excused, since other readers may still reach it. */
+    private void confirm(Round open, Map<String, CompletableFuture<Long>> answers) {
+        var unused = allOf(answers).thenRun(() -> {
+            if (answers.values().stream().allMatch(answer -> answer.join() >= open.epoch)) open.spread.complete(null);
+        });
+        if (open.spread.isDone()) return;
+        var unusedLook = dispatcher.loop().schedule(() -> look(open, answers), LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** If an owner has been replaced, all are asked anew: they now answer only once that owner has stopped vouching. */
+    private void look(Round open, Map<String, CompletableFuture<Long>> answers) {
+        long now = System.nanoTime();
+        if (now - open.endNanos >= 0 || dispatcher.closed()) open.spread.complete(null);
+        if (open.spread.isDone()) return;
+        dispatcher.wantMap(now);
+        List<String> owners = dispatcher.view().topology().owning();
+        boolean sameOwners = answers.keySet().equals(Set.copyOf(owners));
+        confirm(open, forEach(owners, owner -> {
+            CompletableFuture<Long> answer = sameOwners ? answers.get(owner) : null;
+            return answer == null || answer.getNow(open.epoch) < open.epoch ? ask(owner, open.epoch) : answer;
+        }));
+    }
+
+    private Duration patience() {
+        long intervals = PATIENCE_INTERVALS * dispatcher.view().topology().intervalNanos();
+        return Duration.ofNanos(Math.max(intervals, TimeUnit.MILLISECONDS.toNanos(Limits.VOUCH_MILLIS)));
     }
 
     private static Map<String, CompletableFuture<Long>> forEach(
@@ -104,8 +119,7 @@ final class EpochSpread {
 
     /** Gives the owner's epoch, or 0 if it does not get that far in time or cannot be reached. */
     private CompletableFuture<Long> ask(String owner, long epoch) {
-        Duration wait = Duration.ofNanos(
-                PATIENCE_INTERVALS * dispatcher.view().topology().intervalNanos());
+        Duration wait = patience();
         var call = new NodeCall<>(
                 dispatcher, Reply.AtEpoch.class, id -> new Request.AwaitEpoch(id, epoch, (int) wait.toMillis()));
         return dispatcher

@@ -45,6 +45,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private final ClientOptions options;
     private final EventLoop loop;
     private final Packets packets;
+    private final ClusterView view;
     private final Packets.Rate rate = new Packets.Rate();
     /** Not an open-addressed map, in which consecutive ids form one run that each removal walks. */
     private final Map<Long, Pending> pending = new HashMap<>();
@@ -58,12 +59,14 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
 
     private long failedNanos;
     private boolean ready;
+    private boolean namedCluster;
     private boolean answered = true;
     private long unansweredSince;
     private long lastId = HELLO_ID;
     private long highestAnswered = HELLO_ID;
 
-    Link(String address, ClientOptions options, EventLoop loop, Packets packets) {
+    Link(String address, ClientOptions options, EventLoop loop, Packets packets, ClusterView view) {
+        this.view = view;
         this.packets = packets;
         this.address = address;
         this.options = options;
@@ -125,7 +128,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         pending.put(entry.id, entry);
         if (answered) unansweredSince = now;
         answered = false;
-        if (unwritten.isEmpty() && writable()) write(exchange.request(entry.id));
+        if (unwritten.isEmpty() && writable()) write(entry);
         else unwritten.add(entry);
     }
 
@@ -140,7 +143,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
             if (entry.exchange.superseded()) {
                 pending.remove(entry.id);
                 entry.exchange.onLost(false, "it was sent another way");
-            } else write(entry.exchange.request(entry.id));
+            } else write(entry);
         }
     }
 
@@ -258,6 +261,15 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         pending.clear();
         unwritten.clear();
         return lost;
+    }
+
+    /** Another cluster may have taken over this address, and its numbers of tables and epochs mean other things. */
+    private void write(Pending entry) {
+        if (!namedCluster && view.cluster() != 0) {
+            namedCluster = true;
+            write(new Request.MeantFor(HELLO_ID, view.cluster()));
+        }
+        write(entry.exchange.request(entry.id));
     }
 
     private void write(Request request) {

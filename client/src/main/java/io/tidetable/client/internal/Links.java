@@ -23,14 +23,16 @@ final class Links {
     private final ClientOptions options;
     private final EventLoop loop;
     private final Packets packets;
+    private final ClusterView view;
     private final Class<? extends SocketChannel> channelType;
     private final List<Map<String, Link>> lanes = List.of(new HashMap<>(), new HashMap<>());
     private final Map<String, Long> suspectedAt = new HashMap<>();
 
-    Links(ClientOptions options, EventLoop loop, Packets packets, Class<? extends SocketChannel> channelType) {
+    Links(ClientOptions options, EventLoop loop, Packets packets, ClusterView view, Class<? extends SocketChannel> channelType) {
         this.options = options;
         this.loop = loop;
         this.packets = packets;
+        this.view = view;
         this.channelType = channelType;
     }
 
@@ -38,7 +40,7 @@ final class Links {
         Map<String, Link> links = lanes.get(lane.ordinal());
         Link link = links.get(address);
         if (link == null || (link.failed() && now - link.failedNanos() > RECONNECT_NANOS)) {
-            link = new Link(address, options, loop, packets);
+            link = new Link(address, options, loop, packets, view);
             links.put(address, link);
             link.connect(channelType);
         }

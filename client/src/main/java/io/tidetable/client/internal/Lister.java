@@ -59,7 +59,7 @@ final class Lister {
     static Listing page(
             Tidetable client,
             Dispatcher dispatcher,
-            Schema table,
+            String table,
             Predicate<Listing.Entry> keep,
             int limit,
             long cursor) {
@@ -74,7 +74,9 @@ final class Lister {
                     return newest;
                 })
                 : resume(client, dispatcher, cursor >>> PLACE_BITS);
-        return new Lister(dispatcher, table, keep, epoch, place).fill(limit);
+        // Only now is the map sure to have the table's number and fields at that epoch.
+        Schema schema = dispatcher.view().topology().table(table);
+        return new Lister(dispatcher, schema, keep, epoch, place).fill(limit);
     }
 
     /** A node that has joined since has no pin to renew, which matters only if it is asked for rows. */
@@ -83,6 +85,7 @@ final class Lister {
                 .catchUpAsync()
                 .exceptionallyCompose(behindBacklog -> NewestEpoch.pollPatiently(dispatcher)));
         long epoch = newest - ((newest - lowBits) & EPOCH_MASK);
+        dispatcher.await(() -> dispatcher.submit(MapCall.current(dispatcher, epoch)));
         var unused = pin(dispatcher, epoch);
         return epoch;
     }

@@ -9,7 +9,7 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A request that is not about a row, to any node or to a given one. */
-final class NodeCall<T extends Reply> extends Call<T> {
+class NodeCall<T extends Reply> extends Call<T> {
     private final Class<T> answer;
     private final LongFunction<Request> request;
     private @Nullable String node;
@@ -71,7 +71,6 @@ final class NodeCall<T extends Reply> extends Call<T> {
 
     @Override
     void onAnswer(Reply reply) {
-        if (reply instanceof Reply.ClusterMap map) dispatcher.onMap(map);
         succeed(answer.cast(reply));
     }
 
@@ -88,6 +87,9 @@ final class NodeCall<T extends Reply> extends Call<T> {
 
     @Override
     boolean retries(Refusal reason) {
+        // One address may have gone to another cluster, while the others have not.
+        if (reason == Refusal.OTHER_CLUSTER)
+            return node == null && failures() < dispatcher.view().contacts().size();
         return !once && passes(reason) && (node == null || reason != Refusal.NOT_OWNER);
     }
 

@@ -68,7 +68,7 @@ final class PinnedSnapshot implements Snapshot {
     static <T> T atNewestEpoch(Tidetable client, Dispatcher dispatcher, LongFunction<T> pin) {
         for (int tries = 1; ; tries++) {
             long epoch = AcknowledgedEpoch.find(client, dispatcher);
-            dispatcher.await(client::refresh);
+            dispatcher.await(() -> dispatcher.submit(MapCall.current(dispatcher, epoch)));
             try {
                 return pin.apply(epoch);
             } catch (RefusedException e) {
@@ -118,6 +118,8 @@ final class PinnedSnapshot implements Snapshot {
     }
 
     private void scan(Schema schema, IntPredicate partitions, int threads, Consumer<RowPage> pages) {
+        // A restore replaces only empty tables, and nodes refuse their numbers.
+        if (Catalog.isReplaced(schema.name())) return;
         AtomicInteger next = new AtomicInteger();
         AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
         Runnable worker = () -> {
@@ -179,7 +181,7 @@ final class PinnedSnapshot implements Snapshot {
         } catch (RefusedException e) {
             if (e.reason() != Refusal.NOT_OWNER) throw e;
             Futures.await(dispatcher.submit(
-                    new NodeCall<>(dispatcher, Reply.ClusterMap.class, Request.GetMap::new).onlyTo(owner)));
+                    MapCall.any(dispatcher).onlyTo(owner)));
             String next = dispatcher.view().topology().owner(partition);
             if (next.equals(owner)) throw e;
             owner = next;

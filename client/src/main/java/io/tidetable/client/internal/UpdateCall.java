@@ -54,7 +54,8 @@ abstract class UpdateCall extends RowCall<Saved> {
     final @Nullable String route(long now) {
         Topology topology = dispatcher.view().topology();
         Schema table = topology.table(row.table());
-        if (resolved == null) resolved = checked(update.resolve(table), topology);
+        // A restore may have given the table another number since the last try.
+        if (resolved == null || resolved.table() != table.number()) resolved = checked(update.resolve(table), topology);
         if (!update.suits(topology.cluster()))
             throw new RefusedException(Refusal.OTHER_CLUSTER, "this key was made up for another cluster");
         String owner = owner(topology, table);

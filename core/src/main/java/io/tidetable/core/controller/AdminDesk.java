@@ -32,6 +32,7 @@ final class AdminDesk {
     private record Described(@Nullable Catalog catalog, String problem) {}
 
     private final LeaderContext context;
+    private final Leases leases;
     private final Runnable acceptClock;
     private final Runnable wake;
     private final Deque<Asked> waiting = new ArrayDeque<>();
@@ -39,7 +40,8 @@ final class AdminDesk {
     private List<Decision> prepared = List.of();
     private boolean proposed;
 
-    AdminDesk(LeaderContext context, Runnable acceptClock, Runnable wake) {
+    AdminDesk(LeaderContext context, Leases leases, Runnable acceptClock, Runnable wake) {
+        this.leases = leases;
         this.acceptClock = acceptClock;
         this.context = context;
         this.wake = wake;
@@ -84,6 +86,11 @@ final class AdminDesk {
                 deploy(asked, job, List.of(), state.job().catalog());
             case Request.DeployDropping(long _, JobSpec job, List<String> dropped) ->
                 deploy(asked, job, dropped, state.job().catalog());
+            case Request.ChangeParameters change
+            when change.version() != Request.ChangeParameters.ANY && change.version() != state.job().number() ->
+                refuse(asked, "job version " + state.job().number() + " has been deployed meanwhile: run this again");
+            case Request.ChangeParameters change ->
+                deploy(asked, new JobSpec(state.job().spec().jar(), change.parameters()), change.dropped(), state.job().catalog());
             case Request.RestoreJob(long _, JobSpec job, Catalog backup) ->
                 deploy(
                         asked,
@@ -159,7 +166,8 @@ final class AdminDesk {
                 "account '{}' did {}",
                 asked.forward.account(),
                 asked.forward.request().getClass().getSimpleName());
-        answer(asked, new Reply.Done(asked.forward.request().id()));
+        // Whoever is told of a deploy must not then be given the earlier job or schemas as current.
+        leases.whenKnownToAll(() -> answer(asked, new Reply.Done(asked.forward.request().id())));
         proposed = false;
         current = null;
     }

@@ -35,6 +35,7 @@ final class Controller {
     private final Roster roster;
     private final Freshness freshness;
     private final Leases leases;
+    private final Leavers leavers;
     private final Sidelines sidelines;
     private final Admissions admissions;
     private final Barrier barrier;
@@ -61,6 +62,7 @@ final class Controller {
         roster = new Roster(context, detector);
         freshness = new Freshness(context);
         leases = new Leases(context, roster, freshness, pauses);
+        leavers = new Leavers(state, leases);
         sidelines = new Sidelines(context, roster, detector);
         admissions = new Admissions(context, roster, sidelines);
         resignation = new Resignation(context, roster);
@@ -72,7 +74,7 @@ final class Controller {
                 context.tuning().heirSpread(),
                 context.tuning().standbys(),
                 Math.max(Planner.LEAST_NODES, context.config().seeds().size()));
-        admin = new AdminDesk(context, barrier::acceptClock, this::step);
+        admin = new AdminDesk(context, leases, barrier::acceptClock, this::step);
         damaged = new DamagedCopies(state);
         board = new StatusBoard(context, roster, freshness);
         outage = new Outage(context);
@@ -126,6 +128,8 @@ final class Controller {
         state.members().forEach(member -> context.send(member.peer(), decided));
         // Following a failover's record takes this node a tenth of a second, which the others can spend on the same.
         context.ports().links().flush();
+        if (!installed) leases.tookOver();
+        leavers.follow();
         roster.follow();
         freshness.follow();
         admissions.review();
@@ -148,6 +152,7 @@ final class Controller {
     private void poll() {
         roster.age(pauses.look(context.now()));
         admissions.invite();
+        leases.endNotices();
         reviewMembers();
         if (inFlight == null) resignation.consider(barrier.betweenEpochs());
         context.after(POLL.toNanos(), this::poll);
@@ -176,6 +181,7 @@ final class Controller {
         if (!state.isMember(from)) return;
         switch (message) {
             case ToController.Join _ -> {}
+            case ToController.Follows follows -> leases.follows(from, follows.generation());
             case ToController.WantState _ -> image().forEach(part -> context.send(from, part));
             case ToController.Heartbeat heartbeat -> {
                 boolean urgent = heard(from, heartbeat);
@@ -247,6 +253,7 @@ final class Controller {
     private List<Decision> repairs() {
         List<Decision> decisions = new ArrayList<>();
         if (!activations.isEmpty()
+                && !leavers.anyMayAnswer()
                 && (activations.size() >= state.layout().unsettled() || context.now() >= activationsDueNanos)) {
             decisions.addAll(activations);
             activations.clear();

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * FENCING     it asks the last active trio for the tail; skipped if it holds that tail already
- * LOADING     it waits for the replica, which holds the request ids, and for the {@link Leavers} to stop answering reads
+ * LOADING     it waits for the replica, which holds the request ids
  * STARTING    it copies the tail to the new trio, and takes updates behind it
- * ACTIVATING  it waits for the control log to switch to the new segment
+ * ACTIVATING  it waits for the control log to switch to the new segment, which it does once no leaver answers reads
  * ACTIVE      it acknowledges updates
  * </pre>
  */
@@ -43,7 +43,6 @@ final class OwnedLog {
     private final List<String> whole = new ArrayList<>();
     private @Nullable Tail longest;
     private int started;
-    Leavers leavers;
     Trio trio;
     /** Where appends for the trio gather. Null until the first update of the term. */
     GroupCommit.Outlet @Nullable [] outlets;
@@ -57,8 +56,7 @@ final class OwnedLog {
 
     long nextPosition;
 
-    OwnedLog(int partition, Placement placement, long now) {
-        leavers = new Leavers(now);
+    OwnedLog(int partition, Placement placement) {
         this.partition = partition;
         trio = placement.assigned();
         term = trio.term();
@@ -67,9 +65,7 @@ final class OwnedLog {
     }
 
     /** Goes on under a new term of the same owner. Its own entries hold all that any member has. */
-    void renew(Trio next, long now) {
-        if (phase == Phase.ACTIVE) leavers = new Leavers(now);
-        else leavers.waitAnew(now);
+    void renew(Trio next) {
         trio = next;
         term = next.term();
         outlets = null;

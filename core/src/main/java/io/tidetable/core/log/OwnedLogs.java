@@ -96,19 +96,18 @@ public final class OwnedLogs {
                 && owned
                 && log.phase != OwnedLog.Phase.FENCING
                 && log.source.term() == placement.active().term()) {
-            log.renew(placement.assigned(), context.now());
+            log.renew(placement.assigned());
             inactive.add(log);
             return false;
         }
         inactive.remove(log);
-        OwnedLog next = owned ? new OwnedLog(partition, placement, context.now()) : null;
+        OwnedLog next = owned ? new OwnedLog(partition, placement) : null;
         logs[partition] = next;
         rows.setComplete(partition, next != null && next.phase != OwnedLog.Phase.FENCING);
         if (next != null) inactive.add(next);
         return log != null;
     }
 
-    /** Call several times a second too, since the wait for a leaver can end with time alone. */
     public void advance() {
         Map<Peer, List<ToLog.Takeover>> fences = new LinkedHashMap<>();
         Map<Peer, List<Tail>> starts = new LinkedHashMap<>();
@@ -121,10 +120,8 @@ public final class OwnedLogs {
                     Member member = state.member(name);
                     if (member != null) ask(log, member.peer(), fences);
                 }
-            } else if (log.phase == OwnedLog.Phase.LOADING) {
-                List<Peer> leavers = log.leavers.awaited(log.source, log.trio, state, context.now());
-                for (Peer leaver : leavers) ask(log, leaver, fences);
-                if (leavers.isEmpty() && replicas.serving(log.partition) != null) loaded.add(log);
+            } else if (log.phase == OwnedLog.Phase.LOADING && replicas.serving(log.partition) != null) {
+                loaded.add(log);
             }
         }
         if (!loaded.isEmpty()) {
@@ -162,7 +159,6 @@ public final class OwnedLogs {
 
     private void fenced(Peer from, ToLog.Takeover takeover, @Nullable Tail tail) {
         OwnedLog log = logs[takeover.partition()];
-        if (log != null && takeover.activeTerm() == log.source.term()) log.leavers.heardFrom(from);
         if (log != null && log.phase == OwnedLog.Phase.FENCING && log.takeover().equals(takeover))
             log.fenced(from, tail).ifPresent(whole -> adopt(log, whole));
     }

@@ -1,10 +1,11 @@
 package io.tidetable.core.member;
 
+import io.tidetable.wire.Limits;
 import io.tidetable.core.message.ToMember;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
-/** What the controller has promised this node, on this node's clock. It decides refusals and staleness, never what is right. */
+/** What the controller has promised this node, on this node's clock. */
 public final class Lease {
     public static final Duration LENGTH = Duration.ofSeconds(1);
 
@@ -37,12 +38,21 @@ public final class Lease {
         return context.now() < untilNanos;
     }
 
-    /** Whether the controller has heard this node too lately to have given its partitions away for silence. Any thread. */
-    public boolean heardLately() {
-        return context.now()
-                < untilNanos
-                        - LENGTH.toNanos()
-                        + context.tuning().suspectAfter().toNanos();
+    /**
+     * P4: whether nothing can have been acknowledged that rests on a decision which this node has missed. The controller holds
+     * such things back for that long. It is only the first part of a lease, since a failover has to wait it out. Any thread.
+     */
+    public boolean vouches() {
+        return context.now() < vouchesUntilNanos();
+    }
+
+    public long vouchesUntilNanos() {
+        return vouchesUntil(untilNanos);
+    }
+
+    /** When a node stops vouching, if its lease ends at that time. */
+    public static long vouchesUntil(long leaseEndNanos) {
+        return leaseEndNanos - LENGTH.toNanos() + TimeUnit.MILLISECONDS.toNanos(Limits.VOUCH_MILLIS);
     }
 
     /** All input that reached the cluster before this moment is in the committed epoch. */

@@ -21,6 +21,9 @@ public sealed interface ToController extends Message {
      */
     record Join(Member member, long cluster, boolean diskFull, List<String> retiring) implements ToController {}
 
+    /** The sender has acted on all decisions up to that generation. */
+    record Follows(long generation) implements ToController {}
+
     record WantState() implements ToController {}
 
     /**

@@ -11,6 +11,11 @@ public interface Caller {
 
     String account();
 
+    /** The cluster that the client means to talk to, or 0 if it has not said. Any thread. */
+    default long cluster() {
+        return 0;
+    }
+
     /** A conditional update tells its caller about the row, so it needs this right too. On the thread that brought it. */
     default boolean mayRead() {
         return true;

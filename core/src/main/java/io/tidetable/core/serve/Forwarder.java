@@ -40,11 +40,13 @@ public final class Forwarder {
 
     public void forward(Request.ForController request, Caller caller) {
         boolean status = request instanceof Request.GetStatus;
-        if (request instanceof Request.Retire retire) {
+        if (caller.cluster() != 0 && state.cluster() != 0 && caller.cluster() != state.cluster()) {
+            caller.reply(FrontDoor.otherCluster(request.id(), state.cluster(), caller.cluster()));
+        } else if (request instanceof Request.Retire retire) {
             caller.reply(retire(retire));
-        } else if (request instanceof Request.GetJob && state.cluster() != 0) {
-            caller.reply(new Reply.CurrentJob(
-                    request.id(), state.job().number(), state.job().spec()));
+        } else if (request instanceof Request.GetJob) {
+            caller.reply(lease.vouches() ? new Reply.CurrentJob(
+                    request.id(), state.job().number(), state.job().spec()) : Reads.cutOff(request.id()));
         } else if (!lease.held()) {
             caller.reply(
                     status

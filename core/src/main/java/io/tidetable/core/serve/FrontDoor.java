@@ -24,7 +24,7 @@ import java.util.Optional;
 
 /** Checks a client's request on the caller's thread, answers reads there, and hands the rest to the protocol thread. */
 public final class FrontDoor {
-    /** A client that connected before a restore still has a table's old number, under which its row would be hidden. */
+    /** A client that connected before a restore still has a table's old number, under which it would find no rows, and hide its own. */
     private static final class ReplacedTable extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
@@ -61,6 +61,7 @@ public final class FrontDoor {
     }
 
     public void handle(Request request, Caller caller) {
+        boolean vouches = reads.vouches();
         View view = reads.view();
         long cluster = switch (request) {
             case Request.RowRead row -> row.read().cluster();
@@ -69,30 +70,28 @@ public final class FrontDoor {
             case Request.Produce produce -> produce.cluster();
             case Request.RestoreStream restore -> restore.cluster();
             case Request.Watermark mark -> mark.cluster();
-            default -> 0;
+            default -> caller.cluster();
         };
         if (cluster != 0 && cluster != view.cluster()) {
-            caller.reply(new Reply.Refused(
-                    request.id(),
-                    Refusal.OTHER_CLUSTER,
-                    "this is cluster %x, not %x".formatted(view.cluster(), cluster)));
+            caller.reply(otherCluster(request.id(), view.cluster(), cluster));
             return;
         }
         try {
+            if (request instanceof Request.RowRead row) {
+                RowUpdate.checkKey(view.catalog(), row.read().table(), row.read().key());
+                checkTable(row.read().table(), view);
+            }
             if (request instanceof Request.Read read) {
-                RowUpdate.checkKey(view.catalog(), read.table(), read.key());
                 reads.read(read, caller);
             } else if (request instanceof Request.ReadCopy(Request.Read read)) {
-                RowUpdate.checkKey(view.catalog(), read.table(), read.key());
                 loans.read(read, caller);
             } else if (request instanceof Request.ReadOwn(Request.Read read, String account)) {
-                RowUpdate.checkKey(view.catalog(), read.table(), read.key());
                 ownReads.read(read, account, caller);
             } else if (request instanceof Request.ReadStandby(Request.Read read, boolean own, String account)) {
-                RowUpdate.checkKey(view.catalog(), read.table(), read.key());
                 if (own) ownReads.readAnyCopy(read, account, caller);
                 else reads.readAnyCopy(read, caller);
             } else if (request instanceof Request.ReadOutput read) {
+                checkTable(read.table(), view);
                 OutputReads.check(read, view.catalog());
                 outputs.read(read, caller);
             } else if (request instanceof Request.Update update) {
@@ -110,8 +109,16 @@ public final class FrontDoor {
             // This refusal makes clients of every release fetch the map, and with it the new tables.
             caller.reply(new Reply.Refused(request.id(), Refusal.NOT_OWNER, "a restore has replaced this table"));
         } catch (MalformedException e) {
-            caller.reply(new Reply.Refused(request.id(), Refusal.INVALID, String.valueOf(e.getMessage())));
+            // A node that is cut off may have missed the deploy that makes the request valid.
+            caller.reply(
+                    vouches
+                            ? new Reply.Refused(request.id(), Refusal.INVALID, String.valueOf(e.getMessage()))
+                            : Reads.cutOff(request.id()));
         }
+    }
+
+    static Reply.Refused otherCluster(long id, long own, long meant) {
+        return new Reply.Refused(id, Refusal.OTHER_CLUSTER, "this is cluster %x, not %x".formatted(own, meant));
     }
 
     private Runnable checked(Request request, View view, Caller caller) {
@@ -161,18 +168,12 @@ public final class FrontDoor {
             case Request.ScanStreams page -> () -> scans.scanStreams(page, caller);
             case Request.ListStreams list -> () -> scans.listStreams(list, caller);
             case Request.Sync sync -> () -> reads.sync(sync, caller);
-            case Request.AwaitEpoch wait ->
-                () -> reads.whenAt(
-                        wait.epoch(),
-                        wait.waitMillis(),
-                        wait,
-                        caller,
-                        () -> caller.reply(new Reply.AtEpoch(
-                                wait.id(), reads.view().newest().epoch())));
+            case Request.AwaitEpoch wait -> () -> reads.awaitEpoch(wait, caller);
             case Request.GetEpoch get -> () -> caller.reply(epoch(get));
             case Request.GetStandbys get -> () -> caller.reply(standbys.answer(get.id()));
-            case Request.GetMap get -> () -> caller.reply(map(get.id()));
+            case Request.GetMap get -> () -> caller.reply(reads.vouches() ? map(get.id()) : new Reply.LastMap(map(get.id())));
             case Request.Hello _,
+ Request.MeantFor _,
                     Request.GetUsage _,
                     Request.RowRead _,
                     Request.ReadOutput _,
@@ -202,7 +203,7 @@ public final class FrontDoor {
         require(update.requestHigh() != RestoredKeys.CARRIER, "this request id is kept for restores");
         RowUpdate change = RowUpdate.CODEC.decode(update.body());
         change.check(view.catalog());
-        if (Catalog.isReplaced(view.catalog().tables().get(change.table()).name())) throw new ReplacedTable();
+        checkTable(change.table(), view);
         return new Updates.Checked(update, change, view.served().length, caller);
     }
 
@@ -245,8 +246,13 @@ public final class FrontDoor {
         return () -> intake.submit(skip, spans, caller, context.now());
     }
 
-    private static void checkPlace(int table, int partition, View view) {
+    private static void checkTable(int table, View view) {
         require(table >= 0 && table < view.catalog().tables().size(), "unknown table number");
+        if (view.replaced(table)) throw new ReplacedTable();
+    }
+
+    private static void checkPlace(int table, int partition, View view) {
+        checkTable(table, view);
         require(partition >= 0 && partition < view.served().length, "unknown partition");
     }
 
@@ -262,7 +268,7 @@ public final class FrontDoor {
                 : new Reply.Refused(request.id(), Refusal.NOT_OWNER, "this node has another map");
     }
 
-    private Reply map(long id) {
+    private Reply.ClusterMap map(long id) {
         ClusterState state = context.state();
         List<Peer> nodes = state.participants().stream().map(Member::peer).toList();
         return new Reply.ClusterMap(

@@ -21,20 +21,21 @@ public final class OwnReads {
     private final Reads reads;
     private final OwnedLogs logs;
     private final LogCopies copies;
-    private final Lease lease;
 
-    public OwnReads(Context context, Lease lease, Reads reads, OwnedLogs logs, LogCopies copies) {
+    public OwnReads(Context context, Reads reads, OwnedLogs logs, LogCopies copies) {
         this.context = context;
         this.reads = reads;
         this.logs = logs;
         this.copies = copies;
-        this.lease = lease;
     }
 
     /** Any thread. A row with no such update is read at once. */
-    void read(Request.Read read, String account, Caller asker) {
+    void read(Request.Read read, String account, Caller caller) {
         // Another node may own the row by now, and have acknowledged updates that this one has not seen.
-        Caller caller = read.exact() || lease.heardLately() ? asker : new MarkingStale(asker);
+        if (!read.exact() && !reads.vouches()) {
+            caller.reply(Reads.cutOff(read.id()));
+            return;
+        }
         View seen = reads.view();
         int partition = Partitioning.of(read.table(), read.key(), seen.served().length);
         long row = RowUpdate.rowHash(read.table(), read.key());
@@ -63,27 +64,12 @@ public final class OwnReads {
 
     private void readAsStandby(Request.Read read, int partition, String account, Caller caller) {
         // Without a recent lease, the log may have gone on without this node.
-        OptionalLong needed = lease.held() && lease.heardLately()
+        OptionalLong needed = reads.vouches()
                 ? copies.epochHolding(partition, account, RowUpdate.rowHash(read.table(), read.key()))
                 : OptionalLong.empty();
         if (needed.isPresent()) reads.readAnyCopy(atLeast(needed.getAsLong(), read), caller);
         else
             caller.reply(new Reply.Refused(read.id(), Refusal.NOT_OWNER, "this node has no copy of the row's updates"));
-    }
-
-    private record MarkingStale(Caller caller) implements Caller {
-        @Override
-        public void reply(Reply reply) {
-            caller.reply(
-                    reply instanceof Reply.Row row
-                            ? new Reply.Row(row.id(), row.epoch(), true, row.catalogVersion(), row.found(), row.row())
-                            : reply);
-        }
-
-        @Override
-        public String account() {
-            return caller.account();
-        }
     }
 
     private static Request.Read atLeast(long epoch, Request.Read read) {

@@ -25,16 +25,17 @@ final class PlainReads {
 
     /** Any thread. */
     void answer(Lookups batch) {
+        boolean vouches = reads.vouches();
         View seen = reads.view();
         CommittedEpoch newest = seen.newest();
-        direct(batch, select(batch, seen, newest.epoch()), seen.served(), newest.epoch());
+        direct(batch, select(batch, seen, newest.epoch(), vouches), seen.served(), newest.epoch());
         batch.replies.begin(
                 newest.epoch(), reads.stale(seen, newest), seen.catalog().version());
         engine.read(batch, newest.epoch(), newest.timeMillis());
     }
 
     /** Hashes the keys of the reads that the newest epoch may answer, and returns a bit for each of those reads. */
-    private long select(Lookups batch, View seen, long newest) {
+    private long select(Lookups batch, View seen, long newest, boolean vouches) {
         ReadFrames asked = batch.requests;
         int tables = seen.catalog().tables().size();
         long selected = 0;
@@ -42,6 +43,7 @@ final class PlainReads {
             int table = asked.table(read);
             // Table 0 has the dead letters, which are not placed by their hash.
             if (table <= 0 || table >= tables || asked.cluster(read) != seen.cluster()) continue;
+            if (seen.replaced(table) || (asked.own(read) && !vouches)) continue;
             if (asked.exact(read) ? asked.epoch(read) != newest : asked.epoch(read) > newest) continue;
             long hash = batch.hashKey(read);
             int partition = Partitioning.ofHash(hash, seen.served().length);

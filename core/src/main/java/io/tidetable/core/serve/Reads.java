@@ -52,6 +52,18 @@ public final class Reads {
         replicas.onLevel(this::wakeWaiters);
     }
 
+    /**
+     * P4: whether this node can vouch that the cluster has acknowledged nothing behind its back. Ask before taking the
+     * {@link #view}, which is then no older than the lease. Any thread.
+     */
+    boolean vouches() {
+        return lease.vouches();
+    }
+
+    static Reply.Refused cutOff(long id) {
+        return new Reply.Refused(id, Refusal.UNAVAILABLE, "this node is cut off, so it cannot tell what is current");
+    }
+
     View view() {
         return view;
     }
@@ -97,7 +109,8 @@ public final class Reads {
                 standbys,
                 layout.routing().nodeOfPartition(),
                 layout.owners().indexOf(context.self()),
-                lease.freshUntilNanos());
+                // However long the interval is, epochs may go on without a node once it has stopped vouching.
+                Math.min(lease.freshUntilNanos(), lease.vouchesUntilNanos()));
     }
 
     public long oldestReadable() {
@@ -187,6 +200,17 @@ public final class Reads {
                 request.waitMillis(),
                 () -> lease.horizonNanos() > asked,
                 () -> caller.reply(new Reply.AtEpoch(request.id(), state.committed())));
+    }
+
+    /** P4: an owner that has just been replaced may have missed the newest commit. It has stopped vouching once the layout has settled. */
+    void awaitEpoch(Request.AwaitEpoch request, Caller caller) {
+        await(
+                request,
+                caller,
+                request.waitMillis(),
+                () -> view.newest().epoch() > request.epoch()
+                        || (view.newest().epoch() == request.epoch() && state.layout().settled()),
+                () -> caller.reply(new Reply.AtEpoch(request.id(), view.newest().epoch())));
     }
 
     /** R10: a node that is behind waits, then refuses. */

@@ -38,6 +38,11 @@ record View(
         return readable.stream().filter(e -> e.epoch() == epoch).findFirst();
     }
 
+    /** Whether a restore has given the table's name, and so its rows, to another number. */
+    boolean replaced(int table) {
+        return Catalog.isReplaced(catalog.tables().get(table).name());
+    }
+
     /** Why that partition is not served here. */
     Reply.Refused unserved(long id, int partition) {
         return self >= 0 && ownerOf[partition] == self

@@ -17,7 +17,8 @@ public enum Right {
     public static Optional<Right> neededFor(Request request) {
         return switch (request) {
             case Request.Hello _,
-                    Request.GetMap _,
+                    Request.MeantFor _,
+ Request.GetMap _,
                     Request.GetStandbys _,
                     Request.GetEpoch _,
                     Request.AwaitEpoch _,

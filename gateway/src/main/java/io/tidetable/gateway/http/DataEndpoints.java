@@ -110,8 +110,8 @@ record DataEndpoints(HeavyWork work, PostedBatches posted) {
     /** The body goes as one batch, so it commits whole or not at all. */
     CompletableFuture<Response> send(Tidetable client, Exchange request, Route.SendEvents events) {
         Session session = request.openSession(client);
-        return Clients.withFreshNames(client, () -> client.source(events.source()))
-                .thenCompose(source -> work.runIf(request.hasLargeBody(), () -> pack(source, request.takeBody())))
+        return work.runIf(request.hasLargeBody(), request::takeBody)
+                .thenCompose(lines -> Clients.byCurrentSchema(client, () -> work.runIf(request.hasLargeBody(), () -> pack(client.source(events.source()), lines))
                 .thenCompose(batch -> posted.holdUntil(
                         client.send(events.stream(), events.offset(), batch),
                         new PostedBatches.Batch(
@@ -119,7 +119,7 @@ record DataEndpoints(HeavyWork work, PostedBatches posted) {
                                 events.stream(),
                                 events.offset(),
                                 events.offset() + batch.count(),
-                                request.arrivalNanos())))
+                                request.arrivalNanos())))))
                 .thenApply(committed -> covered(session, 200, committed.epoch(), committed.nextOffset(), _ -> {}))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof OverlapException overlap
                         ? CompletableFuture.completedFuture(uncompared(session, overlap))

@@ -1,5 +1,7 @@
 package io.tidetable.gateway.resp;
 
+import io.tidetable.gateway.access.Account;
+import io.tidetable.client.Session;
 import io.tidetable.client.MultiReadResult;
 import io.tidetable.client.RowKey;
 import io.tidetable.gateway.access.Right;
@@ -20,10 +22,11 @@ record ReadCommands(Connection connection, HeavyWork work) {
     Plan read(RowQuery query) {
         return new Plan(new Footprint(Footprint.Kind.READ, query.keys()), Operation.READ, () -> {
             RespWriter out = connection.reply();
+            Account account = connection.seat(Right.READ).login().account();
             boolean takesStale = query.statesAge() || connection.isReadOnly();
             return Stages.then(
                     caughtUp(takesStale),
-                    open -> fetch(open, query.keys(), read -> {
+                    open -> fetch(open.session(), account, query.keys(), takesStale, read -> {
                         if (read.stale() && !takesStale) throw tooOld(read).wrapped();
                         // The caller's next read may come through another node, which knows nothing of this one.
                         return Stages.then(
@@ -59,10 +62,22 @@ record ReadCommands(Connection connection, HeavyWork work) {
                         + " may be more than two intervals old; try again, or take it with TT.GET, the field _epoch or READONLY");
     }
 
+    /**
+     * A stale answer may be from an owner that is cut off, far behind what the pool has read through other nodes. Such an owner
+     * refuses the reads of an account's own updates, so an account that cannot update asks again in that way.
+     */
     private static CompletableFuture<Answer> fetch(
-            Open open, List<RowKey> keys, Function<MultiReadResult, CompletableFuture<Answer>> answer) {
-        if (keys.size() > 1) return open.session().getAllAsync(keys).thenCompose(answer);
-        return open.session()
+            Session session, Account account, List<RowKey> keys, boolean takesStale, Function<MultiReadResult, CompletableFuture<Answer>> answer) {
+        if (!takesStale || account.may(Right.UPDATE)) return fetch(session, keys, answer);
+        return fetch(session, keys, read -> read.stale()
+                ? fetch(session.seeingUpdatesOf(account.name()), keys, answer)
+                : answer.apply(read));
+    }
+
+    private static CompletableFuture<Answer> fetch(
+            Session session, List<RowKey> keys, Function<MultiReadResult, CompletableFuture<Answer>> answer) {
+        if (keys.size() > 1) return session.getAllAsync(keys).thenCompose(answer);
+        return session
                 .getAsync(keys.getFirst())
                 .thenCompose(one -> answer.apply(new MultiReadResult(
                         one.epoch(), one.stale(), one.overlaid(), Collections.singletonList(one.row()))));

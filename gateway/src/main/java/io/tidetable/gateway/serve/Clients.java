@@ -1,5 +1,8 @@
 package io.tidetable.gateway.serve;
 
+import io.tidetable.wire.Refusal;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Futures;
 import io.netty.channel.EventLoop;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Credentials;
@@ -46,13 +49,20 @@ public final class Clients {
                 .withEventLoops(key.loop, sockets.client());
     }
 
-    /** Looks something up in the client's catalog, and once more in a fresh one, since a deploy may have added it. */
-    public static <T> CompletableFuture<T> withFreshNames(Tidetable client, Supplier<T> lookUp) {
-        try {
-            return CompletableFuture.completedFuture(lookUp.get());
-        } catch (UnknownNameException _) {
-            return client.refresh().thenApply(_ -> lookUp.get());
-        }
+    /**
+     * Does work that rests on the client's catalog. If the input is found invalid, it is judged again by the current catalog,
+     * since a deploy may have added the name, the choice or the room that it lacked.
+     */
+    public static <T> CompletableFuture<T> byCurrentSchema(Tidetable client, Supplier<CompletableFuture<T>> work) {
+        int version = client.map().catalog().version();
+        return CompletableFuture.completedFuture(work).thenCompose(Supplier::get).exceptionallyCompose(failure -> {
+            if (!(Futures.cause(failure) instanceof RefusedException refused && refused.reason() == Refusal.INVALID))
+                return CompletableFuture.failedFuture(failure);
+            return client.refresh()
+                    .thenCompose(_ -> client.map().catalog().version() == version
+                            ? CompletableFuture.failedFuture(failure)
+                            : byCurrentSchema(client, work));
+        });
     }
 
     /** Fails what is under way. */

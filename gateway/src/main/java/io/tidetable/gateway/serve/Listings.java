@@ -36,7 +36,7 @@ public final class Listings {
             Function<Schema, Predicate<Listing.Entry>> filter,
             long limit,
             long cursor) {
-        return Clients.withFreshNames(client, () -> filter.apply(client.table(table)))
+        return client.refresh().thenApply(_ -> filter.apply(client.table(table)))
                 .thenApplyAsync(
                         keep -> {
                             room.acquireUninterruptibly();

@@ -11,6 +11,7 @@ final class AdminActions {
             case Request.Deploy deploy -> "deploy a jar of " + deploy.job().jar().length + " bytes";
             case Request.DeployDropping deploy ->
                 "deploy a jar of " + deploy.job().jar().length + " bytes, and drop parameters";
+            case Request.ChangeParameters _ -> "change the job's parameters";
             case Request.RestoreJob _ -> "replace the job and the tables with a backup's";
             case Request.Drain drain -> (drain.draining() ? "drain " : "undrain ") + printable(drain.node());
             case Request.HandOver handOver -> "hand over the partitions of " + printable(handOver.node());

@@ -44,6 +44,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private final BuiltInInput builtInInput;
     private volatile @Nullable Account account;
 
+    private volatile long cluster;
     private boolean turnedAway;
     private boolean mayRead;
     private int wireVersion;
@@ -77,6 +78,11 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     @Override
     public String account() {
         return Objects.requireNonNull(account).name();
+    }
+
+    @Override
+    public long cluster() {
+        return cluster;
     }
 
     @Override
@@ -126,7 +132,10 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         if (caller == null && request instanceof Request.Hello hello) wireVersion = hello.wireVersion();
         if (caller == null) greet(request);
         else if (request instanceof Request.Hello) refuse(request.id(), Refusal.INVALID, "hello was said already");
-        else if (isAllowed(caller, request)) take(request);
+        else if (request instanceof Request.MeantFor meant) {
+            cluster = meant.cluster();
+            write(new Reply.Done(meant.id()));
+        } else if (isAllowed(caller, request)) take(request);
     }
 
     @Override
@@ -250,8 +259,10 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private void write(Reply reply) {
         port.meters().count(reply);
         replies.add(
-                reply instanceof Reply.Uncompared uncompared && wireVersion < Reply.Uncompared.WIRE_VERSION
-                        ? uncompared.stream()
-                        : reply);
+                switch (reply) {
+                    case Reply.Uncompared uncompared when wireVersion < Reply.Uncompared.WIRE_VERSION -> uncompared.stream();
+                    case Reply.LastMap last when wireVersion < Reply.LastMap.WIRE_VERSION -> last.map();
+                    default -> reply;
+                });
     }
 }

@@ -60,7 +60,8 @@ final class Connections {
         fetching = true;
         call(clients.anyServer(), Request.GetMap::new, answer -> {
             fetching = false;
-            if (answer.reply instanceof Reply.ClusterMap fresh
+            Reply given = answer.reply instanceof Reply.LastMap last ? last.map() : answer.reply;
+            if (given instanceof Reply.ClusterMap fresh
                     && (map == null || fresh.generation() >= map.generation())) map = fresh;
             then.run();
         });

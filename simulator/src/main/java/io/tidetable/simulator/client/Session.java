@@ -57,7 +57,25 @@ final class Session {
         new UpdateTries(clients, connections, update, unruly).start(() -> {
             stamps.merge(key, update.epoch, Math::max);
             if (dice.chance(0.2)) read(key, needed(key), false, _ -> {});
+            if (dice.chance(0.3)) readAsPool(key);
         });
+    }
+
+    /** A pool has no token, and its idle connections have old maps, so any node may be taken for the owner or the standby. */
+    private void readAsPool(Ledger.Key key) {
+        boolean ofStandby = dice.chance(0.3);
+        int waitMillis = 3 * clients.world.setup.intervalMillis();
+        for (Server server : clients.world.servers)
+            connections.call(
+                    server,
+                    id -> {
+                        var read = new Request.Read(id, connections.cluster(), key.table(), key.bytes(), 0, false, waitMillis);
+                        return ofStandby ? new Request.ReadStandby(read, true, "") : new Request.ReadOwn(read, "");
+                    },
+                    answer -> {
+                        if (answer.reply() instanceof Reply.Row row)
+                            clients.history.ownReads.add(new History.OwnRead(key, answer.sentAt(), row.epoch()));
+                    });
     }
 
     private boolean expiring() {

@@ -28,10 +28,14 @@ public final class History {
     /** @param epoch said to hold everything that was acknowledged before {@code sentAt} */
     public record Sync(long sentAt, long epoch) {}
 
+    /** @param epoch said to hold every update of the row that was acknowledged before {@code sentAt} */
+    public record OwnRead(Ledger.Key key, long sentAt, long epoch) {}
+
     public final List<Write> writes = new ArrayList<>();
     public final List<Read> reads = new ArrayList<>();
     public final List<Scan> scans = new ArrayList<>();
     public final List<Sync> syncs = new ArrayList<>();
+    public final List<OwnRead> ownReads = new ArrayList<>();
     /** When each job version was known to be deployed. */
     public final Map<Integer, Long> deployedAt = new TreeMap<>(Map.of(1, 0L));
     /** Versions whose deploy had no known outcome, and may take effect at any time. */

@@ -1,0 +1,48 @@
+package io.tidetable.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.gateway.access.Account;
+import io.tidetable.gateway.access.Accounts;
+import io.tidetable.gateway.access.Right;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A port answers by what is current, whatever its client has cached and whichever owner it still reaches. */
+class CurrentAnswersTest {
+    private static final String EVENTS = "/v1/sources/events/events?stream=s&offset=0";
+    private static final String WITH_COUPON = "{\"viewer\": \"a\", \"coupon\": 5}";
+
+    @AutoClose
+    private final TestGateway gateway = new TestGateway(Accounts.openOnLoopback().with(new Account("reader", Set.of(Right.READ)), "secret"));
+
+    CurrentAnswersTest() throws IOException {}
+
+    @Test
+    void anEventWithAFieldThatADeployAddedIsTaken() {
+        assertThat(gateway.post(EVENTS, WITH_COUPON).status()).isEqualTo(400);
+        var coupon = new Catalog.Field("coupon", FieldType.INTEGER, 0, List.of(), Long.MIN_VALUE, false);
+        List<Catalog.Field> fields = Stream.concat(FakeNode.CATALOG.sources().getFirst().fields().stream(), Stream.of(coupon)).toList();
+
+        gateway.node.catalog = new Catalog(2, FakeNode.CATALOG.tables(), List.of(new Catalog.Source("events", fields, true)));
+
+        assertThat(gateway.post(EVENTS, WITH_COUPON).status()).isEqualTo(200);
+    }
+
+    @Test
+    void anAccountThatOnlyReadsGetsNoStaleRowFromAnOwnerThatIsCutOff() throws IOException {
+        String read = "AUTH reader secret\r\nREADONLY\r\nHGET viewers:a _stale\r\n";
+        gateway.node.stale = true;
+        assertThat(TestGateway.talk(gateway.respPort(), read)).contains("true");
+
+        gateway.node.cutOff = true;
+
+        assertThat(TestGateway.talk(gateway.respPort(), read)).contains("-UNAVAILABLE");
+    }
+}

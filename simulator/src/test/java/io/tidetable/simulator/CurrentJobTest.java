@@ -1,0 +1,105 @@
+package io.tidetable.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.port.Caller;
+import io.tidetable.simulator.job.LedgerJob;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nothing that a deploy or a restore has ended is given as current, and nothing is built on it. */
+class CurrentJobTest extends Script {
+    private static final byte[] NEW_JAR = {1, 2, 3};
+    private static final JobSpec NEW_JOB = new JobSpec(NEW_JAR, LedgerJob.version(2).parameters());
+    private static final List<JobSpec.Parameter> PARAMETERS = LedgerJob.version(3).parameters();
+
+    @BeforeEach
+    void begin() {
+        serve();
+    }
+
+    @Test
+    void aNodeThatMissedADeployGivesNeitherJobNorMapAsCurrent() {
+        Server cutOff = follower();
+        for (Server other : world.servers) if (!other.equals(cutOff)) world.network.cut(other, cutOff);
+
+        assertThat(answer(leader(), new Request.Deploy(0, NEW_JOB))).isInstanceOf(Reply.Done.class);
+
+        assertRefused(answer(cutOff, new Request.GetJob(0)), Refusal.UNAVAILABLE);
+        assertThat(answer(cutOff, new Request.GetMap(0))).isInstanceOf(Reply.LastMap.class);
+        assertRefused(answer(cutOff, new Request.Read(0, 0, 99, ACCOUNT.bytes(), 0, false, 0)), Refusal.UNAVAILABLE);
+    }
+
+    @Test
+    void aChangeOfParametersKeepsTheJarThatWasDeployedJustBefore() {
+        ask(leader(), new Request.Deploy(0, NEW_JOB));
+
+        var change = new Request.ChangeParameters(0, PARAMETERS, List.of(), Request.ChangeParameters.ANY);
+        assertThat(answer(leader(), change)).isInstanceOf(Reply.Done.class);
+
+        assertThat(state.job().spec().jar()).isEqualTo(NEW_JAR);
+        assertThat(state.job().spec().parameters()).isEqualTo(PARAMETERS);
+    }
+
+    @Test
+    void parametersThatWereWorkedOutFromAnEarlierJobAreRefused() {
+        var change = new Request.ChangeParameters(0, PARAMETERS, List.of(), state.job().number());
+        ask(leader(), new Request.Deploy(0, NEW_JOB));
+
+        assertRefused(answer(leader(), change), Refusal.INVALID);
+        assertThat(state.job().spec().parameters()).isEqualTo(NEW_JOB.parameters());
+    }
+
+    @Test
+    void theNumberOfATableThatARestoreReplacedIsRefused() {
+        Catalog own = state.job().catalog();
+        var backup = new Catalog(1, List.of(own.tables().getFirst()), List.of());
+        assertThat(answer(leader(), new Request.RestoreJob(0, LedgerJob.version(1), backup))).isInstanceOf(Reply.Done.class);
+        Server owner = owner(partition(ACCOUNT));
+
+        assertRefused(answer(owner, new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0)), Refusal.NOT_OWNER);
+        assertRefused(answer(owner, new Request.ScanFrom(0, 1, ACCOUNT.table(), partition(ACCOUNT), 0)), Refusal.NOT_OWNER);
+        assertRefused(answer(owner, new Request.Scan(0, 1, ACCOUNT.table(), partition(ACCOUNT), 0)), Refusal.NOT_OWNER);
+    }
+
+    @Test
+    void everyRequestOfAnotherClustersClientIsRefused() {
+        List<Reply> replies = new ArrayList<>();
+        Caller outliving = new Caller() {
+            @Override
+            public void reply(Reply reply) {
+                replies.add(reply);
+            }
+
+            @Override
+            public String account() {
+                return "";
+            }
+
+            @Override
+            public long cluster() {
+                return state.cluster() + 1;
+            }
+        };
+        List<Request> requests = List.of(
+                new Request.GetMap(0), new Request.Sync(0, 1000), new Request.Pin(0, 1, 0, 1000), new Request.Deploy(0, NEW_JOB));
+
+        requests.forEach(request -> Objects.requireNonNull(leader().incarnation()).node().handle(request, outliving));
+        within(10, () -> replies.size() == requests.size());
+
+        replies.forEach(reply -> assertRefused(reply, Refusal.OTHER_CLUSTER));
+    }
+
+    private static void assertRefused(Reply reply, Refusal reason) {
+        assertThat(reply).isInstanceOfSatisfying(Reply.Refused.class, refused -> assertThat(refused.reason()).isEqualTo(reason));
+    }
+}
