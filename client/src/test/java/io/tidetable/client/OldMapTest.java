@@ -59,11 +59,23 @@ class OldMapTest {
     }
 
     @Test
+    void aReadThatWasSentBeforeTheClientLearntOfARestoreIsSentAgain() throws InterruptedException {
+        Tidetable client = cluster.connect();
+        restore();
+        var read = client.session().getAsync(ROW);
+        FakeCluster.Got early = cluster.next();
+        client.refresh().join();
+        cluster.script = got -> got.reply(id -> new Reply.Row(id, 10, false, 2, true, new byte[0]));
+
+        early.reply(id -> new Reply.Row(id, 10, false, 2, false, new byte[0]));
+
+        assertThat(read.join().row()).isNotNull();
+    }
+
+    @Test
     void theFirstListingAfterARestoreIsOfTheRestoredTable() {
         Tidetable client = cluster.connect();
-        List<Catalog.Table> own = cluster.catalog.tables();
-        var replaced = new Catalog.Table(Catalog.REPLACED_PREFIX + "1:t", FakeCluster.ROW_FIELDS, 0);
-        cluster.catalog = new Catalog(2, List.of(own.get(0), replaced, own.get(1)), List.of());
+        restore();
         Set<Integer> scanned = ConcurrentHashMap.newKeySet();
         cluster.script = got -> {
             if (got.request() instanceof Request.ScanFrom scan) {
@@ -82,5 +94,12 @@ class OldMapTest {
         cluster.connect().refresh().join();
 
         assertThat(cluster.meantFor).containsExactly(FakeCluster.ID);
+    }
+
+    /** Table "t" goes from number 1 to number 2. */
+    private void restore() {
+        List<Catalog.Table> own = cluster.catalog.tables();
+        var replaced = new Catalog.Table(Catalog.REPLACED_PREFIX + "1:t", FakeCluster.ROW_FIELDS, 0);
+        cluster.catalog = new Catalog(2, List.of(own.get(0), replaced, own.get(1)), List.of());
     }
 }

@@ -127,6 +127,8 @@ abstract class Call<T> implements Exchange {
                 else onRefusal(e);
             } catch (MalformedException e) {
                 onInvalid(RefusedException.invalid(String.valueOf(e.getMessage())));
+            } catch (RuntimeException e) {
+                failUnforeseen(e);
             }
         }
     }
@@ -144,6 +146,9 @@ abstract class Call<T> implements Exchange {
             } catch (ClassCastException | MalformedException e) {
                 doubtful = true;
                 fail(RefusedException.invalid(address + " gave an answer that makes no sense: " + e.getMessage()));
+            } catch (RuntimeException e) {
+                doubtful = true;
+                failUnforeseen(e);
             }
         }
     }
@@ -253,6 +258,11 @@ abstract class Call<T> implements Exchange {
     private void onInvalid(RefusedException refusal) {
         if (dispatcher.view().confirmedSince(begunNanos)) fail(refusal);
         else awaitCurrentMap("no node has confirmed the schema, by which: " + refusal.getMessage());
+    }
+
+    /** An exception that left the event loop's task would strand this call, and those that were to be handled after it. */
+    private void failUnforeseen(RuntimeException cause) {
+        if (!ended) fail(RefusedException.invalid("the call failed in the client: " + cause));
     }
 
     private void awaitCurrentMap(String failure) {

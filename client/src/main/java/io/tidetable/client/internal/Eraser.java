@@ -98,7 +98,6 @@ final class Eraser {
 
     private List<RowKey> inEveryTable(Set<RowKey> rows) {
         return client.map().catalog().tables().stream()
-                .filter(table -> !Catalog.isReplaced(table.name()))
                 .flatMap(table -> rows.stream().map(row -> new RowKey(table.name(), row.key())))
                 .distinct()
                 .toList();

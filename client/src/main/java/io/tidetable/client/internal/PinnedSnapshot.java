@@ -118,8 +118,6 @@ final class PinnedSnapshot implements Snapshot {
     }
 
     private void scan(Schema schema, IntPredicate partitions, int threads, Consumer<RowPage> pages) {
-        // A restore replaces only empty tables, and nodes refuse their numbers.
-        if (Catalog.isReplaced(schema.name())) return;
         AtomicInteger next = new AtomicInteger();
         AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
         Runnable worker = () -> {

@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import io.tidetable.wire.Catalog;
 import io.tidetable.client.HomeNode;
 import io.tidetable.client.ReadResult;
 import io.tidetable.client.Row;
@@ -112,11 +113,17 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
         // An owner that is cut off goes on giving stale answers after its partitions have moved.
         if (answer.stale()) dispatcher.doubtMap(now);
         else dispatcher.view().sawEpoch(answer.epoch(), now);
-        if (answer.catalogVersion() > topology.map().catalog().version()) retryWithFreshMap();
+        if (!fitsCatalog(answer, table)) retryWithFreshMap();
         else {
             Row found = answer.found() ? new Row(schemaIn(topology), answer.row()) : null;
             succeed(present(new ReadResult(answer.epoch(), answer.stale(), false, found)));
         }
+    }
+
+    /** The client may lack the row's schema, or may have learnt since it asked that a restore gave the table another number. */
+    private boolean fitsCatalog(Reply.Row answer, int askedTable) {
+        Catalog catalog = dispatcher.view().topology().map().catalog();
+        return answer.catalogVersion() <= catalog.version() && catalog.tables().get(askedTable).name().equals(row.table());
     }
 
     @Override
@@ -155,19 +162,18 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
     @Override
     public final void hedge(long now) {
         hedged = awaitsStandby = true;
+        int askedTable = table;
         var ask = new SideRequest(
                 id -> new Request.ReadStandby(read(id), writer != null, Objects.requireNonNullElse(writer, "")),
-                this::onStandby,
+                reply -> onStandby(reply, askedTable),
                 now + waitNanos);
         dispatcher.send(Objects.requireNonNull(dispatcher.standbys().of(partition)), Links.Lane.POINT, ask, now);
     }
 
     /** A standby is a cache, so whatever it lacks is left to the owner. */
-    private void onStandby(@Nullable Reply reply) {
+    private void onStandby(@Nullable Reply reply, int askedTable) {
         awaitsStandby = false;
-        if (reply instanceof Reply.Row answer
-                && answer.catalogVersion()
-                        <= dispatcher.view().topology().map().catalog().version()) onReply(answer);
+        if (reply instanceof Reply.Row answer && fitsCatalog(answer, askedTable)) onReply(answer);
     }
 
     @Override

@@ -16,6 +16,14 @@ public interface Caller {
         return 0;
     }
 
+    /**
+     * Whether the client notices by itself that a restore has given a table another number. If it asks for the old number, it
+     * then means the rows that the restore put aside. On the thread that brought the request.
+     */
+    default boolean noticesRestores() {
+        return false;
+    }
+
     /** A conditional update tells its caller about the row, so it needs this right too. On the thread that brought it. */
     default boolean mayRead() {
         return true;

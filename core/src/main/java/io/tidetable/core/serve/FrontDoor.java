@@ -79,7 +79,7 @@ public final class FrontDoor {
         try {
             if (request instanceof Request.RowRead row) {
                 RowUpdate.checkKey(view.catalog(), row.read().table(), row.read().key());
-                checkTable(row.read().table(), view);
+                if (!caller.noticesRestores()) checkNotReplaced(row.read().table(), view);
             }
             if (request instanceof Request.Read read) {
                 reads.read(read, caller);
@@ -91,7 +91,7 @@ public final class FrontDoor {
                 if (own) ownReads.readAnyCopy(read, account, caller);
                 else reads.readAnyCopy(read, caller);
             } else if (request instanceof Request.ReadOutput read) {
-                checkTable(read.table(), view);
+                checkNotReplaced(read.table(), view);
                 OutputReads.check(read, view.catalog());
                 outputs.read(read, caller);
             } else if (request instanceof Request.Update update) {
@@ -141,16 +141,16 @@ public final class FrontDoor {
             }
             case Request.Leave leave -> () -> intake.leave(leave, caller);
             case Request.ScanFrom scan -> {
-                checkPlace(scan.table(), scan.partition(), view);
+                checkScan(scan.table(), scan.partition(), view, caller);
                 require(scan.rank() >>> Integer.SIZE == 0, "a rank has 32 bits");
                 yield () -> scans.slice(scan, caller);
             }
             case Request.Scan scan -> {
-                checkPlace(scan.table(), scan.partition(), view);
+                checkScan(scan.table(), scan.partition(), view, caller);
                 yield () -> scans.page(scan, false, caller);
             }
             case Request.ScanDeadlines(Request.Scan scan) -> {
-                checkPlace(scan.table(), scan.partition(), view);
+                checkScan(scan.table(), scan.partition(), view, caller);
                 yield () -> scans.page(scan, true, caller);
             }
             case Request.ScanKeys scan -> {
@@ -203,7 +203,7 @@ public final class FrontDoor {
         require(update.requestHigh() != RestoredKeys.CARRIER, "this request id is kept for restores");
         RowUpdate change = RowUpdate.CODEC.decode(update.body());
         change.check(view.catalog());
-        checkTable(change.table(), view);
+        checkNotReplaced(change.table(), view);
         return new Updates.Checked(update, change, view.served().length, caller);
     }
 
@@ -246,13 +246,22 @@ public final class FrontDoor {
         return () -> intake.submit(skip, spans, caller, context.now());
     }
 
-    private static void checkTable(int table, View view) {
+    private static void checkNumber(int table, View view) {
         require(table >= 0 && table < view.catalog().tables().size(), "unknown table number");
+    }
+
+    private static void checkNotReplaced(int table, View view) {
+        checkNumber(table, view);
         if (view.replaced(table)) throw new ReplacedTable();
     }
 
+    private static void checkScan(int table, int partition, View view, Caller caller) {
+        checkPlace(table, partition, view);
+        if (!caller.noticesRestores()) checkNotReplaced(table, view);
+    }
+
     private static void checkPlace(int table, int partition, View view) {
-        checkTable(table, view);
+        checkNumber(table, view);
         require(partition >= 0 && partition < view.served().length, "unknown partition");
     }
 

@@ -86,6 +86,11 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     @Override
+    public boolean noticesRestores() {
+        return wireVersion >= Reply.LastMap.WIRE_VERSION;
+    }
+
+    @Override
     public Optional<String> forbids(Request.Produce batch, String source) {
         return builtInInput.forbids(Objects.requireNonNull(account), batch, source);
     }
