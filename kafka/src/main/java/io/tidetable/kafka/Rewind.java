@@ -53,9 +53,9 @@ public final class Rewind {
                         "topic " + settings.topic() + " is not being read yet, or waits for a start: see status"));
         // A reading starts once. That one may start at any moment, and would then ignore the new place.
         if (next.reading().equals(settings.startFor()))
-            throw new IllegalArgumentException(
-                    ("an earlier rewind of topic %s has yet to take effect, so try again. If status says that it cannot, deploy with %s=WHERE@%s")
-                            .formatted(settings.topic(), settings.startParameter(), next.reading()));
+            throw new IllegalArgumentException("an earlier rewind of topic " + settings.topic()
+                    + " has yet to take effect, so try again. If status says that it cannot, deploy with "
+                    + settings.startParameter() + "=WHERE@" + next.reading());
         return next;
     }
 }
