@@ -1,10 +1,10 @@
 package io.tidetable.client;
 
-import java.util.List;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.UsedKeys;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 

@@ -190,7 +190,8 @@ public final class FakeCluster implements AutoCloseable {
     /** A node that is cut off has stayed at the first epoch and the first job. */
     private Reply lastMap(long id) {
         Reply.ClusterMap now = map(id);
-        return new Reply.LastMap(new Reply.ClusterMap(id, ID, 1, 1, intervalMillis, now.nodes(), now.owners(), catalog(1, ROW_FIELDS)));
+        return new Reply.LastMap(
+                new Reply.ClusterMap(id, ID, 1, 1, intervalMillis, now.nodes(), now.owners(), catalog(1, ROW_FIELDS)));
     }
 
     private synchronized Reply.ClusterMap map(long id) {

@@ -44,7 +44,8 @@ class OldMapTest {
         Session session = cluster.connect().session().withTimeout(Duration.ofMillis(300));
 
         assertThatThrownBy(() -> session.get(RowKey.of("deployed-since", "k")))
-                .isInstanceOfSatisfying(RefusedException.class, e -> assertThat(e.reason()).isEqualTo(Refusal.UNAVAILABLE));
+                .isInstanceOfSatisfying(
+                        RefusedException.class, e -> assertThat(e.reason()).isEqualTo(Refusal.UNAVAILABLE));
     }
 
     @Test
@@ -55,7 +56,10 @@ class OldMapTest {
         cluster.catalog = FakeCluster.catalog(2, wider);
         cluster.script = got -> got.reply(id -> new Reply.Saved(id, 11, 1));
 
-        assertThat(client.session().update(Update.of(ROW).set("name", "more than eight bytes")).stamp()).isEqualTo(11);
+        assertThat(client.session()
+                        .update(Update.of(ROW).set("name", "more than eight bytes"))
+                        .stamp())
+                .isEqualTo(11);
     }
 
     @Test
@@ -81,7 +85,8 @@ class OldMapTest {
             if (got.request() instanceof Request.ScanFrom scan) {
                 scanned.add(scan.table());
                 got.reply(id -> new Reply.Slice(id, new byte[0], 1L << Integer.SIZE));
-            } else got.reply(id -> got.request() instanceof Request.Sync ? new Reply.AtEpoch(id, 10) : new Reply.Done(id));
+            } else
+                got.reply(id -> got.request() instanceof Request.Sync ? new Reply.AtEpoch(id, 10) : new Reply.Done(id));
         };
 
         client.list("t", entry -> true, 10, Listing.NO_CURSOR);

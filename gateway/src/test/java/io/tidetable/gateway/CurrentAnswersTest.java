@@ -20,7 +20,8 @@ class CurrentAnswersTest {
     private static final String WITH_COUPON = "{\"viewer\": \"a\", \"coupon\": 5}";
 
     @AutoClose
-    private final TestGateway gateway = new TestGateway(Accounts.openOnLoopback().with(new Account("reader", Set.of(Right.READ)), "secret"));
+    private final TestGateway gateway =
+            new TestGateway(Accounts.openOnLoopback().with(new Account("reader", Set.of(Right.READ)), "secret"));
 
     CurrentAnswersTest() throws IOException {}
 
@@ -28,9 +29,12 @@ class CurrentAnswersTest {
     void anEventWithAFieldThatADeployAddedIsTaken() {
         assertThat(gateway.post(EVENTS, WITH_COUPON).status()).isEqualTo(400);
         var coupon = new Catalog.Field("coupon", FieldType.INTEGER, 0, List.of(), Long.MIN_VALUE, false);
-        List<Catalog.Field> fields = Stream.concat(FakeNode.CATALOG.sources().getFirst().fields().stream(), Stream.of(coupon)).toList();
+        List<Catalog.Field> fields = Stream.concat(
+                        FakeNode.CATALOG.sources().getFirst().fields().stream(), Stream.of(coupon))
+                .toList();
 
-        gateway.node.catalog = new Catalog(2, FakeNode.CATALOG.tables(), List.of(new Catalog.Source("events", fields, true)));
+        gateway.node.catalog =
+                new Catalog(2, FakeNode.CATALOG.tables(), List.of(new Catalog.Source("events", fields, true)));
 
         assertThat(gateway.post(EVENTS, WITH_COUPON).status()).isEqualTo(200);
     }

@@ -133,9 +133,10 @@ public final class FakeNode implements AutoCloseable {
                 if (request instanceof Request.Hello hello) account = hello.account();
                 received.add(new Received(account, request));
                 var _ = threads.submit(() -> {
-                    byte[] reply = Reply.CODEC.encode(cutOff && sent instanceof Request.ReadOwn
-                            ? new Reply.Refused(sent.id(), Refusal.UNAVAILABLE, "this node is cut off")
-                            : Objects.requireNonNullElseGet(interceptor.apply(request), () -> answer(request)));
+                    byte[] reply = Reply.CODEC.encode(
+                            cutOff && sent instanceof Request.ReadOwn
+                                    ? new Reply.Refused(sent.id(), Refusal.UNAVAILABLE, "this node is cut off")
+                                    : Objects.requireNonNullElseGet(interceptor.apply(request), () -> answer(request)));
                     synchronized (out) {
                         out.write(ByteBuffer.allocate(4 + reply.length)
                                 .putInt(reply.length)

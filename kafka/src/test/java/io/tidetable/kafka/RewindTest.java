@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 
 /** The running job has a rewind to the topic's second reading. */
 class RewindTest {
-    private static final Catalog CATALOG = new Catalog(1, List.of(), List.of(new Catalog.Source("events", List.of(), true)));
+    private static final Catalog CATALOG =
+            new Catalog(1, List.of(), List.of(new Catalog.Source("events", List.of(), true)));
     private static final List<Parameter> RUNNING = List.of(
             new Parameter("kafka.events.topic", "clicks"),
             new Parameter("kafka.events.bootstrap.servers", "127.0.0.1:1"),
@@ -29,6 +30,12 @@ class RewindTest {
 
     private static List<Parameter> rewindWhileReading(String reading) {
         String stream = new Topic("clicks", "", 1).withReading(reading).startStream();
-        return Rewind.parameters("events", null, "earliest", RUNNING, CATALOG, List.of(new Reply.StreamOffset(0, stream, Starter.STARTED)));
+        return Rewind.parameters(
+                "events",
+                null,
+                "earliest",
+                RUNNING,
+                CATALOG,
+                List.of(new Reply.StreamOffset(0, stream, Starter.STARTED)));
     }
 }

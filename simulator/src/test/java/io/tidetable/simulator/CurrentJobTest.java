@@ -19,8 +19,10 @@ import org.junit.jupiter.api.Test;
 /** Nothing that a deploy or a restore has ended is given as current, and nothing is built on it. */
 class CurrentJobTest extends Script {
     private static final byte[] NEW_JAR = {1, 2, 3};
-    private static final JobSpec NEW_JOB = new JobSpec(NEW_JAR, LedgerJob.version(2).parameters());
-    private static final List<JobSpec.Parameter> PARAMETERS = LedgerJob.version(3).parameters();
+    private static final JobSpec NEW_JOB =
+            new JobSpec(NEW_JAR, LedgerJob.version(2).parameters());
+    private static final List<JobSpec.Parameter> PARAMETERS =
+            LedgerJob.version(3).parameters();
 
     @BeforeEach
     void begin() {
@@ -52,7 +54,8 @@ class CurrentJobTest extends Script {
 
     @Test
     void parametersThatWereWorkedOutFromAnEarlierJobAreRefused() {
-        var change = new Request.ChangeParameters(0, PARAMETERS, List.of(), state.job().number());
+        var change = new Request.ChangeParameters(
+                0, PARAMETERS, List.of(), state.job().number());
         ask(leader(), new Request.Deploy(0, NEW_JOB));
 
         assertRefused(answer(leader(), change), Refusal.INVALID);
@@ -63,11 +66,15 @@ class CurrentJobTest extends Script {
     void theNumberOfATableThatARestoreReplacedIsRefused() {
         Catalog own = state.job().catalog();
         var backup = new Catalog(1, List.of(own.tables().getFirst()), List.of());
-        assertThat(answer(leader(), new Request.RestoreJob(0, LedgerJob.version(1), backup))).isInstanceOf(Reply.Done.class);
+        assertThat(answer(leader(), new Request.RestoreJob(0, LedgerJob.version(1), backup)))
+                .isInstanceOf(Reply.Done.class);
         Server owner = owner(partition(ACCOUNT));
 
-        assertRefused(answer(owner, new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0)), Refusal.NOT_OWNER);
-        assertRefused(answer(owner, new Request.ScanFrom(0, 1, ACCOUNT.table(), partition(ACCOUNT), 0)), Refusal.NOT_OWNER);
+        assertRefused(
+                answer(owner, new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0)),
+                Refusal.NOT_OWNER);
+        assertRefused(
+                answer(owner, new Request.ScanFrom(0, 1, ACCOUNT.table(), partition(ACCOUNT), 0)), Refusal.NOT_OWNER);
         assertRefused(answer(owner, new Request.Scan(0, 1, ACCOUNT.table(), partition(ACCOUNT), 0)), Refusal.NOT_OWNER);
     }
 
@@ -91,15 +98,22 @@ class CurrentJobTest extends Script {
             }
         };
         List<Request> requests = List.of(
-                new Request.GetMap(0), new Request.Sync(0, 1000), new Request.Pin(0, 1, 0, 1000), new Request.Deploy(0, NEW_JOB));
+                new Request.GetMap(0),
+                new Request.Sync(0, 1000),
+                new Request.Pin(0, 1, 0, 1000),
+                new Request.Deploy(0, NEW_JOB));
 
-        requests.forEach(request -> Objects.requireNonNull(leader().incarnation()).node().handle(request, outliving));
+        requests.forEach(
+                request -> Objects.requireNonNull(leader().incarnation()).node().handle(request, outliving));
         within(10, () -> replies.size() == requests.size());
 
         replies.forEach(reply -> assertRefused(reply, Refusal.OTHER_CLUSTER));
     }
 
     private static void assertRefused(Reply reply, Refusal reason) {
-        assertThat(reply).isInstanceOfSatisfying(Reply.Refused.class, refused -> assertThat(refused.reason()).isEqualTo(reason));
+        assertThat(reply)
+                .isInstanceOfSatisfying(
+                        Reply.Refused.class,
+                        refused -> assertThat(refused.reason()).isEqualTo(reason));
     }
 }

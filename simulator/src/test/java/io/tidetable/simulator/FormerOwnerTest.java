@@ -1,19 +1,19 @@
 package io.tidetable.simulator;
 
-import io.tidetable.simulator.job.Ledger;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import io.tidetable.core.port.Lookups;
-import io.netty.buffer.Unpooled;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import io.tidetable.core.port.Lookups;
+import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,7 +79,9 @@ class FormerOwnerTest extends AccountScript {
         within(5, () -> !owner(partition(row)).equals(former) && state.layout().settled());
 
         var read = new Request.Read(0, 0, row.table(), row.bytes(), before, false, 0);
-        assertThat(askAs(former, SERVICE, new Request.ReadOwn(read, SERVICE))).singleElement().isInstanceOf(Reply.Refused.class);
+        assertThat(askAs(former, SERVICE, new Request.ReadOwn(read, SERVICE)))
+                .singleElement()
+                .isInstanceOf(Reply.Refused.class);
     }
 
     private void cutOffFormer() {

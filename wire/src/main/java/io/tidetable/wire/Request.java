@@ -252,7 +252,8 @@ public sealed interface Request {
      *
      * @param version the job version from which the parameters were worked out, which must still be running; or {@link #ANY}
      */
-    record ChangeParameters(long id, List<JobSpec.Parameter> parameters, List<String> dropped, int version) implements Admin {
+    record ChangeParameters(long id, List<JobSpec.Parameter> parameters, List<String> dropped, int version)
+            implements Admin {
         public static final int ANY = 0;
     }
 

@@ -52,7 +52,8 @@ public final class JobCommand {
                     .map(entry -> new JobSpec.Parameter(entry.getKey(), entry.getValue()))
                     .toList();
             if (jar != null) client.admin().deploy(new JobSpec(read(jar), named), dropped);
-            else if (named.isEmpty() && dropped.isEmpty()) throw new IOException("name a jar, or a parameter to change");
+            else if (named.isEmpty() && dropped.isEmpty())
+                throw new IOException("name a jar, or a parameter to change");
             else client.admin().changeParameters(named, dropped);
             var job = new JobSummary(client.admin().job());
             report("deployed as " + job.text(), job.json());

@@ -1,10 +1,10 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.Reply;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.kafka.Rewind;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Reply;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,12 +36,7 @@ public final class RewindCommand extends DataCommand {
         Reply.CurrentJob running = client.admin().job();
         List<Reply.StreamOffset> streams = client.withSnapshot(Snapshot::streams);
         List<JobSpec.Parameter> starts = Rewind.parameters(
-                source,
-                topic,
-                where,
-                running.job().parameters(),
-                client.map().catalog(),
-                streams);
+                source, topic, where, running.job().parameters(), client.map().catalog(), streams);
         client.admin().changeParameters(starts, running);
         var job = new JobSummary(client.admin().job());
         report("source '" + source + "' goes on from " + where + ", as " + job.text(), job.json());

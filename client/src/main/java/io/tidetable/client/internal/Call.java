@@ -3,7 +3,6 @@ package io.tidetable.client.internal;
 import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.TidetableException;
-import io.tidetable.client.UnknownNameException;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;

@@ -73,7 +73,9 @@ public final class Client implements Tidetable {
         return dispatcher
                 .submit(MapCall.any(dispatcher))
                 .thenCompose(first -> first instanceof Reply.LastMap
-                        ? dispatcher.submit(MapCall.current(dispatcher, 0), CURRENT_MAP_WAIT, false).exceptionally(none -> first)
+                        ? dispatcher
+                                .submit(MapCall.current(dispatcher, 0), CURRENT_MAP_WAIT, false)
+                                .exceptionally(none -> first)
                         : CompletableFuture.completedFuture(first));
     }
 
@@ -104,9 +106,7 @@ public final class Client implements Tidetable {
 
     @Override
     public CompletableFuture<Void> refresh() {
-        return dispatcher
-                .submit(MapCall.current(dispatcher, 0))
-                .thenAccept(map -> {});
+        return dispatcher.submit(MapCall.current(dispatcher, 0)).thenAccept(map -> {});
     }
 
     @Override

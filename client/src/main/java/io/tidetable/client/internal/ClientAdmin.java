@@ -39,7 +39,9 @@ final class ClientAdmin implements Admin {
 
     @Override
     public void changeParameters(List<JobSpec.Parameter> parameters, Set<String> dropped) {
-        change(id -> new Request.ChangeParameters(id, parameters, List.copyOf(dropped), Request.ChangeParameters.ANY), DEPLOY_TIMEOUT);
+        change(
+                id -> new Request.ChangeParameters(id, parameters, List.copyOf(dropped), Request.ChangeParameters.ANY),
+                DEPLOY_TIMEOUT);
     }
 
     @Override

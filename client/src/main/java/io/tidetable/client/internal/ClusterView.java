@@ -1,9 +1,9 @@
 package io.tidetable.client.internal;
 
-import java.util.concurrent.TimeUnit;
 import io.tidetable.wire.Reply;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

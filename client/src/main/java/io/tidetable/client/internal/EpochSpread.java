@@ -1,12 +1,12 @@
 package io.tidetable.client.internal;
 
-import java.util.Set;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -50,7 +50,8 @@ final class EpochSpread {
     private synchronized Round start(long epoch) {
         if (epoch <= round.epoch) return round;
         List<String> owners = dispatcher.view().topology().owning();
-        Round started = new Round(epoch, new CompletableFuture<>(), System.nanoTime() + patience().toNanos());
+        Round started = new Round(
+                epoch, new CompletableFuture<>(), System.nanoTime() + patience().toNanos());
         round = started;
         confirm(started, forEach(owners, owner -> reached(owner, epoch)));
         Map<String, CompletableFuture<Long>> next = forEach(owners, owner -> ask(owner, epoch + 1));

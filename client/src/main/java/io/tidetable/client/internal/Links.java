@@ -28,7 +28,12 @@ final class Links {
     private final List<Map<String, Link>> lanes = List.of(new HashMap<>(), new HashMap<>());
     private final Map<String, Long> suspectedAt = new HashMap<>();
 
-    Links(ClientOptions options, EventLoop loop, Packets packets, ClusterView view, Class<? extends SocketChannel> channelType) {
+    Links(
+            ClientOptions options,
+            EventLoop loop,
+            Packets packets,
+            ClusterView view,
+            Class<? extends SocketChannel> channelType) {
         this.options = options;
         this.loop = loop;
         this.packets = packets;

@@ -37,6 +37,8 @@ final class MapCall extends NodeCall<Reply> {
     void onAnswer(Reply reply) {
         dispatcher.onMap(asked, reply, askedNanos);
         if (suffices.test(reply)) succeed(reply);
-        else onReply(new Reply.Refused(reply.id(), Refusal.UNAVAILABLE, asked + " is cut off or behind, so its map may be old"));
+        else
+            onReply(new Reply.Refused(
+                    reply.id(), Refusal.UNAVAILABLE, asked + " is cut off or behind, so its map may be old"));
     }
 }

@@ -178,8 +178,7 @@ final class PinnedSnapshot implements Snapshot {
             reply = page(owner, table, partition, 0);
         } catch (RefusedException e) {
             if (e.reason() != Refusal.NOT_OWNER) throw e;
-            Futures.await(dispatcher.submit(
-                    MapCall.any(dispatcher).onlyTo(owner)));
+            Futures.await(dispatcher.submit(MapCall.any(dispatcher).onlyTo(owner)));
             String next = dispatcher.view().topology().owner(partition);
             if (next.equals(owner)) throw e;
             owner = next;

@@ -1,11 +1,11 @@
 package io.tidetable.client.internal;
 
-import io.tidetable.wire.Catalog;
 import io.tidetable.client.HomeNode;
 import io.tidetable.client.ReadResult;
 import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Schema;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -123,7 +123,8 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
     /** The client may lack the row's schema, or may have learnt since it asked that a restore gave the table another number. */
     private boolean fitsCatalog(Reply.Row answer, int askedTable) {
         Catalog catalog = dispatcher.view().topology().map().catalog();
-        return answer.catalogVersion() <= catalog.version() && catalog.tables().get(askedTable).name().equals(row.table());
+        return answer.catalogVersion() <= catalog.version()
+                && catalog.tables().get(askedTable).name().equals(row.table());
     }
 
     @Override

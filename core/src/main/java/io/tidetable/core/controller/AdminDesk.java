@@ -87,10 +87,15 @@ final class AdminDesk {
             case Request.DeployDropping(long _, JobSpec job, List<String> dropped) ->
                 deploy(asked, job, dropped, state.job().catalog());
             case Request.ChangeParameters change
-            when change.version() != Request.ChangeParameters.ANY && change.version() != state.job().number() ->
+            when change.version() != Request.ChangeParameters.ANY
+                    && change.version() != state.job().number() ->
                 refuse(asked, "job version " + state.job().number() + " has been deployed meanwhile: run this again");
             case Request.ChangeParameters change ->
-                deploy(asked, new JobSpec(state.job().spec().jar(), change.parameters()), change.dropped(), state.job().catalog());
+                deploy(
+                        asked,
+                        new JobSpec(state.job().spec().jar(), change.parameters()),
+                        change.dropped(),
+                        state.job().catalog());
             case Request.RestoreJob(long _, JobSpec job, Catalog backup) ->
                 deploy(
                         asked,
@@ -167,7 +172,8 @@ final class AdminDesk {
                 asked.forward.account(),
                 asked.forward.request().getClass().getSimpleName());
         // Whoever is told of a deploy must not then be given the earlier job or schemas as current.
-        leases.whenKnownToAll(() -> answer(asked, new Reply.Done(asked.forward.request().id())));
+        leases.whenKnownToAll(
+                () -> answer(asked, new Reply.Done(asked.forward.request().id())));
         proposed = false;
         current = null;
     }

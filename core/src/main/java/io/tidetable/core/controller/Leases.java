@@ -1,14 +1,14 @@
 package io.tidetable.core.controller;
 
-import java.util.List;
-import java.util.HashSet;
-import java.util.Collection;
-import java.util.ArrayList;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -86,7 +86,8 @@ final class Leases {
                     .entrySet()
                     .removeIf(node -> node.getValue() <= now
                             || followedGeneration.getOrDefault(node.getKey(), 0L) >= notice.generation);
-        List<Notice> over = notices.stream().filter(notice -> notice.untilNanos.isEmpty()).toList();
+        List<Notice> over =
+                notices.stream().filter(notice -> notice.untilNanos.isEmpty()).toList();
         notices.removeIf(notice -> notice.untilNanos.isEmpty());
         over.forEach(notice -> notice.then.run());
     }

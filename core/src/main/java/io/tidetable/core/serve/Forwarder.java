@@ -45,8 +45,13 @@ public final class Forwarder {
         } else if (request instanceof Request.Retire retire) {
             caller.reply(retire(retire));
         } else if (request instanceof Request.GetJob) {
-            caller.reply(lease.vouches() ? new Reply.CurrentJob(
-                    request.id(), state.job().number(), state.job().spec()) : Reads.cutOff(request.id()));
+            caller.reply(
+                    lease.vouches()
+                            ? new Reply.CurrentJob(
+                                    request.id(),
+                                    state.job().number(),
+                                    state.job().spec())
+                            : Reads.cutOff(request.id()));
         } else if (!lease.held()) {
             caller.reply(
                     status

@@ -78,7 +78,8 @@ public final class FrontDoor {
         }
         try {
             if (request instanceof Request.RowRead row) {
-                RowUpdate.checkKey(view.catalog(), row.read().table(), row.read().key());
+                RowUpdate.checkKey(
+                        view.catalog(), row.read().table(), row.read().key());
                 if (!caller.noticesRestores()) checkNotReplaced(row.read().table(), view);
             }
             if (request instanceof Request.Read read) {
@@ -171,9 +172,10 @@ public final class FrontDoor {
             case Request.AwaitEpoch wait -> () -> reads.awaitEpoch(wait, caller);
             case Request.GetEpoch get -> () -> caller.reply(epoch(get));
             case Request.GetStandbys get -> () -> caller.reply(standbys.answer(get.id()));
-            case Request.GetMap get -> () -> caller.reply(reads.vouches() ? map(get.id()) : new Reply.LastMap(map(get.id())));
+            case Request.GetMap get ->
+                () -> caller.reply(reads.vouches() ? map(get.id()) : new Reply.LastMap(map(get.id())));
             case Request.Hello _,
- Request.MeantFor _,
+                    Request.MeantFor _,
                     Request.GetUsage _,
                     Request.RowRead _,
                     Request.ReadOutput _,

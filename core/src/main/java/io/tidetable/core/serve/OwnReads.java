@@ -3,7 +3,6 @@ package io.tidetable.core.serve;
 import io.tidetable.core.log.LogCopies;
 import io.tidetable.core.log.OwnedLogs;
 import io.tidetable.core.member.Context;
-import io.tidetable.core.member.Lease;
 import io.tidetable.core.port.Caller;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;

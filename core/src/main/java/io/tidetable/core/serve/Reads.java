@@ -209,7 +209,8 @@ public final class Reads {
                 caller,
                 request.waitMillis(),
                 () -> view.newest().epoch() > request.epoch()
-                        || (view.newest().epoch() == request.epoch() && state.layout().settled()),
+                        || (view.newest().epoch() == request.epoch()
+                                && state.layout().settled()),
                 () -> caller.reply(new Reply.AtEpoch(request.id(), view.newest().epoch())));
     }
 

@@ -18,7 +18,7 @@ public enum Right {
         return switch (request) {
             case Request.Hello _,
                     Request.MeantFor _,
- Request.GetMap _,
+                    Request.GetMap _,
                     Request.GetStandbys _,
                     Request.GetEpoch _,
                     Request.AwaitEpoch _,

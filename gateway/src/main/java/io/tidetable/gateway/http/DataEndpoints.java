@@ -111,15 +111,17 @@ record DataEndpoints(HeavyWork work, PostedBatches posted) {
     CompletableFuture<Response> send(Tidetable client, Exchange request, Route.SendEvents events) {
         Session session = request.openSession(client);
         return work.runIf(request.hasLargeBody(), request::takeBody)
-                .thenCompose(lines -> Clients.byCurrentSchema(client, () -> work.runIf(request.hasLargeBody(), () -> pack(client.source(events.source()), lines))
-                .thenCompose(batch -> posted.holdUntil(
-                        client.send(events.stream(), events.offset(), batch),
-                        new PostedBatches.Batch(
-                                batch.source().number(),
-                                events.stream(),
-                                events.offset(),
-                                events.offset() + batch.count(),
-                                request.arrivalNanos())))))
+                .thenCompose(lines -> Clients.byCurrentSchema(
+                        client,
+                        () -> work.runIf(request.hasLargeBody(), () -> pack(client.source(events.source()), lines))
+                                .thenCompose(batch -> posted.holdUntil(
+                                        client.send(events.stream(), events.offset(), batch),
+                                        new PostedBatches.Batch(
+                                                batch.source().number(),
+                                                events.stream(),
+                                                events.offset(),
+                                                events.offset() + batch.count(),
+                                                request.arrivalNanos())))))
                 .thenApply(committed -> covered(session, 200, committed.epoch(), committed.nextOffset(), _ -> {}))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof OverlapException overlap
                         ? CompletableFuture.completedFuture(uncompared(session, overlap))

@@ -1,9 +1,9 @@
 package io.tidetable.gateway.resp;
 
-import io.tidetable.gateway.access.Account;
-import io.tidetable.client.Session;
 import io.tidetable.client.MultiReadResult;
 import io.tidetable.client.RowKey;
+import io.tidetable.client.Session;
+import io.tidetable.gateway.access.Account;
 import io.tidetable.gateway.access.Right;
 import io.tidetable.gateway.resp.SharedSessions.Open;
 import io.tidetable.gateway.serve.Answer;
@@ -67,18 +67,24 @@ record ReadCommands(Connection connection, HeavyWork work) {
      * refuses the reads of an account's own updates, so an account that cannot update asks again in that way.
      */
     private static CompletableFuture<Answer> fetch(
-            Session session, Account account, List<RowKey> keys, boolean takesStale, Function<MultiReadResult, CompletableFuture<Answer>> answer) {
+            Session session,
+            Account account,
+            List<RowKey> keys,
+            boolean takesStale,
+            Function<MultiReadResult, CompletableFuture<Answer>> answer) {
         if (!takesStale || account.may(Right.UPDATE)) return fetch(session, keys, answer);
-        return fetch(session, keys, read -> read.stale()
-                ? fetch(session.seeingUpdatesOf(account.name()), keys, answer)
-                : answer.apply(read));
+        return fetch(
+                session,
+                keys,
+                read -> read.stale()
+                        ? fetch(session.seeingUpdatesOf(account.name()), keys, answer)
+                        : answer.apply(read));
     }
 
     private static CompletableFuture<Answer> fetch(
             Session session, List<RowKey> keys, Function<MultiReadResult, CompletableFuture<Answer>> answer) {
         if (keys.size() > 1) return session.getAllAsync(keys).thenCompose(answer);
-        return session
-                .getAsync(keys.getFirst())
+        return session.getAsync(keys.getFirst())
                 .thenCompose(one -> answer.apply(new MultiReadResult(
                         one.epoch(), one.stale(), one.overlaid(), Collections.singletonList(one.row()))));
     }

@@ -47,13 +47,13 @@ record UpdateCommands(Connection connection, HeavyWork work) {
 
     private CompletableFuture<Update> parse(Tidetable client, RowKey key, Command command, int firstEdit) {
         return Clients.byCurrentSchema(client, () -> {
- List<Edit> edits = edits(client.table(key.table()), command, firstEdit);
- return work.runIf(command.upload().isLarge(), () -> {
-                    Update update = Update.of(key).withKey(command.arguments().get(1));
-                    for (Edit edit : edits) update = edit.addTo(update);
-                    return update;
-                });
-});
+            List<Edit> edits = edits(client.table(key.table()), command, firstEdit);
+            return work.runIf(command.upload().isLarge(), () -> {
+                Update update = Update.of(key).withKey(command.arguments().get(1));
+                for (Edit edit : edits) update = edit.addTo(update);
+                return update;
+            });
+        });
     }
 
     private interface Edit {

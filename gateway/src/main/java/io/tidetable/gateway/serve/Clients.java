@@ -1,14 +1,13 @@
 package io.tidetable.gateway.serve;
 
-import io.tidetable.wire.Refusal;
-import io.tidetable.client.RefusedException;
-import io.tidetable.client.Futures;
 import io.netty.channel.EventLoop;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Credentials;
+import io.tidetable.client.Futures;
 import io.tidetable.client.Operator;
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
-import io.tidetable.client.UnknownNameException;
+import io.tidetable.wire.Refusal;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,14 +54,16 @@ public final class Clients {
      */
     public static <T> CompletableFuture<T> byCurrentSchema(Tidetable client, Supplier<CompletableFuture<T>> work) {
         int version = client.map().catalog().version();
-        return CompletableFuture.completedFuture(work).thenCompose(Supplier::get).exceptionallyCompose(failure -> {
-            if (!(Futures.cause(failure) instanceof RefusedException refused && refused.reason() == Refusal.INVALID))
-                return CompletableFuture.failedFuture(failure);
-            return client.refresh()
-                    .thenCompose(_ -> client.map().catalog().version() == version
-                            ? CompletableFuture.failedFuture(failure)
-                            : byCurrentSchema(client, work));
-        });
+        return CompletableFuture.completedFuture(work)
+                .thenCompose(Supplier::get)
+                .exceptionallyCompose(failure -> {
+                    if (!(Futures.cause(failure) instanceof RefusedException refused
+                            && refused.reason() == Refusal.INVALID)) return CompletableFuture.failedFuture(failure);
+                    return client.refresh()
+                            .thenCompose(_ -> client.map().catalog().version() == version
+                                    ? CompletableFuture.failedFuture(failure)
+                                    : byCurrentSchema(client, work));
+                });
     }
 
     /** Fails what is under way. */

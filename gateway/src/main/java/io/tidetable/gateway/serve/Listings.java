@@ -36,7 +36,8 @@ public final class Listings {
             Function<Schema, Predicate<Listing.Entry>> filter,
             long limit,
             long cursor) {
-        return client.refresh().thenApply(_ -> filter.apply(client.table(table)))
+        return client.refresh()
+                .thenApply(_ -> filter.apply(client.table(table)))
                 .thenApplyAsync(
                         keep -> {
                             room.acquireUninterruptibly();

@@ -265,7 +265,8 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         port.meters().count(reply);
         replies.add(
                 switch (reply) {
-                    case Reply.Uncompared uncompared when wireVersion < Reply.Uncompared.WIRE_VERSION -> uncompared.stream();
+                    case Reply.Uncompared uncompared
+                    when wireVersion < Reply.Uncompared.WIRE_VERSION -> uncompared.stream();
                     case Reply.LastMap last when wireVersion < Reply.LastMap.WIRE_VERSION -> last.map();
                     default -> reply;
                 });

@@ -26,7 +26,9 @@ public final class P4Session implements Invariant {
         for (Write.Update update : history.all(Write.Update.class)) {
             for (History.OwnRead read : history.ownReads)
                 require(
-                        update.acknowledgedAt >= read.sentAt() || update.epoch <= read.epoch() || !update.key.equals(read.key()),
+                        update.acknowledgedAt >= read.sentAt()
+                                || update.epoch <= read.epoch()
+                                || !update.key.equals(read.key()),
                         () -> "a pool read epoch " + read.epoch() + ", which lacks its acknowledged " + update);
         }
         for (History.Sync sync : history.syncs) {

@@ -61,8 +61,8 @@ final class Connections {
         call(clients.anyServer(), Request.GetMap::new, answer -> {
             fetching = false;
             Reply given = answer.reply instanceof Reply.LastMap last ? last.map() : answer.reply;
-            if (given instanceof Reply.ClusterMap fresh
-                    && (map == null || fresh.generation() >= map.generation())) map = fresh;
+            if (given instanceof Reply.ClusterMap fresh && (map == null || fresh.generation() >= map.generation()))
+                map = fresh;
             then.run();
         });
     }

@@ -69,7 +69,8 @@ final class Session {
             connections.call(
                     server,
                     id -> {
-                        var read = new Request.Read(id, connections.cluster(), key.table(), key.bytes(), 0, false, waitMillis);
+                        var read = new Request.Read(
+                                id, connections.cluster(), key.table(), key.bytes(), 0, false, waitMillis);
                         return ofStandby ? new Request.ReadStandby(read, true, "") : new Request.ReadOwn(read, "");
                     },
                     answer -> {
