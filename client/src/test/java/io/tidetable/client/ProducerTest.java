@@ -414,6 +414,31 @@ class ProducerTest {
                 .matches(got -> got.request() instanceof Request.Leave leave && leave.offset() == 2);
     }
 
+    @Test
+    void aProducerThatStopsReleasesTheNodeThatItLeftEarlierAlsoIfThatIsBusy() throws Exception {
+        Producer producer = cluster.connect().producer(options);
+        cluster.nextWatermark().reply(id -> new Reply.WantWatermark(id, 0, 0, Long.MAX_VALUE));
+        var unused = send(producer);
+        var old = cluster.nextWatermark();
+        old.refuse(Refusal.UNAVAILABLE);
+        cluster.nextWatermark().reply(id -> new Reply.WantWatermark(id, 0, 0, Long.MAX_VALUE));
+        nextLeave(old.node(), 2).reply(Reply.Done::new);
+
+        producer.abort();
+
+        nextLeave(old.node(), 0).refuse(Refusal.BUSY);
+        assertThat(((Request.Leave) nextLeave(old.node(), 0).request()).producer())
+                .isEqualTo(((Request.Watermark) old.request()).producer());
+    }
+
+    private FakeCluster.Got nextLeave(int node, long offset) throws InterruptedException {
+        while (true) {
+            var got = cluster.nextWatermark();
+            if (got.node() == node && got.request() instanceof Request.Leave leave && leave.offset() == offset)
+                return got;
+        }
+    }
+
     private static CompletableFuture<Long> send(Producer producer) {
         return producer.send(batch(producer.newBatch()));
     }

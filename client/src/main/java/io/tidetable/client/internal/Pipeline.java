@@ -136,6 +136,11 @@ final class Pipeline implements WatermarkSender.Stream {
     }
 
     @Override
+    public long committed() {
+        return committedOffset;
+    }
+
+    @Override
     public void reaches(long offset) {
         replayed.saw(offset, sentTo);
     }

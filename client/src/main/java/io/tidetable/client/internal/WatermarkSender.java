@@ -25,6 +25,9 @@ final class WatermarkSender {
         /** The offset after the last event that it was given. */
         long end();
 
+        /** The offset below which all its events have committed. */
+        long committed();
+
         /** The node has the stream's events up to that offset. */
         void reaches(long offset);
 
@@ -47,6 +50,9 @@ final class WatermarkSender {
     /** Nodes that it has turned from. They keep reads stale until they hear that another node speaks for the producer. */
     private final List<Contact> former = new ArrayList<>();
 
+    /** Nodes that have been told so. Each waits for the stream to reach an offset, which it never will if the producer stops. */
+    private final List<Contact> told = new ArrayList<>();
+
     private @Nullable Contact current;
 
     WatermarkSender(Dispatcher dispatcher, int source, ProducerOptions options, Stream stream) {
@@ -58,7 +64,6 @@ final class WatermarkSender {
 
     void turnTo(String node) {
         if (current != null && current.mayBeKnown) former.add(current);
-        former.removeIf(contact -> !contact.isMember());
         current = new Contact(node);
         current.send(Long.MIN_VALUE);
     }
@@ -67,14 +72,20 @@ final class WatermarkSender {
     void close() {
         if (current != null) former.add(current);
         current = null;
+        former.addAll(told);
         leaveFormer(0);
     }
 
+    /** A node that the map lacks is told too: it may only be passed over, and would then come back waiting for the producer. */
     private void leaveFormer(long offset) {
-        for (Contact contact : former)
-            if (contact.mayBeKnown && contact.isMember() && !dispatcher.closed())
-                contact.send(id -> new Request.Leave(id, contact.producer, offset), false);
+        for (Contact contact : former) {
+            if (!contact.mayBeKnown || dispatcher.closed()) continue;
+            contact.leftAt = offset;
+            contact.leave();
+            told.add(contact);
+        }
         former.clear();
+        told.removeIf(contact -> contact.leftAt <= stream.committed());
     }
 
     /** The producer as one node knows it. */
@@ -82,6 +93,7 @@ final class WatermarkSender {
         final String node;
         final long producer = ThreadLocalRandom.current().nextLong();
         boolean mayBeKnown = true;
+        long leftAt;
         final RemoteClock clock = new RemoteClock();
 
         Contact(String node) {
@@ -101,6 +113,10 @@ final class WatermarkSender {
 
         void send(LongFunction<Request> request, boolean steers) {
             dispatcher.send(node, Links.Lane.POINT, new Message(this, request, steers), System.nanoTime());
+        }
+
+        void leave() {
+            send(id -> new Request.Leave(id, producer, leftAt), false);
         }
 
         void answer(Reply.WantWatermark question) {
@@ -136,13 +152,13 @@ final class WatermarkSender {
 
         @Override
         public void onReply(Reply reply) {
+            if (reply instanceof Reply.Refused refused && refused.reason() == Refusal.BUSY) {
+                var unused = dispatcher.loop().schedule(this::resend, BUSY_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+                return;
+            }
             if (!matters()) return;
             if (reply instanceof Reply.WantWatermark question) {
                 contact.answer(question);
-                return;
-            }
-            if (reply instanceof Reply.Refused refused && refused.reason() == Refusal.BUSY) {
-                var unused = dispatcher.loop().schedule(this::resend, BUSY_RETRY_MILLIS, TimeUnit.MILLISECONDS);
                 return;
             }
             contact.mayBeKnown = contact.clock.known();
@@ -158,7 +174,9 @@ final class WatermarkSender {
 
         /** A node that gets no answer gives the producer up, and would then call reads fresh that lack its events. */
         private void resend() {
-            if (matters() && !dispatcher.closed()) contact.send(request, true);
+            if (dispatcher.closed()) return;
+            if (matters()) contact.send(request, true);
+            else if (!steers) contact.leave();
         }
 
         @Override
