@@ -16,6 +16,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.RowUpdate;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -169,6 +170,63 @@ class EventTimeTest {
         return rig.results.stream()
                 .flatMap(result -> result.timers().waiting().ahead().stream())
                 .toList();
+    }
+
+    @Test
+    void afterAnOutageNoStreamIsLeftBehindUntilEventsComeAgain() {
+        try (Rig rig = new Rig(diary(3), 1, 1)) {
+            for (int epoch = 0; epoch < 5; epoch++) {
+                rig.sendBatch("events", "slow", Packing.batch(List.of(Packing.pack("a", 100L))));
+                rig.send("events", Packing.pack("a", 900L)).commit();
+            }
+            rig.opened += 60;
+            for (int epoch = 0; epoch < 10; epoch++) rig.commit();
+            assertThat(eventTime(rig)).isEqualTo(100 - LATENESS);
+
+            rig.send("events", Packing.pack("a", 900L));
+            for (int epoch = 0; epoch < 3; epoch++) rig.commit();
+            rig.recoverAll();
+            assertThat(eventTime(rig)).isEqualTo(900 - LATENESS);
+        }
+    }
+
+    @Test
+    void theClockIgnoresALeapThatItsStreamComesBackFrom() {
+        try (Rig rig = new Rig(diary(0), 1, 1)) {
+            rig.opened = 100;
+            sendTimes(rig, 100, 50_000, 200, 70_000, 300);
+            assertThat(eventTime(rig)).isEqualTo(300 - LATENESS);
+            sendTimes(rig, 400, 2000, 1000, 1500);
+            assertThat(eventTime(rig)).as("after events that are only out of order").isEqualTo(2000 - LATENESS);
+            sendTimes(rig, 2100, 2200, 2300, 9000);
+            assertThat(eventTime(rig)).as("after a real gap").isEqualTo(9000 - LATENESS);
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed)).isEmpty();
+        }
+    }
+
+    private static void sendTimes(Rig rig, long... times) {
+        rig.send("events", Arrays.stream(times).mapToObj(at -> Packing.pack("a", at)).toArray(byte[][]::new)).commit();
+    }
+
+    @Test
+    void aStageInEventTimeKeepsItsKeyAndItsTime() {
+        try (Rig rig = new Rig(placedBy("viewer", "at"), 1, 1)) {
+            rig.deploy(placedBy("viewer", "at"));
+            for (Job other : List.of(placedBy("account", "at"), placedBy("viewer", "ended_at")))
+                assertThatThrownBy(() -> rig.deploy(other)).hasMessageContaining("by the key and time [viewer, at]");
+        }
+    }
+
+    private static Job placedBy(String key, String time) {
+        return job -> {
+            Source events = job.source("events");
+            var keys = Map.of("viewer", events.key("viewer"), "account", events.key("account"));
+            IntegerField at = events.integer("at");
+            var times = Map.of("at", at, "ended_at", events.integer("ended_at"));
+            events.keyBy(keys.get(key))
+                    .inEventTime(events.eventTime(at, Duration.ZERO), times.get(time))
+                    .fold("note", job.table("rows"), (_, _, _) -> {});
+        };
     }
 
     @Test

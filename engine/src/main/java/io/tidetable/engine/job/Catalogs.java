@@ -23,7 +23,7 @@ public final class Catalogs {
     public static final int CAUSE_BYTES = 2048;
 
     /** A table without rows. It has the shortest lifetime that a deploy has lengthened or taken away. */
-    private static final String FORMER_LIFETIMES = Catalog.REPLACED_PREFIX + "lifetimes";
+    private static final String FORMER_LIFETIMES = "former:lifetimes";
 
     static final Catalog.Field KEY = key("key");
 
@@ -80,6 +80,8 @@ public final class Catalogs {
             String name = retrySource(stage, declared);
             addLive(sources, name, job.timing.remembered(sources.get(name), Planner.placed(stage.input(), declared)));
         }
+        if (!job.timing.rounds.isVersion1())
+            for (DeclaredSequence stage : job.timing.sequences) sources.compute(stage.orderSource(), (_, old) -> stage.order(old));
         job.timing.mark(job, previous).ifPresent(mark -> sources.put(mark.name(), mark));
         return new Catalog(version, declared.tables(), List.copyOf(sources.values()));
     }

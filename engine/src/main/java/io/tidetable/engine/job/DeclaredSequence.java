@@ -6,7 +6,11 @@ import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.api.Table;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stage in event time, as the job declared it. It runs as three: one holds each record, the job's own gets the records
@@ -27,6 +31,9 @@ final class DeclaredSequence {
 
     final Flow output;
 
+    /** Named as the fields that give a record its key and its time. */
+    private final List<Catalog.Field> placing;
+
     /** What {@link KeyedFlow#inEventTime} was given. */
     record Order(EventTime clock, IntegerField time) {}
 
@@ -45,6 +52,7 @@ final class DeclaredSequence {
                 "stage '" + name + "' takes its time from '" + order.time.name() + "', which was not declared by "
                         + input);
         Definition.checkName("stage", name, job.stages.stream().map(DeclaredStage::name));
+        placing = List.of(Catalogs.key(key.name()), DeclaredSchema.plain(order.time.name(), FieldType.INTEGER, 0));
         held = new HeldRecords(table, name, job.timing.sequences.size(), order.time);
 
         DeclaredFlow waiting = new DeclaredFlow(input, from.origin, round);
@@ -56,5 +64,26 @@ final class DeclaredSequence {
         output = own.apply(waiting.keyBy(key));
         held.next.declareBare(name + "_release", round, (HeldRecords.PagingFold) held::release);
         job.timing.sequences.add(this);
+    }
+
+    String orderSource() {
+        return "order:" + held.table.name;
+    }
+
+    /**
+     * The source by which the catalog remembers under which key and time the records wait. It takes nothing.
+     *
+     * @throws IllegalArgumentException if an earlier job had others, since its records lie in the wrong rows or order for this one
+     */
+    Catalog.Source order(Catalog.@Nullable Source old) {
+        if (old != null && !old.fields().equals(placing))
+            throw new IllegalArgumentException(
+                    "records may be waiting for stage '%s' by the key and time %s, so those cannot change to %s: give the stage a new name"
+                            .formatted(name, names(old.fields()), names(placing)));
+        return new Catalog.Source(orderSource(), placing, false);
+    }
+
+    private static List<String> names(List<Catalog.Field> fields) {
+        return fields.stream().map(Catalog.Field::name).toList();
     }
 }

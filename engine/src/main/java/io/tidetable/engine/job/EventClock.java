@@ -12,10 +12,12 @@ import io.tidetable.engine.table.RowEditor;
 import io.tidetable.wire.Catalog;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * A source's event time. It is the one row of a table, {@code SOURCE_time}, so it is saved, recovered and read as any row
@@ -44,10 +46,23 @@ public final class EventClock implements EventTime {
     /** Holds the clock back when input starts, for the streams that have not been heard from yet. */
     private static final Stream UNHEARD = new Stream(0, 0, 0);
 
+    /** Stands for the stream in the report that the clock has not ticked for a long time. */
+    public static final long OUTAGE_STREAM = 1;
+
+    /** A gap between two ticks from which producers may have given up, as in a stop of the cluster or before a restore. */
+    private static final long OUTAGE_MILLIS = 10_000;
+
+    /** Comes first among the streams from an outage until the next event. No other's newest time is negative. */
+    private static final Stream OUTAGE = new Stream(OUTAGE_STREAM, -1, 0);
+
     /** @param id a hash of its name */
     private record Stream(long id, long newest, long silentMillis) {
         Stream and(Stream other) {
             return new Stream(id, Math.max(newest, other.newest), Math.min(silentMillis, other.silentMillis));
+        }
+
+        Stream silentFor(long moreMillis) {
+            return new Stream(id, newest, silentMillis + moreMillis);
         }
     }
 
@@ -114,6 +129,21 @@ public final class EventClock implements EventTime {
         return newestMillis - latenessMillis - AHEAD_MILLIS > Math.max(0, clockMillis);
     }
 
+    /**
+     * Whether the clock is about to tick for the first time after an outage, and no stream has given an event since. The silence
+     * of all then says nothing of which streams have ended, so it must not count until one of them is back.
+     */
+    public boolean endsOutage(RowView row, long timeMillis) {
+        return row.timer(tick) != 0
+                && timeMillis - row.timer(tick) > OUTAGE_MILLIS
+                && !awaitsInput(row)
+                && unpack(row).stream().noneMatch(stream -> stream.silentMillis == 0);
+    }
+
+    private boolean awaitsInput(RowView row) {
+        return row.byteAt(streams, Long.BYTES) < 0;
+    }
+
     /** Stands in a report for a time above 0 that counts only if it is not in the future. Applied twice, it gives that time. */
     public static long offer(long time) {
         return BACKLOG - time;
@@ -125,6 +155,13 @@ public final class EventClock implements EventTime {
             reported = offer(reported);
             if (reported > context.timeMillis()) return;
         }
+        if (reported == BACKLOG && report.get(reportedStream) == OUTAGE_STREAM) {
+            List<Stream> known = new ArrayList<>(unpack(row));
+            known.addFirst(OUTAGE);
+            row.set(streams, pack(known));
+            return;
+        }
+        if (reported != BACKLOG && awaitsInput(row)) row.set(streams, pack(unpack(row)));
         long given = Math.clamp(reported, 0, context.timeMillis());
         long silent = reported == BACKLOG ? patienceMillis - AFTER_BACKLOG_MILLIS : 0;
         if (given > row.get(newest)) row.set(newest, given);
@@ -137,12 +174,14 @@ public final class EventClock implements EventTime {
 
     private void tick(Tuple firing, Row row, Context context) {
         long passed = Math.min(context.timeMillis() - firing.get(tick.time()), LONGEST_TICK_MILLIS);
+        boolean awaitsInput = awaitsInput(row);
         List<Stream> heard = unpack(row).stream()
-                .map(stream -> new Stream(stream.id, stream.newest, stream.silentMillis + passed))
+                .map(stream -> awaitsInput && stream.newest > 0 ? stream : stream.silentFor(passed))
                 .filter(stream -> stream.silentMillis < patienceMillis)
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
         long slowest = heard.stream().mapToLong(Stream::newest).min().orElse(row.get(newest));
         if (slowest > latenessMillis) row.set(time, Math.max(row.get(time), slowest - latenessMillis));
+        if (awaitsInput && !heard.isEmpty()) heard.addFirst(OUTAGE);
         row.set(streams, pack(heard));
         if (!heard.isEmpty()) row.setTimer(tick, context.timeMillis());
     }
@@ -152,7 +191,7 @@ public final class EventClock implements EventTime {
         Map<Long, Stream> byId = new LinkedHashMap<>();
         for (ByteBuffer in = ByteBuffer.wrap(row.get(streams)); in.remaining() >= STREAM_BYTES; ) {
             Stream stream = new Stream(in.getLong(), in.getLong(), in.getLong());
-            byId.merge(stream.id, stream, Stream::and);
+            if (!stream.equals(OUTAGE)) byId.merge(stream.id, stream, Stream::and);
         }
         return byId.values();
     }

@@ -4,6 +4,7 @@ import io.tidetable.core.port.EpochRun;
 import io.tidetable.engine.job.EventClock;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Timing;
+import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.tuple.Slots;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -28,12 +29,7 @@ final class StreamProgress {
     /** A read task has one source, and so one clock at most. */
     private int clock = NO_CLOCK;
 
-    private long lastEpochMillis;
-    private long calendarMillis;
-    private long oldest;
-    private long newestByLastEpoch;
-    private long newestByCalendar;
-    private long newest;
+    private final Longs times = new Longs();
 
     StreamProgress(CompiledProgram program) {
         this.program = program;
@@ -45,19 +41,8 @@ final class StreamProgress {
     }
 
     void saw(int clock, long time) {
-        if (this.clock == NO_CLOCK) start(clock);
-        oldest = Math.min(oldest, time);
-        if (time <= lastEpochMillis) newestByLastEpoch = Math.max(newestByLastEpoch, time);
-        if (time <= calendarMillis) newestByCalendar = Math.max(newestByCalendar, time);
-        newest = Math.max(newest, time);
-    }
-
-    private void start(int clock) {
         this.clock = clock;
-        lastEpochMillis = program.lastTimeMillis;
-        calendarMillis = System.currentTimeMillis();
-        oldest = Long.MAX_VALUE;
-        newestByLastEpoch = newestByCalendar = newest = 0;
+        times.add(Math.max(0, time));
     }
 
     /** At the end of a read task. */
@@ -66,12 +51,45 @@ final class StreamProgress {
         Plan.Stage stage = stages.get(clock);
         Slots report = reports.get(clock);
         long stream = EpochRun.StreamHash.hash(name);
-        long reported = Math.max(oldest, newestByLastEpoch);
+        dropLeaps(program.plan.timing().clocks().get(clock).row().latenessMillis());
+        long newest = newestUpTo(Long.MAX_VALUE);
+        long newestByCalendar = newestUpTo(System.currentTimeMillis());
+        long reported = Math.max(oldest(), newestUpTo(program.lastTimeMillis));
         shuffle.send(stage, fill(report, stream, reported));
         if (newestByCalendar > reported) shuffle.send(stage, fill(report, stream, EventClock.offer(newestByCalendar)));
         if (newest > Math.max(reported, newestByCalendar))
             shuffle.send(stage, fill(report, stream, EventClock.offer(newest)));
         clock = NO_CLOCK;
+        times.trim();
+        times.truncate(0);
+    }
+
+    /**
+     * Leaves out the few times that the stream has leapt to and come back from, such as those of a device with a wrong date.
+     * A leap is longer than the lateness, and than the span of all the times before it. A gap from which it does not come back is real.
+     */
+    private void dropLeaps(long latenessMillis) {
+        long last = times.get(times.size() - 1);
+        if (newestUpTo(Long.MAX_VALUE) - last <= latenessMillis) return;
+        times.sort();
+        for (int above = times.size() / 2 + 1; above < times.size(); above++) {
+            long below = times.get(above - 1);
+            if (below >= last && times.get(above) - below > Math.max(latenessMillis, below - times.get(0)))
+                times.truncate(above);
+        }
+    }
+
+    /** 0 if there is none. */
+    private long newestUpTo(long limit) {
+        long newest = 0;
+        for (int i = 0; i < times.size(); i++) if (times.get(i) <= limit) newest = Math.max(newest, times.get(i));
+        return newest;
+    }
+
+    private long oldest() {
+        long oldest = Long.MAX_VALUE;
+        for (int i = 0; i < times.size(); i++) oldest = Math.min(oldest, times.get(i));
+        return oldest;
     }
 
     /** Makes a record for a clock's stage. */

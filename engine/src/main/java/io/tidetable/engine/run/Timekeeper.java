@@ -76,10 +76,12 @@ final class Timekeeper {
         return made.row(task, plan.stages().get(clock.stage()).table(), StreamProgress.CLOCK_KEY);
     }
 
-    /** Reports for the streams that have a backlog. As made-up records they get into lineage, so a replay holds the clock too. */
+    /** Reports for the streams that have a backlog, and of an outage. As made-up records they get into lineage, so a replay holds the clock too. */
     private void holdClocks(TaskState task, List<EpochRun.StreamHash> holds) {
         for (Timing.Clock clock : timing.clocks()) {
             Slots report = new Slots(plan.stages().get(clock.stage()).input());
+            if (clock.row().endsOutage(rowOf(clock, task), task.timeMillis))
+                made.add(clock.stage(), StreamProgress.fill(report, EventClock.OUTAGE_STREAM, EventClock.BACKLOG));
             for (EpochRun.StreamHash hold : holds)
                 if (plan.inlets().get(hold.source()).name().equals(clock.source()))
                     made.add(clock.stage(), StreamProgress.fill(report, hold.stream(), EventClock.BACKLOG));
