@@ -197,7 +197,9 @@ class EventTimeTest {
             sendTimes(rig, 100, 50_000, 200, 70_000, 300);
             assertThat(eventTime(rig)).isEqualTo(300 - LATENESS);
             sendTimes(rig, 400, 2000, 1000, 1500);
-            assertThat(eventTime(rig)).as("after events that are only out of order").isEqualTo(2000 - LATENESS);
+            assertThat(eventTime(rig))
+                    .as("after events that are only out of order")
+                    .isEqualTo(2000 - LATENESS);
             sendTimes(rig, 2100, 2200, 2300, 9000);
             assertThat(eventTime(rig)).as("after a real gap").isEqualTo(9000 - LATENESS);
             assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed)).isEmpty();
@@ -205,7 +207,12 @@ class EventTimeTest {
     }
 
     private static void sendTimes(Rig rig, long... times) {
-        rig.send("events", Arrays.stream(times).mapToObj(at -> Packing.pack("a", at)).toArray(byte[][]::new)).commit();
+        rig.send(
+                        "events",
+                        Arrays.stream(times)
+                                .mapToObj(at -> Packing.pack("a", at))
+                                .toArray(byte[][]::new))
+                .commit();
     }
 
     @Test

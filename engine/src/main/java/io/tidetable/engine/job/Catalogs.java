@@ -81,7 +81,8 @@ public final class Catalogs {
             addLive(sources, name, job.timing.remembered(sources.get(name), Planner.placed(stage.input(), declared)));
         }
         if (!job.timing.rounds.isVersion1())
-            for (DeclaredSequence stage : job.timing.sequences) sources.compute(stage.orderSource(), (_, old) -> stage.order(old));
+            for (DeclaredSequence stage : job.timing.sequences)
+                sources.compute(stage.orderSource(), (_, old) -> stage.order(old));
         job.timing.mark(job, previous).ifPresent(mark -> sources.put(mark.name(), mark));
         return new Catalog(version, declared.tables(), List.copyOf(sources.values()));
     }
