@@ -74,7 +74,7 @@ public final class Values {
                     };
                 case FLOATS ->
                     Arrays.stream(text.strip().replaceAll("^\\[|]$", "").split(",", -1))
-                            .map(part -> parseDouble(plainNumber(part)))
+                            .map(part -> parseFloat(plainNumber(part)))
                             .toList();
             };
         } catch (IllegalArgumentException e) {
@@ -126,6 +126,15 @@ public final class Values {
             case "nan" -> Double.NaN;
             default -> throw new NumberFormatException();
         };
+    }
+
+    /** Read as a double first, a number would be rounded twice. One that is too large stays a double, and is refused later. */
+    private static Number parseFloat(String text) {
+        double wide = parseDouble(text);
+        if (!Double.isFinite(wide)) return wide;
+        float narrow = Float.parseFloat(text);
+        if (Float.isFinite(narrow)) return narrow;
+        return wide;
     }
 
     private static String choice(Catalog.Field field, long index) {

@@ -1,5 +1,6 @@
 package io.tidetable.engine;
 
+import io.tidetable.wire.Resent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -214,6 +215,123 @@ class DeadLetterTest {
     private static void overflow(Row row, IntegerField field) {
         row.add(field, 1);
         if (row.exists()) overflow(row, field);
+    }
+
+    private enum Kind {
+        PLAY,
+        LIKE
+    }
+
+    private enum LaterKind {
+        SHARE,
+        LIKE,
+        PLAY
+    }
+
+    @Test
+    void aResentLetterGoesInTheEpochThatAppliesIt() {
+        try (Rig rig = new Rig(counting(false), 4, 2)) {
+            rig.send("events", event("a", Where.FILTER, 1), event("a", Where.SECOND_FOLD, 10))
+                    .commit();
+            rig.deploy(counting(true));
+            resend(rig).abortAfter(1);
+            assertThat(rig.scan("dead_letters", rig.committed)).hasSize(2);
+            resend(rig).commit();
+            rig.recoverAll();
+            assertThat(rig.scan("dead_letters", rig.committed)).isEmpty();
+            for (String table : List.of("first", "second"))
+                assertThat(rig.read(table, "a")).containsExactly(11L);
+        }
+    }
+
+    @Test
+    void aResentEventIsHeldToItsSourcesRulesAndAStagesRecordIsNot() {
+        try (Rig rig = new Rig(refunding(false), 4, 2)) {
+            rig.send("payments", Packing.pack("ann", "shop", 5L), Packing.pack("ann", "shop", -1L))
+                    .commit();
+            rig.deploy(refunding(true));
+            resend(rig).commit();
+            assertThat(rig.read("shops", "shop")).containsExactly(-5L);
+            assertThat(rig.scan("dead_letters", rig.committed).values())
+                    .singleElement()
+                    .satisfies(letter -> assertThat(letter.getFirst()).asString().contains("is at least 0"));
+        }
+    }
+
+    @Test
+    void aResentRecordIsConvertedByNamesOrElseItsLetterStays() {
+        try (Rig rig = new Rig(noting(Kind.class, 8, "note", false), 4, 2)) {
+            rig.send("events", Packing.pack("a", "ok"), Packing.pack("b", "too long"))
+                    .commit();
+            rig.deploy(noting(Kind.class, 8, "renamed", true));
+            resend(rig).commit();
+            assertThat(rig.scan("dead_letters", rig.committed)).hasSize(2);
+            rig.deploy(noting(LaterKind.class, 4, "note", true));
+            resend(rig).commit();
+            assertThat(rig.scan("notes", rig.committed)).isEqualTo(Map.of("a", List.of("PLAY ok")));
+            assertThat(rig.scan("dead_letters", rig.committed).values())
+                    .singleElement()
+                    .satisfies(letter -> assertThat(letter.get(1)).isEqualTo("note"));
+        }
+    }
+
+    /** The second stage gets records that no sender could send: with no customer, and with negative cents. */
+    private static Job refunding(boolean mended) {
+        return job -> {
+            Source payments = job.source("payments");
+            StringField customer = payments.key("customer");
+            StringField shop = payments.key("shop");
+            IntegerField cents = payments.integer("cents", 0);
+            Table shops = job.table("shops");
+            IntegerField sum = shops.integer("sum");
+            payments.keyBy(customer)
+                    .fold("pay", job.table("customers"), (payment, _, context) -> {
+                        var refund = context.blank();
+                        refund.set(shop, payment, shop);
+                        refund.set(cents, -payment.get(cents));
+                        context.emit(refund);
+                    })
+                    .keyBy(shop)
+                    .fold("refund", shops, (refund, row, _) -> {
+                        if (!mended) throw new IllegalStateException();
+                        row.add(sum, refund.get(cents));
+                    });
+        };
+    }
+
+    private static <E extends Enum<E>> Job noting(Class<E> kinds, int size, String field, boolean mended) {
+        return job -> {
+            Source events = job.source("events");
+            StringField key = events.key("key");
+            StringField text = events.string("text");
+            var mapped = job.schema("mapped");
+            StringField mappedKey = mapped.string("key");
+            ChoiceField<E> kind = mapped.choice("kind", kinds);
+            StringField note = mapped.string(field, size);
+            Table notes = job.table("notes");
+            StringField last = notes.string("last");
+            events.map(mapped, (event, out) -> {
+                        out.set(mappedKey, event, key);
+                        out.set(note, event, text);
+                    })
+                    .keyBy(mappedKey)
+                    .fold("note", notes, (record, row, _) -> {
+                        if (!mended) throw new IllegalStateException();
+                        row.set(last, record.get(kind) + " " + record.get(note));
+                    });
+        };
+    }
+
+    private static Rig resend(Rig rig) {
+        return rig.send(
+                "import:dead_letters",
+                rig.scan("dead_letters", rig.committed).entrySet().stream()
+                        .map(letter -> new Resent(
+                                        Packing.utf8(letter.getKey()),
+                                        (String) letter.getValue().get(1),
+                                        (String) letter.getValue().get(2))
+                                .withRecord(((String) letter.getValue().get(3)).getBytes(StandardCharsets.ISO_8859_1)))
+                        .toArray(byte[][]::new));
     }
 
     private static byte[] event(String key, Where where, long amount) {

@@ -41,12 +41,12 @@ final class BackupStreams {
     }
 
     /**
-     * A source that the job has dropped counts too: once a deploy brought it back, its events would be applied twice. Of
-     * the streams that bring rows, only those of dead letters say anything once their command has ended.
+     * A source that the job has dropped counts too: once a deploy brought it back, its events would be applied twice. The
+     * streams of an earlier restore do not, since they would make the next cluster look restored.
      */
     private static boolean maySendAgain(Catalog.Source source, String stream) {
         return !Catalog.isReplaced(source.name())
-                && (!source.name().startsWith(Catalog.IMPORT_PREFIX) || stream.startsWith(Catalog.RESEND_STREAM + "-"));
+                && !(source.name().startsWith(Catalog.IMPORT_PREFIX) && RestoreTarget.isLoadingStream(stream));
     }
 
     /** Format 1 has none. */

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import java.nio.ByteBuffer;
 import io.tidetable.client.Row;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
@@ -19,13 +20,13 @@ import tools.jackson.databind.util.RawValue;
 /**
  * A row of the dead-letter table.
  *
- * @param key its partition, its epoch, a count and, unless the first release made it, its time, joined by dashes
+ * @param identity its key: its partition, its epoch, a count and, unless the first release made it, its time, joined by dashes
  * @param source the source that takes the record again, at the stage where it failed
  */
-record DeadLetter(String key, long timeMillis, String stage, String source, String cause, byte[] record) {
+record DeadLetter(ByteBuffer identity, LetterPlace place, long timeMillis, String stage, String source, String cause, byte[] record) {
     static final Comparator<DeadLetter> OLDEST_FIRST = Comparator.comparingLong(DeadLetter::timeMillis)
-            .thenComparingInt(letter -> letter.key().length())
-            .thenComparing(DeadLetter::key);
+            .thenComparing(DeadLetter::place, LetterPlace.ORDER)
+            .thenComparing(DeadLetter::identity);
 
     private static final int SCAN_THREADS = 8;
 
@@ -37,7 +38,8 @@ record DeadLetter(String key, long timeMillis, String stage, String source, Stri
                 SCAN_THREADS,
                 page -> page.forEach((key, row) -> {
                     DeadLetter letter = new DeadLetter(
-                            new String(key, StandardCharsets.UTF_8),
+                            ByteBuffer.wrap(key),
+                            LetterPlace.of(new String(key, StandardCharsets.UTF_8), row.getString("stage"), row.getString("cause")),
                             row.getLong("time"),
                             row.getString("stage"),
                             row.getString("source"),
@@ -47,6 +49,10 @@ record DeadLetter(String key, long timeMillis, String stage, String source, Stri
                         if (stage == null || stage.equals(letter.stage)) visitor.accept(letter);
                     }
                 }));
+    }
+
+    String key() {
+        return new String(identity.array(), StandardCharsets.UTF_8);
     }
 
     /** Whether it holds a {@link KeptRecord}, and not a packed event. */
@@ -62,7 +68,7 @@ record DeadLetter(String key, long timeMillis, String stage, String source, Stri
     /** The record is given by its fields if it can be decoded, and otherwise as its bytes. */
     ObjectNode toJson(Tidetable client) {
         ObjectNode json = DataCommand.object()
-                .put("key", key)
+                .put("key", key())
                 .put("time", Instant.ofEpochMilli(timeMillis).toString())
                 .put("stage", stage)
                 .put("cause", cause);

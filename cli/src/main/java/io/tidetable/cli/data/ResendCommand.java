@@ -1,43 +1,54 @@
 package io.tidetable.cli.data;
 
+import static java.util.stream.Collectors.groupingBy;
+
+import io.tidetable.client.ConflictException;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
-import io.tidetable.client.Producer;
-import io.tidetable.client.ProducerOptions;
-import io.tidetable.client.RefusedException;
-import io.tidetable.client.Saved;
-import io.tidetable.client.Session;
+import io.tidetable.client.OverlapException;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
-import io.tidetable.client.Update;
 import io.tidetable.kafka.RecordDecoder;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.Resent;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * A stage's letters are sent as one sparse stream, whose offsets come from their batch time. Letters only ever arrive
- * with later times, so the stream's position says which have been sent, and a run that was cut short before it had
- * removed them repeats nothing. Imported letters are the exception, and are refused if they would be passed over.
+ * Each letter is sent as a {@link Resent}, which the cluster removes in the epoch that applies it. So the letters in a
+ * snapshot are exactly those still to be sent, whatever became of earlier runs.
+ *
+ * <p>All runs use one stream, from where it stood in their snapshot, one batch at a time. If another run's batch gets in
+ * first, this one's is refused whole, and it takes a new snapshot.
  */
 @Command(
         name = "resend",
         description =
                 "Sends dead letters again to the stage where they failed, once each, and removes them. One that fails again is a new dead letter. Those that no source can take stay, and are named.")
 final class ResendCommand extends DataCommand {
-    private static final int OFFSET_BITS_PER_MILLI = 20;
-    private static final int DELETES_AT_ONCE = 1000;
+    private static final String STREAM = Catalog.RESEND_STREAM + "-again";
+    private static final int BATCH_BYTES = Limits.BATCH_BYTES / 2;
+
+    /** More than a batch has events. A node cuts a batch to fit its stream only if each offset has an event. */
+    private static final long OFFSETS_PER_BATCH = 1 << 24;
+
     private static final int KEYS_NAMED = 10;
 
-    private record Group(String stage, String source) {}
+    /** @param letters in the order of their events */
+    private record Pending(List<DeadLetter> letters, ResendMarks marks) {}
 
     @Option(names = "--stage", paramLabel = "NAME", description = "Only those of this stage.")
     private @Nullable String stage;
@@ -46,67 +57,121 @@ final class ResendCommand extends DataCommand {
             names = "--stream",
             paramLabel = "NAME",
             description = "Keep track under this name, for imported letters that are older than an earlier resend.")
-    private String streamName = Catalog.RESEND_STREAM;
+    private String marksName = Catalog.RESEND_STREAM;
+
+    private final Map<String, Optional<RecordDecoder>> decoders = new HashMap<>();
 
     @Override
     void run(Tidetable client) {
-        Session session = client.session();
-        long resent = 0;
-        long kept = 0;
-        List<String> refusals = new ArrayList<>();
-        for (List<DeadLetter> letters : client.withSnapshot(this::byStage).values()) {
-            letters.sort(DeadLetter.OLDEST_FIRST);
-            Optional<String> obstacle = obstacle(client, letters.getFirst());
-            if (obstacle.isPresent()) {
-                remark("kept " + describe(letters) + ": " + obstacle.get());
-                kept += letters.size();
-                continue;
-            }
-            try {
-                send(client, letters);
-            } catch (RefusedException e) {
-                refusals.add("kept " + describe(letters) + ": " + e.getMessage());
-                continue;
-            }
-            // The newest goes last, since it shows that the others have been sent.
-            inGroups(letters.subList(0, letters.size() - 1), DELETES_AT_ONCE, letter -> remove(session, letter));
-            Futures.await(remove(session, letters.getLast()));
-            resent += letters.size();
+        Pending first = client.withSnapshot(this::scan);
+        Set<ByteBuffer> keys = new HashSet<>();
+        first.letters.forEach(letter -> keys.add(letter.identity()));
+        // A record that fails again makes a new letter, which is left for the next run.
+        Pending left = first;
+        for (boolean done = keys.isEmpty(); !done; ) {
+            done = send(client, left);
+            left = client.withSnapshot(this::scan);
+            left.letters.removeIf(letter -> !keys.contains(letter.identity()));
         }
+        advanceMarks(client, first.letters, left);
+
+        List<String> refusals = new ArrayList<>();
+        for (List<DeadLetter> kept : byOrigin(left.letters)) {
+            var byDoubt = kept.stream().collect(Collectors.partitioningBy(first.marks::mayHaveBeenSent));
+            byDoubt.forEach((doubtful, letters) -> {
+                if (letters.isEmpty()) return;
+                if (doubtful) refusals.add("kept " + describe(letters));
+                else remark("kept " + describe(letters) + ": " + whyKept(client, letters.getFirst()));
+            });
+        }
+        int kept = left.letters.size();
+        int resent = keys.size() - kept;
         String summary = "sent " + resent + " dead letters again";
         if (!refusals.isEmpty())
-            throw new IllegalStateException(printable(summary + ", but " + String.join("; ", refusals)));
+            throw new IllegalStateException(printable(summary + ", but " + String.join("; ", refusals)
+                    + ". They are no newer than their stage's last resend, so they were imported, or left by an earlier"
+                    + " release's resend that was cut short, and may have been applied. Delete them, or send them with"
+                    + " --stream and a new name."));
         report(
                 summary + (kept == 0 ? "" : ", and kept " + kept + " that cannot be sent"),
                 object().put("resent", resent).put("kept", kept));
     }
 
-    private Map<Group, List<DeadLetter>> byStage(Snapshot snapshot) {
-        Map<Group, List<DeadLetter>> byStage =
-                new TreeMap<>(Comparator.comparing(Group::stage).thenComparing(Group::source));
-        DeadLetter.scan(
-                snapshot,
-                stage,
-                letter -> byStage.computeIfAbsent(new Group(letter.stage(), letter.source()), _ -> new ArrayList<>())
-                        .add(letter));
-        return byStage;
+    private Pending scan(Snapshot snapshot) {
+        List<DeadLetter> letters = new ArrayList<>();
+        DeadLetter.scan(snapshot, stage, letters::add);
+        letters.sort(DeadLetter.OLDEST_FIRST);
+        return new Pending(letters, new ResendMarks(snapshot, marksName));
     }
 
-    private static Optional<String> obstacle(Tidetable client, DeadLetter letter) {
-        Catalog catalog = client.map().catalog();
-        String source = letter.taker();
-        if (source.isEmpty()) return Optional.of("they hold no event, as with a gap in a Kafka topic");
-        if (letter.undecoded() && decoder(client, source).isEmpty())
-            return Optional.of("source '" + source + "' reads no Kafka topic now, so they cannot be decoded");
-        int number = catalog.sourceIndex(source);
-        return number >= 0 && catalog.sources().get(number).live()
-                ? Optional.empty()
-                : Optional.of("the running job has no source '" + source + "' to take them");
+    /** Returns false if another run got in between. */
+    private boolean send(Tidetable client, Pending pending) {
+        var batch = new EventBatch(client.source(Catalog.LETTER_SOURCE));
+        long offset = pending.marks.position(STREAM);
+        for (var letters = pending.letters.iterator(); letters.hasNext(); ) {
+            DeadLetter letter = letters.next();
+            if (!pending.marks.mayHaveBeenSent(letter))
+                pack(client, letter).ifPresent(event -> batch.addPacked(event, 0, event.length));
+            if (batch.count() == 0 || (batch.sizeBytes() < BATCH_BYTES && letters.hasNext())) continue;
+            try {
+                Futures.await(client.send(STREAM, offset, offset + OFFSETS_PER_BATCH, batch));
+            } catch (ConflictException | OverlapException _) {
+                return false;
+            }
+            offset += OFFSETS_PER_BATCH;
+            batch.clear();
+        }
+        return true;
     }
 
-    private static Optional<RecordDecoder> decoder(Tidetable client, String source) {
-        return RecordDecoder.of(
-                source, client.admin().job().job().parameters(), client.map().catalog());
+    private Optional<byte[]> pack(Tidetable client, DeadLetter letter) {
+        if (letter.taker().isEmpty()) return Optional.empty();
+        var resent = new Resent(letter.identity().array(), letter.stage(), letter.taker());
+        if (!letter.undecoded()) return Optional.of(resent.withRecord(letter.record()));
+        return decoder(client, letter).map(decoder -> {
+            decoder.batch().clear();
+            decoder.addAgain(letter.record());
+            return resent.withEvents(decoder.batch().toBytes());
+        });
+    }
+
+    private Optional<RecordDecoder> decoder(Tidetable client, DeadLetter letter) {
+        return decoders.computeIfAbsent(
+                letter.taker(),
+                source -> RecordDecoder.of(
+                        source,
+                        client.admin().job().job().parameters(),
+                        client.map().catalog()));
+    }
+
+    /** A mark stays behind each letter that is kept, so that a later job can still take that. */
+    private static void advanceMarks(Tidetable client, List<DeadLetter> letters, Pending left) {
+        Map<String, Long> keptFrom = left.letters.stream()
+                .filter(letter -> !left.marks.mayHaveBeenSent(letter))
+                .collect(Collectors.toMap(ResendCommand::origin, DeadLetter::timeMillis, Math::min));
+        List<DeadLetter> passed = letters.stream()
+                .filter(letter -> letter.timeMillis() < keptFrom.getOrDefault(origin(letter), Long.MAX_VALUE))
+                .filter(letter -> !left.marks.mayHaveBeenSent(letter))
+                .toList();
+        for (List<DeadLetter> sent : byOrigin(passed)) left.marks.advanceTo(client, sent.getLast());
+    }
+
+    private String whyKept(Tidetable client, DeadLetter letter) {
+        if (letter.taker().isEmpty()) return "they hold no event, as with a gap in a Kafka topic";
+        if (letter.undecoded() && decoder(client, letter).isEmpty())
+            return "source '" + letter.taker() + "' reads no Kafka topic now, so they cannot be decoded";
+        return "the running job has no source '" + letter.taker()
+                + "' to take them, and no stage of that name whose input can hold their records";
+    }
+
+    private static Collection<List<DeadLetter>> byOrigin(List<DeadLetter> letters) {
+        return letters.stream()
+                .collect(groupingBy(ResendCommand::origin, TreeMap::new, Collectors.toList()))
+                .values();
+    }
+
+    private static String origin(DeadLetter letter) {
+        return letter.stage() + " of " + letter.source();
     }
 
     private static String describe(List<DeadLetter> letters) {
@@ -118,45 +183,5 @@ final class ResendCommand extends DataCommand {
                         letters.getFirst().stage(),
                         String.join(", ", keys),
                         keys.size() < letters.size() ? ", ..." : "");
-    }
-
-    private static CompletableFuture<Saved> remove(Session session, DeadLetter letter) {
-        return session.updateAsync(Update.of(Catalog.DEAD_LETTERS, letter.key()).delete());
-    }
-
-    /** A run that was cut short has left the last letter that it sent, which gave the stream its position. */
-    private static void requireNoneImported(List<DeadLetter> letters, long committed) {
-        long sentUpToMillis = committed >> OFFSET_BITS_PER_MILLI;
-        if (letters.getFirst().timeMillis() < sentUpToMillis
-                && letters.stream().noneMatch(letter -> letter.timeMillis() == sentUpToMillis))
-            throw RefusedException.invalid(
-                    "some are older than the stage's last resend, so they were imported and may have been"
-                            + " sent before. Delete them, or send all with --stream and a new name.");
-    }
-
-    private void send(Tidetable client, List<DeadLetter> letters) {
-        String source = letters.getFirst().taker();
-        Optional<RecordDecoder> decoder = letters.getFirst().undecoded() ? decoder(client, source) : Optional.empty();
-        String stream = streamName + "-" + letters.getFirst().stage();
-        long committed = Futures.await(client.position(source, stream));
-        requireNoneImported(letters, committed);
-        try (Producer producer = client.producer(ProducerOptions.of(source).withStream(stream, committed))) {
-            EventBatch batch = decoder.map(RecordDecoder::batch).orElseGet(producer::newBatch);
-            long next = 0;
-            for (DeadLetter letter : letters) {
-                if (batch.sizeBytes() >= Spool.BATCH_BYTES) {
-                    var _ = producer.send(batch, next);
-                    batch.clear();
-                }
-                next = Math.max(next, letter.timeMillis() << OFFSET_BITS_PER_MILLI) + 1;
-                if (next <= committed) continue;
-                if (letter.undecoded()) decoder.orElseThrow().addAgain(letter.record());
-                else batch.addPacked(letter.record(), 0, letter.record().length);
-            }
-            if (batch.count() > 0) {
-                var _ = producer.send(batch, next);
-            }
-            producer.flush();
-        }
     }
 }

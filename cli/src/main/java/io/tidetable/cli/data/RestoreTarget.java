@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import java.util.regex.Pattern;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Row;
 import io.tidetable.client.Snapshot;
@@ -23,6 +24,8 @@ import java.util.concurrent.atomic.LongAdder;
  */
 record RestoreTarget(Tidetable client, BackupManifest manifest) {
     private static final String KAFKA_PARAMETERS = "kafka.";
+    private static final String STREAM_PREFIX = "restore-";
+    private static final Pattern LOADING_STREAM = Pattern.compile(STREAM_PREFIX + "[-0-9a-f]{36}-\\d+");
     private static final int SCAN_THREADS = 8;
 
     enum State {
@@ -48,7 +51,12 @@ record RestoreTarget(Tidetable client, BackupManifest manifest) {
 
     /** What the names of the streams that load the rows start with. */
     String streamPrefix() {
-        return "restore-" + manifest.id();
+        return STREAM_PREFIX + manifest.id();
+    }
+
+    /** Whether a restore of any backup made that name up. */
+    static boolean isLoadingStream(String stream) {
+        return LOADING_STREAM.matcher(stream).matches();
     }
 
     /** Switches to the backup's tables, and to its job at rest. Kafka must not be read before the rows and offsets are back. */

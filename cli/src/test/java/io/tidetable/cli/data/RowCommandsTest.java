@@ -46,12 +46,13 @@ class RowCommandsTest extends LedgerCluster {
 
         run("job", "deploy", jar, "--param", "refunds=1").json();
         assertThat(run("dead-letters", "resend").json().get("resent").asInt()).isEqualTo(2);
-        // As if that run had ended before it removed them.
-        run("import", Catalog.DEAD_LETTERS, kept).json();
-        run("dead-letters", "resend").json();
-
-        assertThat(row("refunded").get("sum").asInt()).isEqualTo(3);
         assertThat(run("dead-letters", "list").json().get("total").asInt()).isZero();
+
+        // Nothing shows whether imported letters are those that were sent, so they are neither applied nor removed.
+        run("import", Catalog.DEAD_LETTERS, kept).json();
+        assertThat(run("dead-letters", "resend").error()).contains("kept 2", "imported", "--stream");
+        assertThat(row("refunded").get("sum").asInt()).isEqualTo(3);
+        assertThat(run("dead-letters", "list").json().get("total").asInt()).isEqualTo(2);
 
         // As if another cluster had made them, long ago.
         String older = Files.readString(kept).replaceAll("\"time\":\\d+", "\"time\":1000");

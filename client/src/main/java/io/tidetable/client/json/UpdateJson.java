@@ -78,12 +78,21 @@ public final class UpdateJson {
             case VALUE_STRING -> in.getString();
             case START_ARRAY -> {
                 List<Object> elements = new ArrayList<>();
-                while (in.nextToken() != JsonToken.END_ARRAY) elements.add(value(in, field));
+                while (in.nextToken() != JsonToken.END_ARRAY) elements.add(element(in, field));
                 yield elements;
             }
             case START_OBJECT -> Json.binaryString(in).orElseThrow(() -> notAValue(field));
             default -> throw notAValue(field);
         };
+    }
+
+    /** Only a vector of floats takes a list. Read as a double first, a number would be rounded twice. */
+    private static Object element(JsonParser in, String field) {
+        if (in.currentToken() == JsonToken.VALUE_NUMBER_FLOAT) {
+            float narrow = Float.parseFloat(in.getString());
+            if (Float.isFinite(narrow)) return narrow;
+        }
+        return value(in, field);
     }
 
     private static RefusedException notAValue(String field) {

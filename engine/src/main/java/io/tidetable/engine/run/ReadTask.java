@@ -1,5 +1,6 @@
 package io.tidetable.engine.run;
 
+import io.tidetable.wire.Resent;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.engine.job.Plan;
@@ -19,9 +20,6 @@ import java.util.Map;
 
 /** One thread's read tasks: checks each event, and runs it through the steps before the first shuffle. */
 final class ReadTask {
-    private static final String STAGE = "(read)";
-    private static final String DECODING = "(decode)";
-
     private final Plan plan;
     private final int partitions;
     private final Shuffle shuffle;
@@ -30,9 +28,12 @@ final class ReadTask {
     private final Slots[] events;
     private final Pipe[] pipes;
     private final Buffer copy = new Buffer();
+    private final Buffer packed = new Buffer();
     private final Map<String, Plan.Stage> restoringBySource = new HashMap<>();
     private final Map<Integer, Slots> restoredRows = new HashMap<>();
+    private final ResentLetters resent;
     private boolean inBundle;
+    private boolean inLetter;
 
     ReadTask(Plan plan, int partitions, Shuffle shuffle, DeadLetters letters, Activity activity) {
         this.plan = plan;
@@ -40,6 +41,7 @@ final class ReadTask {
         this.shuffle = shuffle;
         this.letters = letters;
         this.activity = activity;
+        resent = new ResentLetters(plan, shuffle);
         for (int table = 0; table < plan.tables().size(); table++)
             restoringBySource.put(plan.restoring(table).name(), plan.restoring(table));
         events = plan.inlets().stream().map(inlet -> new Slots(inlet.shape())).toArray(Slots[]::new);
@@ -100,7 +102,7 @@ final class ReadTask {
         if (Rejected.isAt(batch, from, end)) {
             Rejected bad = Rejected.unpack(batch, from, end);
             String source = bad.input().length == 0 ? "" : Catalog.UNDECODED_PREFIX + sourceName(input);
-            post(input, offset, letters.of(bad.cause(), DECODING, source, bad.input(), 0, bad.input().length));
+            post(input, offset, letters.of(bad.cause(), Resent.DECODING, source, bad.input(), 0, bad.input().length));
             return true;
         }
         Plan.Stage restoring = restoringBySource.get(sourceName(input));
@@ -108,6 +110,10 @@ final class ReadTask {
             Slots row = restoredRows.computeIfAbsent(restoring.id(), _ -> new Slots(restoring.input()));
             row.decodeChecked(copy.start() + from + Deadlines.FLAG_BYTES, copy.start() + end);
             shuffle.send(restoring, row);
+            return true;
+        }
+        if (!inLetter && Resent.isAt(batch, from, end) && sourceName(input).equals(Catalog.LETTER_SOURCE)) {
+            routeLetter(input, offset, batch, new PackedReader(batch, from, end));
             return true;
         }
         if (inBundle || !Bundle.isAt(batch, from, end)) return false;
@@ -118,6 +124,40 @@ final class ReadTask {
         return true;
     }
 
+    /** A letter that this job cannot take stays as it is. */
+    private void routeLetter(Program.Input carrier, long offset, byte[] batch, PackedReader in) {
+        Resent letter = Resent.read(batch, in);
+        ResentLetters.Taker taker = resent.takerOf(letter).orElse(null);
+        if (taker == null) return;
+        var input = new Program.Input(taker.source(), carrier.stream(), offset, List.of());
+        if (taker.conversion().isEmpty()) {
+            inLetter = true;
+            while (in.hasMore()) routeSome(input, offset, batch, in);
+            inLetter = false;
+        } else {
+            int from = in.skip(in.length());
+            Slots record;
+            try {
+                record = taker.conversion().orElseThrow().of(copy.start() + from, copy.start() + in.position());
+            } catch (MalformedException _) {
+                return;
+            }
+            routeRecord(input, offset, record);
+        }
+        resent.remove(letter);
+    }
+
+    private void routeRecord(Program.Input input, long offset, Slots record) {
+        try {
+            pipes[input.source()].next.accept(record);
+        } catch (Throwable e) {
+            shuffle.rollBack();
+            packed.truncate(0);
+            record.encode(packed);
+            reject(input, offset, packed.toArray(), 0, packed.size(), e);
+        }
+    }
+
     private String sourceName(Program.Input input) {
         int source = input.source();
         return source >= 0 && source < pipes.length ? plan.inlets().get(source).name() : "";
@@ -125,7 +165,7 @@ final class ReadTask {
 
     private void reject(Program.Input input, long offset, byte[] batch, int from, int end, Throwable thrown) {
         String cause = "offset " + offset + " of stream '" + input.stream() + "': " + DeadLetters.describe(thrown);
-        post(input, offset, letters.of(cause, STAGE, sourceName(input), batch, from, end - from));
+        post(input, offset, letters.of(cause, Resent.READING, sourceName(input), batch, from, end - from));
     }
 
     private void post(Program.Input input, long offset, Slots letter) {

@@ -1,0 +1,77 @@
+package io.tidetable.engine.tuple;
+
+import io.tidetable.engine.memory.Memory;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.MalformedException;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Gives records that were packed for one schema the form of another, by the names of fields and of choices. A record is
+ * held to neither schema's rules for events, since those do not bind what a stage emits or merges.
+ */
+public final class Conversion {
+    private final Slots old;
+    private final Slots converted;
+
+    /** For each old field its position in the new schema, or -1. */
+    private final int[] positions;
+
+    /** A schema that has both lost and gained fields may have renamed one, whose value would be dropped in silence. */
+    private final boolean mayBeRenamed;
+
+    public Conversion(Shape from, Shape to) {
+        old = new Slots(new Shape(
+                from.name(),
+                IntStream.range(0, from.width())
+                        .mapToObj(from::field)
+                        .map(field -> new Catalog.Field(
+                                field.name(), field.type(), field.size(), field.choices(), Long.MIN_VALUE, false))
+                        .toList()));
+        converted = new Slots(to);
+        List<String> names =
+                IntStream.range(0, to.width()).mapToObj(i -> to.field(i).name()).toList();
+        positions = IntStream.range(0, from.width())
+                .map(i -> names.indexOf(from.field(i).name()))
+                .toArray();
+        long shared = IntStream.of(positions).filter(position -> position >= 0).count();
+        mayBeRenamed = shared < from.width() && shared < to.width();
+    }
+
+    /**
+     * The result is valid until the next call.
+     *
+     * @throws MalformedException if the new schema cannot hold this record
+     */
+    public Slots of(long from, long end) {
+        if (mayBeRenamed) throw new MalformedException("fields have been renamed");
+        old.decodeChecked(from, end);
+        converted.clear();
+        for (int i = 0; i < positions.length; i++) if (positions[i] >= 0) copy(i, positions[i]);
+        return converted;
+    }
+
+    private void copy(int from, int to) {
+        Catalog.Field was = old.shape().field(from);
+        Catalog.Field now = converted.shape().field(to);
+        int source = old.shape().slot(from);
+        int target = converted.shape().slot(to);
+        require(was.type() == now.type() && (now.type() != FieldType.FLOATS || was.size() == now.size()), now);
+        if (Shape.isRun(now.type())) {
+            int length = old.length(source);
+            require(length <= Shape.mostRunBytes(now), now);
+            converted.setRun(target, Memory.read(old.address(source), length), 0, length);
+        } else if (now.type() == FieldType.CHOICE) {
+            int choice = now.choices().indexOf(was.choices().get((int) old.number(source)));
+            require(choice >= 0, now);
+            converted.setNumber(target, choice);
+        } else {
+            converted.setNumber(target, old.number(source));
+        }
+    }
+
+    private static void require(boolean fits, Catalog.Field field) {
+        if (!fits) throw new MalformedException("field '" + field.name() + "' cannot hold the record's value");
+    }
+}
