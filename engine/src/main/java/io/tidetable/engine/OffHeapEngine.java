@@ -54,7 +54,7 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     public Program load(JobSpec job, Catalog catalog, int partitions) {
         store.learn(catalog);
         Plan plan = Planner.plan(Definition.of(job, jobs, catalog), catalog);
-        return new CompiledProgram(plan, partitions, store, watchdog, timers);
+        return new CompiledProgram(plan, partitions, job.restoring().isPresent(), store, watchdog, timers);
     }
 
     @Override

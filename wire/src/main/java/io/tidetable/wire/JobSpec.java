@@ -9,18 +9,18 @@ public record JobSpec(byte[] jar, List<Parameter> parameters) {
     public static final String TIMERS_PAUSED = "timers.paused";
 
     /**
-     * Holds a backup's id from the first step of its restore until the last. Meanwhile none of the job's code runs, no expiry
+     * Holds a {@link Restoring} from the first step of its restore until the last. Meanwhile none of the job's code runs, no expiry
      * is reported, and the cluster takes no event, update or deploy: any of those would meet tables that are partly loaded.
      */
     public static final String RESTORING = "tidetable.restoring";
 
     public record Parameter(String name, String value) {}
 
-    /** The id of the backup that is being restored, if one is. */
-    public Optional<String> restoring() {
+    /** Present while a restore is loading this job's tables. */
+    public Optional<Restoring> restoring() {
         return parameters.stream()
                 .filter(parameter -> parameter.name().equals(RESTORING))
-                .map(Parameter::value)
+                .map(parameter -> Restoring.parse(parameter.value()))
                 .findFirst();
     }
 }

@@ -1,5 +1,10 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Status;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.Futures;
+import io.tidetable.client.Operator;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.node.DataFolder;
@@ -37,9 +42,25 @@ public final class BackupCommand extends DataCommand {
         report("backed up " + manifest.summary(), manifest.summaryJson());
     }
 
+    /** Without expiry and timers an idle cluster commits no epochs, so the time of its last says nothing. */
+    private BackupManifest.Clock clock(Catalog catalog) throws IOException {
+        if (!catalog.hasTimers() && catalog.tables().stream().allMatch(table -> table.expiryMillis() == 0))
+            return BackupManifest.Clock.UNKNOWN;
+        try (Operator operator = Operator.of(cluster.clientOptions())) {
+            // A controller that has just taken over knows only the epochs that it has committed itself.
+            long batchMillis = Futures.await(operator.status()).recentEpochs().stream()
+                    .mapToLong(Status.EpochTiming::timeMillis)
+                    .max()
+                    .orElseThrow(() -> new RefusedException(Refusal.UNAVAILABLE, "the cluster has just changed its controller"));
+            return new BackupManifest.Clock(batchMillis, System.currentTimeMillis());
+        }
+    }
+
     private BackupManifest copy(Tidetable client, Snapshot snapshot, int versionBefore) throws IOException {
         Reply.CurrentJob current = client.admin().job();
         if (current.version() != versionBefore) throw new IOException("a job was being deployed; run this again");
+        if (current.job().restoring().isPresent())
+            throw new IOException("a restore of this cluster has not finished, so its tables are only partly there");
         Files.setPosixFilePermissions(Durably.createFolder(folder), PosixFilePermissions.fromString("rwx------"));
         List<BackupManifest.Offset> streams = BackupStreams.write(snapshot, folder);
         BackupKeys.write(client, snapshot.epoch(), folder);
@@ -57,7 +78,8 @@ public final class BackupCommand extends DataCommand {
                 BackupManifest.FORMAT,
                 UUID.randomUUID().toString(),
                 snapshot.epoch(),
-                BackupManifest.checksum(job.jar()),
+                clock(snapshot.catalog()),
+                BackupChecksums.of(job.jar()),
                 job.parameters(),
                 tables,
                 catalog.sources().stream().filter(Catalog.Source::live).toList(),

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.Restoring;
 import io.tidetable.node.security.PrivateFiles;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
@@ -22,13 +23,14 @@ record BackupManifest(
         int format,
         String id,
         long epoch,
+        Clock clock,
         int jarCrc32c,
         List<JobSpec.Parameter> parameters,
         List<Table> tables,
         List<Catalog.Source> sources,
         List<Offset> streams) {
     /**
-     * Format 1 has neither rows' deadlines, idempotency keys nor a catalog. Format 2 lacks {@link BackupChecksums}, expiries
+     * Format 1 has neither rows' deadlines, idempotency keys nor a catalog. Format 2 lacks {@link BackupChecksums}, batch time, expiries
      * that were yet to be reported, and the bytes of strings that are not UTF-8.
      */
     static final int FORMAT = 3;
@@ -42,6 +44,11 @@ record BackupManifest(
 
     record Table(String name, long rows) {}
 
+    /** Batch time and the calendar's at one moment of the backup. Formats 1 and 2 do not say, and have zeros. */
+    record Clock(long batchMillis, long calendarMillis) {
+        static final Clock UNKNOWN = new Clock(0, 0);
+    }
+
     /** @param source in formats 1 and 2, as {@link RestoredSources#role} names it */
     record Offset(String source, String stream, long nextOffset) {}
 
@@ -54,6 +61,7 @@ record BackupManifest(
             if (format < 1 || format > FORMAT)
                 throw new IOException(file + " has format " + format + ", and this version reads up to " + FORMAT);
             if (format >= 3 || BackupChecksums.areIn(json)) BackupChecksums.verify(json.asObject(), file);
+            json.asObject().putIfAbsent("clock", MAPPER.valueToTree(Clock.UNKNOWN));
             return MAPPER.readerFor(BackupManifest.class)
                     .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
                     .readValue(json);
@@ -67,10 +75,6 @@ record BackupManifest(
         return dir.resolve("table-" + index + ".jsonl.gz");
     }
 
-    static int checksum(byte[] jar) {
-        return BackupChecksums.of(jar);
-    }
-
     static void writeDurably(Path file, byte[] bytes) throws IOException {
         PrivateFiles.write(file, bytes);
     }
@@ -82,7 +86,7 @@ record BackupManifest(
 
     JobSpec job(Path dir) throws IOException {
         byte[] jar = Files.readAllBytes(dir.resolve(JAR));
-        if (checksum(jar) != jarCrc32c) throw new IOException(dir.resolve(JAR) + " is damaged: its checksum is wrong");
+        if (BackupChecksums.of(jar) != jarCrc32c) throw new IOException(dir.resolve(JAR) + " is damaged: its checksum is wrong");
         return new JobSpec(jar, parameters);
     }
 
@@ -93,6 +97,10 @@ record BackupManifest(
     /** Whether every value and every source's name is as the cluster had it. */
     boolean isExact() {
         return format >= 3;
+    }
+
+    Restoring restoring() {
+        return new Restoring(id, clock.batchMillis, clock.calendarMillis);
     }
 
     long rows() {

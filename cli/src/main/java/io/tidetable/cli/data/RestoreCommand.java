@@ -58,7 +58,7 @@ public final class RestoreCommand extends DataCommand {
                 target.requireUnchanged(job, rows);
                 remark("an earlier run had finished this restore, so nothing was sent");
             } else {
-                if (dated) for (String table : rows.spools().keySet()) remarkOnExpired(table, rows);
+                if (dated) for (String table : rows.spools().keySet()) remarkOnExpired(table, rows, target.batchMillis());
                 for (Spool spool : rows.spools().values()) spool.sendRows(client, target.streamPrefix(), false);
                 if (manifest.hasDeadlinesAndKeys()) BackupKeys.restore(client, folder);
                 BackupStreams.restore(client, manifest.streams(), checksums, sourceHere);
@@ -72,8 +72,7 @@ public final class RestoreCommand extends DataCommand {
         report("restored " + manifest.summary(), manifest.summaryJson());
     }
 
-    private void remarkOnExpired(String table, BackupRows rows) throws IOException {
-        long now = System.currentTimeMillis();
+    private void remarkOnExpired(String table, BackupRows rows, long now) throws IOException {
         LongAdder expired = new LongAdder();
         rows.forEach(table, (_, deadline, _) -> {
             if (deadline <= now) expired.increment();

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import java.util.Optional;
 import java.util.regex.Pattern;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Row;
@@ -45,8 +46,13 @@ record RestoreTarget(Tidetable client, BackupManifest manifest) {
                     });
                 return State.EMPTY;
             }
-            return State.INTERRUPTED;
+            return client.admin().job().job().restoring().equals(Optional.of(manifest.restoring())) ? State.INTERRUPTED : State.FINISHED;
         });
+    }
+
+    /** About the cluster's batch time, once the restore has begun. */
+    long batchMillis() {
+        return manifest.restoring().batchMillisAt(System.currentTimeMillis());
     }
 
     /** What the names of the streams that load the rows start with. */
@@ -63,8 +69,7 @@ record RestoreTarget(Tidetable client, BackupManifest manifest) {
     void begin(JobSpec job, Catalog catalog) {
         List<JobSpec.Parameter> parameters = new ArrayList<>(job.parameters());
         parameters.removeIf(parameter -> parameter.name().startsWith(KAFKA_PARAMETERS));
-        parameters.removeIf(parameter -> parameter.name().equals(JobSpec.TIMERS_PAUSED));
-        if (catalog.hasTimers()) parameters.add(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true"));
+        parameters.add(manifest.restoring().toParameter());
         client.admin().restoreJob(new JobSpec(job.jar(), parameters), catalog);
         awaitJob();
         // A row that was written since the cluster was found empty may now lie in a replaced table, unseen.
@@ -82,7 +87,7 @@ record RestoreTarget(Tidetable client, BackupManifest manifest) {
         if (!Arrays.equals(running.jar(), job.jar()) || !running.parameters().equals(job.parameters()))
             throw changed("its job");
         client.withSnapshot(snapshot -> {
-            long now = System.currentTimeMillis();
+            long now = batchMillis();
             for (Catalog.Table table : BackupCatalog.of(snapshot.catalog()).tables()) {
                 LongAdder difference = new LongAdder();
                 snapshot.scan(

@@ -84,6 +84,7 @@ class BackupDamageTest {
                 format,
                 "id",
                 7,
+                new BackupManifest.Clock(8, 9),
                 0,
                 List.of(new JobSpec.Parameter("limit", "10")),
                 List.of(new BackupManifest.Table("users", 1)),

@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.wire.Restoring;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Peer;
@@ -132,7 +133,7 @@ final class Barrier {
     private void open(long now) {
         if (reports.fromMajority()) {
             readClocks();
-        } else if (state.committed() == 0) {
+        } else if (state.committed() == 0 || beginningRestore().isPresent()) {
             // Many have joined since the tick. With no time yet to go on from, the epoch would be dated 1970.
             phase = Phase.WAITING;
             return;
@@ -167,7 +168,8 @@ final class Barrier {
         early = !state.layout().settled();
         prepared.clear();
 
-        epoch = new CommittedEpoch(state.nextEpoch(), Math.max(committedMillis() + 1, clock.millis()));
+        long earliestMillis = beginningRestore().isPresent() ? 0 : committedMillis() + 1;
+        epoch = new CommittedEpoch(state.nextEpoch(), Math.max(earliestMillis, clock.millis()));
         behind = BehindStreams.of(reports.byMember().values());
         var message = ToRunner.Opening.of(
                 new ToRunner.Open(state.version(), epoch, manifest.attempts(), behind.holds()),
@@ -179,6 +181,14 @@ final class Barrier {
     private void readClocks() {
         clock.measured(committedMillis() + TimeUnit.NANOSECONDS.toMillis(reports.sinceCommitNanos()));
         clock.follow(reports.wallMillis(), tickNanos, state.job().catalog());
+        beginningRestore().ifPresent(restore -> clock.goOnFrom(restore, reports.wallMillis()));
+    }
+
+    /** Until its first epoch has committed, if its backup says what the batch time was. */
+    private Optional<Restoring> beginningRestore() {
+        return state.job().firstEpoch() > state.committed()
+                ? state.job().spec().restoring().filter(restore -> restore.batchMillis() > 0)
+                : Optional.empty();
     }
 
     /** A new cluster has committed an empty epoch, and its first producers must not meet the small shares that follow an outage. */
@@ -310,6 +320,8 @@ final class Barrier {
     List<String> problems() {
         List<String> problems = new ArrayList<>(timerNotes);
         if (!full.isEmpty()) problems.add("input is pushed back on, because memory is at its limit on " + full);
+        if (state.job().spec().restoring().isPresent())
+            problems.add(Status.NOTE + "a restore has not finished, so the cluster takes no events or updates. If it was interrupted, run it again");
         clock.problem().ifPresent(problems::add);
         long openFor = context.now() - openNanos;
         if (phase == Phase.OPEN && openFor > 2 * state.intervalNanos())

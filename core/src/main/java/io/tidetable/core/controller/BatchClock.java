@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.wire.Restoring;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Status;
 import java.time.Duration;
@@ -15,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class BatchClock {
     /** It gains at most this share of the time that passes, which makes up for drift and for a short stop of all. */
-    private static final int GAIN_DIVISOR = 20;
+    private static final int GAIN_DIVISOR = Restoring.GAIN_DIVISOR;
 
     /** A jump is harmless up to this share of the shortest lifetime of a row. */
     private static final int HARMLESS_DIVISOR = 100;
@@ -64,6 +65,12 @@ final class BatchClock {
         if (behindMillis <= 0) inStepNanos = nowNanos;
         first = false;
         accepted = false;
+    }
+
+    /** Call after {@link #follow}. This alone may set it back, since a cluster is empty when its restore begins. */
+    void goOnFrom(Restoring restore, long wallMillis) {
+        millis = restore.batchMillisAt(wallMillis);
+        behindMillis = wallMillis - millis;
     }
 
     private static long harmlessMillis(Catalog catalog) {

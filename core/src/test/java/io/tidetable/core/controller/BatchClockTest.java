@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.wire.Restoring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.wire.Catalog;
@@ -22,6 +23,18 @@ class BatchClockTest {
         var afterLongerStop = new BatchClock(START, 0);
         afterLongerStop.follow(START + DAY / 99, 0, catalog(DAY));
         assertThat(afterLongerStop.millis()).isEqualTo(START);
+    }
+
+    @Test
+    void aRestoreGoesOnFromWhereTheBackedUpClusterWouldBe() {
+        var hourBehind = new Restoring("id", START - DAY / 24, START);
+        clock.goOnFrom(hourBehind, START + 20_000);
+        assertThat(clock.millis()).isEqualTo(START - DAY / 24 + 21_000);
+        assertThat(clock.problem()).isPresent();
+        clock.goOnFrom(hourBehind, START + DAY);
+        assertThat(clock.millis()).isEqualTo(START + DAY);
+        clock.goOnFrom(new Restoring("id", START + DAY, START), START);
+        assertThat(clock.millis()).isEqualTo(START + DAY);
     }
 
     @Test

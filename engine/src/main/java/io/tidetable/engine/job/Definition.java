@@ -159,7 +159,7 @@ public final class Definition implements JobBuilder {
         timing.check(this);
         for (String name : parameters.keySet())
             require(
-                    askedFor.contains(name) || name.startsWith(PLATFORM_PARAMETERS),
+                    askedFor.contains(name) || name.startsWith(PLATFORM_PARAMETERS) || name.equals(JobSpec.RESTORING),
                     "the job has no parameter '" + name + "'; it has " + askedFor);
         require(!all(DeclaredTable.class).isEmpty(), "the job declares no table");
         for (DeclaredFlow flow : deadEnds) require(!flow.steps.isEmpty(), flow.origin + " leads to no stage");

@@ -69,9 +69,14 @@ final class ChangeFeed {
     /** Call before the row is committed. An expired row that is only read stays, and is reported when it is removed. */
     void written(RowEditor row, Changes.Cause cause) {
         if (!row.isWritten()) return;
-        if (hasExpired) note(Changes.Cause.EXPIRY, expired, before);
+        noteExpiry();
         after.take(row);
         if (!after.sameAs(before)) note(cause, before, after);
+    }
+
+    /** Call if the row that was opened is written over, which removes what had expired there. */
+    void noteExpiry() {
+        if (hasExpired) note(Changes.Cause.EXPIRY, expired, before);
     }
 
     /** Call at the end of each round. */

@@ -18,6 +18,10 @@ import java.util.function.Function;
 public final class CompiledProgram implements Program {
     final Plan plan;
     final int partitions;
+
+    /** While a restore loads the tables, no timer fires and no expiry is reported, since the job would meet missing rows. */
+    final boolean beingRestored;
+
     final Store store;
     final Watchdog watchdog;
     final TimerCounts timerCounts;
@@ -27,9 +31,10 @@ public final class CompiledProgram implements Program {
 
     private final Deque<Lane> idleLanes = new ConcurrentLinkedDeque<>();
 
-    public CompiledProgram(Plan plan, int partitions, Store store, Watchdog watchdog, TimerCounts timerCounts) {
+    public CompiledProgram(Plan plan, int partitions, boolean beingRestored, Store store, Watchdog watchdog, TimerCounts timerCounts) {
         this.plan = plan;
         this.partitions = partitions;
+        this.beingRestored = beingRestored;
         this.store = store;
         this.watchdog = watchdog;
         this.timerCounts = timerCounts;

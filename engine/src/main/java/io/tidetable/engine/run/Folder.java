@@ -31,6 +31,7 @@ final class Folder {
     private final Watchdog watchdog;
     private final int version;
     private final int firstRestoringStage;
+    private final boolean beingRestored;
     private final Sums sums = new Sums();
     private final Editors editors;
     private final FailedUpdates failedUpdates;
@@ -48,6 +49,9 @@ final class Folder {
     private final Timekeeper timekeeper;
     private int untilCheck;
 
+    /** Whether the imports being folded are {@link Renewals}, whose rows do not count as expired. */
+    private boolean renewing;
+
     Folder(CompiledProgram program, Shuffle shuffle, DeadLetters letters, HotKeys hotKeys, Activity activity) {
         plan = program.plan;
         this.shuffle = shuffle;
@@ -56,6 +60,7 @@ final class Folder {
         watchdog = program.watchdog;
         version = plan.version();
         firstRestoringStage = plan.restoring(0).id();
+        beingRestored = program.beingRestored;
         editors = new Editors(plan, program.store, sums);
         timekeeper = new Timekeeper(program, editors, letters, this::foldRecords);
         failedUpdates = new FailedUpdates(plan, letters);
@@ -74,7 +79,9 @@ final class Folder {
         byte[] early = null;
         if (round == 0 && task.timers != null && !task.timers.renewals.isEmpty()) {
             task.timers.renewals.writeTo(again, plan);
+            renewing = true;
             foldRecords(task, round, again);
+            renewing = false;
             early = recorded.take();
         }
         foldAll(task, round, input);
@@ -98,11 +105,12 @@ final class Folder {
             for (int from = 0; from < task.updates.size(); from += ProbeBatch.SIZE) update(task, from, saturating);
             if (failedUpdates.letters.size() > 0) foldRecords(task, round, failedUpdates.letters);
             failedUpdates.letters.truncate(0);
-            for (ChangeFeed feed : changes.all(task)) foldRecords(task, round, expiries.of(task, feed.watch));
+            if (!beingRestored)
+                for (ChangeFeed feed : changes.all(task)) foldRecords(task, round, expiries.of(task, feed.watch));
             shuffle.order.startFolding(task.partition.partition()); // None of those records is in the gathered input.
         }
         foldRecords(task, round, input);
-        if (task.timers != null) timekeeper.run(task, task.timers, round);
+        if (task.timers != null && !beingRestored) timekeeper.run(task, task.timers, round);
         appender.flush(task);
         for (ChangeFeed feed : changes.all(task)) feed.endRound(task, round);
         editors.release(task);
@@ -243,16 +251,27 @@ final class Folder {
         if (stage.id() == Plan.DEAD_LETTER_STAGE) {
             keep(task, record);
         } else if (stage.fold() == null) {
-            RowEditor row = editors.of(task, stage.table());
-            row.open(probes.probe(index), record.address(stage.key()), record.length(stage.key()));
-            if (stage.id() < firstRestoringStage) row.replace(record, 1);
-            else row.restore(record);
-            row.commit();
+            importRow(task, stage, record, probes.probe(index));
         } else if (stage.round() == round) {
             appender.append(task, stage.table(), record);
         } else if (!task.replaying) {
             shuffle.send(stage, record); // For a later round: a retried dead letter, or part of a union.
         }
+    }
+
+    /** An import makes no change of its own. But the row that it replaces may have expired, and that is still to be reported. */
+    private void importRow(TaskState task, Plan.Stage stage, Slots record, long probe) {
+        RowEditor row = editors.of(task, stage.table());
+        ChangeFeed feed = renewing ? null : changes.of(task, stage.table());
+        if (feed == null) {
+            row.open(probe, record.address(stage.key()), record.length(stage.key()));
+        } else {
+            feed.opening(row, probe, record.address(stage.key()), record.length(stage.key()));
+            feed.noteExpiry();
+        }
+        if (stage.id() < firstRestoringStage) row.replace(record, 1);
+        else row.restore(record);
+        row.commit();
     }
 
     private void keep(TaskState task, Slots letter) {
