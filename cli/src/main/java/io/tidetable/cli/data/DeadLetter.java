@@ -51,6 +51,7 @@ record DeadLetter(ByteBuffer identity, LetterPlace place, long timeMillis, Strin
                 }));
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // It wraps the whole of its array.
     String key() {
         return new String(identity.array(), StandardCharsets.UTF_8);
     }
