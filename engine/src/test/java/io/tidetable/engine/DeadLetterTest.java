@@ -1,6 +1,5 @@
 package io.tidetable.engine;
 
-import io.tidetable.wire.Resent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import io.tidetable.api.Table;
 import io.tidetable.api.Tuple;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.wire.Bundle;
+import io.tidetable.wire.Resent;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
@@ -254,7 +254,8 @@ class DeadLetterTest {
             assertThat(rig.read("shops", "shop")).containsExactly(-5L);
             assertThat(rig.scan("dead_letters", rig.committed).values())
                     .singleElement()
-                    .satisfies(letter -> assertThat(letter.getFirst()).asString().contains("is at least 0"));
+                    .satisfies(
+                            letter -> assertThat(letter.getFirst()).asString().contains("is at least 0"));
         }
     }
 

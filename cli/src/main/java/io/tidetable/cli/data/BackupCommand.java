@@ -1,17 +1,17 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.Refusal;
-import io.tidetable.wire.Status;
-import io.tidetable.client.RefusedException;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Operator;
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.node.DataFolder;
 import io.tidetable.storage.Durably;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +51,8 @@ public final class BackupCommand extends DataCommand {
             long batchMillis = Futures.await(operator.status()).recentEpochs().stream()
                     .mapToLong(Status.EpochTiming::timeMillis)
                     .max()
-                    .orElseThrow(() -> new RefusedException(Refusal.UNAVAILABLE, "the cluster has just changed its controller"));
+                    .orElseThrow(() ->
+                            new RefusedException(Refusal.UNAVAILABLE, "the cluster has just changed its controller"));
             return new BackupManifest.Clock(batchMillis, System.currentTimeMillis());
         }
     }

@@ -1,9 +1,9 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.Restoring;
 import io.tidetable.node.security.PrivateFiles;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Restoring;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,7 +86,8 @@ record BackupManifest(
 
     JobSpec job(Path dir) throws IOException {
         byte[] jar = Files.readAllBytes(dir.resolve(JAR));
-        if (BackupChecksums.of(jar) != jarCrc32c) throw new IOException(dir.resolve(JAR) + " is damaged: its checksum is wrong");
+        if (BackupChecksums.of(jar) != jarCrc32c)
+            throw new IOException(dir.resolve(JAR) + " is damaged: its checksum is wrong");
         return new JobSpec(jar, parameters);
     }
 

@@ -1,6 +1,5 @@
 package io.tidetable.cli.data;
 
-import java.nio.ByteBuffer;
 import io.tidetable.client.Row;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
@@ -8,6 +7,7 @@ import io.tidetable.client.UnknownNameException;
 import io.tidetable.kafka.KeptRecord;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.MalformedException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Arrays;
@@ -23,7 +23,14 @@ import tools.jackson.databind.util.RawValue;
  * @param identity its key: its partition, its epoch, a count and, unless the first release made it, its time, joined by dashes
  * @param source the source that takes the record again, at the stage where it failed
  */
-record DeadLetter(ByteBuffer identity, LetterPlace place, long timeMillis, String stage, String source, String cause, byte[] record) {
+record DeadLetter(
+        ByteBuffer identity,
+        LetterPlace place,
+        long timeMillis,
+        String stage,
+        String source,
+        String cause,
+        byte[] record) {
     static final Comparator<DeadLetter> OLDEST_FIRST = Comparator.comparingLong(DeadLetter::timeMillis)
             .thenComparing(DeadLetter::place, LetterPlace.ORDER)
             .thenComparing(DeadLetter::identity);
@@ -39,7 +46,10 @@ record DeadLetter(ByteBuffer identity, LetterPlace place, long timeMillis, Strin
                 page -> page.forEach((key, row) -> {
                     DeadLetter letter = new DeadLetter(
                             ByteBuffer.wrap(key),
-                            LetterPlace.of(new String(key, StandardCharsets.UTF_8), row.getString("stage"), row.getString("cause")),
+                            LetterPlace.of(
+                                    new String(key, StandardCharsets.UTF_8),
+                                    row.getString("stage"),
+                                    row.getString("cause")),
                             row.getLong("time"),
                             row.getString("stage"),
                             row.getString("source"),

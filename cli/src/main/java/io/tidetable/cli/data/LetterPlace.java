@@ -23,7 +23,8 @@ record LetterPlace(long epoch, String stream, long offset, long partition, long 
     private static final Pattern KEY = Pattern.compile("(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
     private static final Pattern READ = Pattern.compile("offset (\\d{1,18}) of stream '(.*?)': ", Pattern.DOTALL);
     private static final Pattern DECODED = Pattern.compile("topic (\\S+), partition (\\d+), offset (\\d{1,18}): ");
-    private static final Pattern KAFKA_STREAM = Pattern.compile("^(" + Catalog.KAFKA_STREAM_PREFIX + "[^:]+):.*(:\\d+)$");
+    private static final Pattern KAFKA_STREAM =
+            Pattern.compile("^(" + Catalog.KAFKA_STREAM_PREFIX + "[^:]+):.*(:\\d+)$");
 
     static LetterPlace of(String key, String stage, String cause) {
         String stream = "";

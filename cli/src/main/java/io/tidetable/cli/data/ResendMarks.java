@@ -28,7 +28,8 @@ final class ResendMarks {
         this.name = name;
         for (Reply.StreamOffset stream : snapshot.streams())
             positions.put(
-                    new StreamId(snapshot.catalog().sources().get(stream.source()).name(), stream.stream()),
+                    new StreamId(
+                            snapshot.catalog().sources().get(stream.source()).name(), stream.stream()),
                     stream.nextOffset());
     }
 
@@ -53,7 +54,8 @@ final class ResendMarks {
         long to = (letter.timeMillis() + 1) << OFFSET_BITS_PER_MILLI;
         if (to <= position(stream)) return;
         try {
-            Futures.await(client.send(stream, position(stream), to, new EventBatch(client.source(Catalog.LETTER_SOURCE))));
+            Futures.await(
+                    client.send(stream, position(stream), to, new EventBatch(client.source(Catalog.LETTER_SOURCE))));
         } catch (ConflictException | OverlapException _) {
             // Another run has moved the mark meanwhile.
         }

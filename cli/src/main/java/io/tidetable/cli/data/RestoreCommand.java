@@ -58,7 +58,8 @@ public final class RestoreCommand extends DataCommand {
                 target.requireUnchanged(job, rows);
                 remark("an earlier run had finished this restore, so nothing was sent");
             } else {
-                if (dated) for (String table : rows.spools().keySet()) remarkOnExpired(table, rows, target.batchMillis());
+                if (dated)
+                    for (String table : rows.spools().keySet()) remarkOnExpired(table, rows, target.batchMillis());
                 for (Spool spool : rows.spools().values()) spool.sendRows(client, target.streamPrefix(), false);
                 if (manifest.hasDeadlinesAndKeys()) BackupKeys.restore(client, folder);
                 BackupStreams.restore(client, manifest.streams(), checksums, sourceHere);

@@ -1,7 +1,5 @@
 package io.tidetable.cli.data;
 
-import java.util.Optional;
-import java.util.regex.Pattern;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Row;
 import io.tidetable.client.Snapshot;
@@ -16,8 +14,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
 
 /**
  * The cluster that a backup is restored into. The running job says how far that has got: the first step deploys the
@@ -46,7 +46,9 @@ record RestoreTarget(Tidetable client, BackupManifest manifest) {
                     });
                 return State.EMPTY;
             }
-            return client.admin().job().job().restoring().equals(Optional.of(manifest.restoring())) ? State.INTERRUPTED : State.FINISHED;
+            return client.admin().job().job().restoring().equals(Optional.of(manifest.restoring()))
+                    ? State.INTERRUPTED
+                    : State.FINISHED;
         });
     }
 

@@ -31,7 +31,11 @@ class ResendCommandTest extends LedgerCluster {
         run("export", Catalog.DEAD_LETTERS, "-o", export).json();
         List<String> aside = Files.readAllLines(export).subList(0, 5);
         for (String letter : aside)
-            run("update", Catalog.DEAD_LETTERS, JsonMapper.shared().readTree(letter).get("key").asString(), "--delete")
+            run(
+                            "update",
+                            Catalog.DEAD_LETTERS,
+                            JsonMapper.shared().readTree(letter).get("key").asString(),
+                            "--delete")
                     .json();
         run("dead-letters", "resend").json();
         run("import", Catalog.DEAD_LETTERS, file(String.join("\n", aside))).json();

@@ -97,7 +97,8 @@ class RestorePropertyTest {
             id[id.length - 2] = (byte) (sent >> 7);
             id[id.length - 1] = (byte) (sent++ & 0x7f);
             float[] vector = new float[EveryTypeJob.FLOATS];
-            for (int at = 0; at < vector.length; at++) vector[at] = oneOf(FLOATS, Float.intBitsToFloat(random.nextInt()));
+            for (int at = 0; at < vector.length; at++)
+                vector[at] = oneOf(FLOATS, Float.intBitsToFloat(random.nextInt()));
             batch.set(source.field("id"), id)
                     .set(source.field("whole"), oneOf(WHOLES, random.nextLong() >>> random.nextInt(64)))
                     .set(source.field("real"), oneOf(REALS, Double.longBitsToDouble(random.nextLong())))
@@ -156,7 +157,10 @@ class RestorePropertyTest {
     private static Map<String, Row> rows(Tidetable client, String table) {
         return client.withSnapshot(snapshot -> {
             Map<String, Row> rows = new ConcurrentSkipListMap<>();
-            snapshot.scan(table, 2, page -> page.forEach((key, row) -> rows.put(HexFormat.of().formatHex(key), row)));
+            snapshot.scan(
+                    table,
+                    2,
+                    page -> page.forEach((key, row) -> rows.put(HexFormat.of().formatHex(key), row)));
             return rows;
         });
     }

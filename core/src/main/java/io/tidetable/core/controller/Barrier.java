@@ -1,6 +1,5 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.wire.Restoring;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Peer;
@@ -9,6 +8,7 @@ import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Layout;
 import io.tidetable.core.state.Proposal;
+import io.tidetable.wire.Restoring;
 import io.tidetable.wire.Status;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -321,7 +321,9 @@ final class Barrier {
         List<String> problems = new ArrayList<>(timerNotes);
         if (!full.isEmpty()) problems.add("input is pushed back on, because memory is at its limit on " + full);
         if (state.job().spec().restoring().isPresent())
-            problems.add(Status.NOTE + "a restore has not finished, so the cluster takes no events or updates. If it was interrupted, run it again");
+            problems.add(
+                    Status.NOTE
+                            + "a restore has not finished, so the cluster takes no events or updates. If it was interrupted, run it again");
         clock.problem().ifPresent(problems::add);
         long openFor = context.now() - openNanos;
         if (phase == Phase.OPEN && openFor > 2 * state.intervalNanos())

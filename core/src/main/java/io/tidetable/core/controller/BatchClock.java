@@ -1,7 +1,7 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.wire.Restoring;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Restoring;
 import io.tidetable.wire.Status;
 import java.time.Duration;
 import java.util.Optional;

@@ -1,9 +1,9 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.wire.Restoring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Restoring;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -31,7 +31,8 @@ public final class CompiledProgram implements Program {
 
     private final Deque<Lane> idleLanes = new ConcurrentLinkedDeque<>();
 
-    public CompiledProgram(Plan plan, int partitions, boolean beingRestored, Store store, Watchdog watchdog, TimerCounts timerCounts) {
+    public CompiledProgram(
+            Plan plan, int partitions, boolean beingRestored, Store store, Watchdog watchdog, TimerCounts timerCounts) {
         this.plan = plan;
         this.partitions = partitions;
         this.beingRestored = beingRestored;

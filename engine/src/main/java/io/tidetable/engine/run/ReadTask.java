@@ -1,6 +1,5 @@
 package io.tidetable.engine.run;
 
-import io.tidetable.wire.Resent;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.engine.job.Plan;
@@ -14,6 +13,7 @@ import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Rejected;
+import io.tidetable.wire.Resent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

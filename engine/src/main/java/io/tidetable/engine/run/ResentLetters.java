@@ -17,7 +17,8 @@ import java.util.regex.Pattern;
 /** For one thread's read tasks: finds the source that takes a {@link Resent} letter in this job, and removes the letter. */
 final class ResentLetters {
     /** Its group is the stage's name, without the number that a changed input gave the source. */
-    private static final Pattern RETRY_SOURCE = Pattern.compile(Catalog.RETRY_PREFIX + "(?:held:|timer:)?(.+?)(?::\\d+)?");
+    private static final Pattern RETRY_SOURCE =
+            Pattern.compile(Catalog.RETRY_PREFIX + "(?:held:|timer:)?(.+?)(?::\\d+)?");
 
     /** A deadline that has passed in every epoch. A row that is restored with it is gone at once. */
     private static final long LONG_AGO = 1;
@@ -60,7 +61,8 @@ final class ResentLetters {
     private Optional<Taker> find(Origin origin) {
         int own = sources.indexOf(origin.source);
         Matcher retry = RETRY_SOURCE.matcher(origin.source);
-        boolean isEvent = !retry.matches() && List.of(Resent.READING, Resent.DECODING).contains(origin.stage);
+        boolean isEvent =
+                !retry.matches() && List.of(Resent.READING, Resent.DECODING).contains(origin.stage);
         if (!plan.inlets().get(own).steps().isEmpty())
             return Optional.of(isEvent ? new Taker(own, Optional.empty()) : converting(own, own));
         String name = retry.matches() ? retry.group(1) : origin.stage;
