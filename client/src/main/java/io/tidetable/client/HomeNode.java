@@ -1,5 +1,7 @@
 package io.tidetable.client;
 
+import java.util.function.Supplier;
+import java.time.Duration;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import org.jspecify.annotations.Nullable;
@@ -8,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  * The node in whose process a client runs. Producers send to it first, and reads of its rows need no socket.
  *
  * @param address as the cluster's map gives it
+ * @param cutOffFor for how long the node has had no lease, or zero. The client sends no write meanwhile (P7).
  */
-public record HomeNode(String address, Reads reads) {
+public record HomeNode(String address, Reads reads, Supplier<Duration> cutOffFor) {
+    /** For a client that may write whatever becomes of its node. */
+    public HomeNode(String address, Reads reads) {
+        this(address, reads, () -> Duration.ZERO);
+    }
+
     /** The node checks no rights here, so whoever uses the client must. */
     public interface Reads {
         /** Gives null unless it can answer at once. The client then asks in the usual way. */

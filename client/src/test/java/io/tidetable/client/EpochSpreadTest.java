@@ -1,5 +1,7 @@
 package io.tidetable.client;
 
+import io.tidetable.wire.Refusal;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.wire.Reply;
@@ -65,6 +67,26 @@ class EpochSpreadTest {
     }
 
     @Test
+    void aNodeThatHasBecomeAnOwnerSinceTheMapIsWaitedFor() {
+        List<Reply.Endpoint> nodes = client.map().nodes();
+        long owners = Request.AwaitSpread.digest(List.of(nodes.get(1).address(), nodes.get(2).address()));
+        CompletableFuture<FakeCluster.Got> newOwnerAsked = new CompletableFuture<>();
+        cluster.move(2, 1);
+        cluster.script = got -> {
+            if (((Request.AwaitSpread) got.request()).owners() != owners) got.refuse(Refusal.NOT_OWNER);
+            else if (epochOf(got) == 10 && got.node() == 2) newOwnerAsked.complete(got);
+            else if (epochOf(got) == 10) answer(got);
+        };
+
+        CompletableFuture<Void> spread = client.whenEverywhere(10);
+
+        assertThat(newOwnerAsked).succeedsWithin(SOON);
+        assertThat(spread).isNotDone();
+        answer(newOwnerAsked.join());
+        assertThat(spread).succeedsWithin(SOON);
+    }
+
+    @Test
     void anOwnerThatFallsSilentBetweenTwoRareReadsHoldsUpNeither() {
         CompletableFuture<Void> followed = new CompletableFuture<>();
         cluster.script = got -> {
@@ -81,7 +103,7 @@ class EpochSpreadTest {
     }
 
     private static long epochOf(FakeCluster.Got got) {
-        return ((Request.AwaitEpoch) got.request()).epoch();
+        return ((Request.AwaitSpread) got.request()).await().epoch();
     }
 
     private static void answer(FakeCluster.Got got) {

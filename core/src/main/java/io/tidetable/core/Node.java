@@ -1,5 +1,6 @@
 package io.tidetable.core;
 
+import java.time.Duration;
 import io.tidetable.core.controller.Leadership;
 import io.tidetable.core.history.Replicas;
 import io.tidetable.core.member.Context;
@@ -139,6 +140,11 @@ public final class Node {
     public Replicas.StandbyCount standbys() {
         Roles member = roles;
         return member == null ? Replicas.StandbyCount.NONE : member.replicas().standbyCount();
+    }
+
+    /** For how long this node has had no lease, or zero. Any thread. */
+    public Duration cutOffFor() {
+        return lease.lapse();
     }
 
     /** Whether this node is a member with a lease, and serves all that it owns. Any thread. */

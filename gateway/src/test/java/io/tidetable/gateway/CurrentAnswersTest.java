@@ -1,5 +1,6 @@
 package io.tidetable.gateway;
 
+import io.tidetable.wire.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.gateway.access.Account;
@@ -37,6 +38,17 @@ class CurrentAnswersTest {
                 new Catalog(2, FakeNode.CATALOG.tables(), List.of(new Catalog.Source("events", fields, true)));
 
         assertThat(gateway.post(EVENTS, WITH_COUPON).status()).isEqualTo(200);
+    }
+
+    @Test
+    void aNodeThatIsCutOffPassesNoWriteOn() throws IOException {
+        gateway.node.cutOff = true;
+
+        assertThat(gateway.post("/v1/tables/viewers/rows/a", "{\"add\": {\"views\": 1}}").status()).isEqualTo(503);
+        assertThat(gateway.post(EVENTS, "{\"viewer\": \"a\"}").status()).isEqualTo(503);
+        assertThat(TestGateway.talk(gateway.respPort(), "TT.UPDATE viewers:a 1 SET views 3\r\n")).startsWith("-UNAVAILABLE");
+        assertThat(gateway.node.received(Request.Update.class)).isEmpty();
+        assertThat(gateway.node.received(Request.Produce.class)).isEmpty();
     }
 
     @Test

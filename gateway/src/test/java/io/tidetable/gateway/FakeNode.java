@@ -1,5 +1,6 @@
 package io.tidetable.gateway;
 
+import java.time.Duration;
 import io.tidetable.client.HomeNode;
 import io.tidetable.client.RowKey;
 import io.tidetable.wire.Catalog;
@@ -98,7 +99,7 @@ public final class FakeNode implements AutoCloseable {
     }
 
     public HomeNode home() {
-        return new HomeNode(address(), read -> atHome.answer(read));
+        return new HomeNode(address(), read -> atHome.answer(read), () -> cutOff ? Duration.ofMinutes(1) : Duration.ZERO);
     }
 
     public List<Received> received() {
@@ -128,8 +129,12 @@ public final class FakeNode implements AutoCloseable {
             String account = "";
             while (true) {
                 Request sent = Request.CODEC.decode(in.readNBytes(in.readInt()));
-                // No update is ever pending here, so this is a plain read.
-                Request request = sent instanceof Request.ReadOwn own ? own.read() : sent;
+                // No update is ever pending here, and there is no other owner, so the plain requests will do.
+                Request request = switch (sent) {
+                    case Request.ReadOwn own -> own.read();
+                    case Request.AwaitSpread spread -> spread.await();
+                    default -> sent;
+                };
                 if (request instanceof Request.Hello hello) account = hello.account();
                 received.add(new Received(account, request));
                 var _ = threads.submit(() -> {

@@ -1,5 +1,7 @@
 package io.tidetable.node;
 
+import java.util.Optional;
+import java.time.Duration;
 import io.micrometer.core.instrument.Timer;
 import io.tidetable.client.HomeNode;
 import io.tidetable.core.Node;
@@ -137,6 +139,11 @@ final class Incarnation implements AutoCloseable {
 
     ProtocolThread host() {
         return host;
+    }
+
+    /** Empty while the node is being made. */
+    Optional<Duration> cutOffFor() {
+        return node.isDone() ? Optional.of(node.join().cutOffFor()) : Optional.empty();
     }
 
     boolean ready() {

@@ -100,6 +100,11 @@ public final class Server {
         return supervisor.flatMap(Supervisor::current);
     }
 
+    /** Between two incarnations the node has only just lost its lease. */
+    private Duration cutOffFor() {
+        return current().flatMap(Incarnation::cutOffFor).orElse(Duration.ofNanos(1));
+    }
+
     private HomeNode home() {
         return new HomeNode(
                 config.advertised().toString(),
@@ -124,7 +129,7 @@ public final class Server {
         return new GatewayConfig(
                 config.bound(self.http()),
                 config.bound(self.resp()),
-                home(),
+                new HomeNode(self.toString(), home().reads(), this::cutOffFor),
                 () -> current().filter(Incarnation::ready).isPresent(),
                 registry,
                 policy.tls().map(tls -> new GatewayConfig.Tls(tls.server(), tls.client())),

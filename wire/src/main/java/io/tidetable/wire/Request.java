@@ -1,5 +1,9 @@
 package io.tidetable.wire;
 
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32C;
+import java.util.TreeSet;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -160,6 +164,24 @@ public sealed interface Request {
      * owner that it knows of can still give an earlier one as current.
      */
     record AwaitEpoch(long id, long epoch, int waitMillis) implements Request {}
+
+    /**
+     * An {@link AwaitEpoch} that is put to every owner. It is refused if the node knows of other owners than the asker does.
+     *
+     * @param owners the {@link #digest} of their addresses
+     */
+    record AwaitSpread(AwaitEpoch await, long owners) implements Request {
+        public static long digest(Collection<String> addresses) {
+            CRC32C sum = new CRC32C();
+            sum.update(String.join(",", new TreeSet<>(addresses)).getBytes(StandardCharsets.UTF_8));
+            return sum.getValue();
+        }
+
+        @Override
+        public long id() {
+            return await.id();
+        }
+    }
 
     /**
      * Keeps a recent committed epoch readable on this node for a scan, or renews that lease, which each page does too.

@@ -1,5 +1,7 @@
 package io.tidetable.client.internal;
 
+import io.tidetable.client.HomeNode;
+import java.time.Duration;
 import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.TidetableException;
@@ -23,6 +25,9 @@ abstract class Call<T> implements Exchange {
     private static final int BACKOFF_DOUBLINGS = 6;
     /** A retry with less time than this would mostly turn a clear refusal into an unknown outcome. */
     private static final long LEAST_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    /** A lease can lapse for this long while a new controller is elected, and writes had better wait than fail then. */
+    private static final Duration CONTROLLER_CHANGE = Duration.ofSeconds(2);
 
     final Dispatcher dispatcher;
     private final CompletableFuture<T> result = new CompletableFuture<>();
@@ -60,6 +65,11 @@ abstract class Call<T> implements Exchange {
 
     Links.Lane lane() {
         return Links.Lane.POINT;
+    }
+
+    /** Whether it changes rows or streams. */
+    boolean writes() {
+        return false;
     }
 
     /** What to report when a try may have taken effect; null for a call that changes nothing. */
@@ -232,6 +242,7 @@ abstract class Call<T> implements Exchange {
     }
 
     private void send(long now) {
+        if (writes() && heldByHome()) return;
         String node = route(now);
         if (node == null) awaitCurrentMap("no node that reaches the controller has answered");
         else {
@@ -240,6 +251,17 @@ abstract class Call<T> implements Exchange {
             if (atHome != null) onReply(atHome);
             else send(node, now);
         }
+    }
+
+    /** P7: a write that a cut-off node passed on would end as unknown, or be acknowledged through a minority. */
+    private boolean heldByHome() {
+        HomeNode home = dispatcher.options().home();
+        Duration cutOff = home == null ? Duration.ZERO : home.cutOffFor().get();
+        if (cutOff.isZero()) return false;
+        lastFailure = new RefusedException(Refusal.UNAVAILABLE, "this node is cut off from the control majority");
+        if (cutOff.compareTo(CONTROLLER_CHANGE) > 0) fail(lastFailure);
+        else retry(false);
+        return true;
     }
 
     private void send(String node, long now) {

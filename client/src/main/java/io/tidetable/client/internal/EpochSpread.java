@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -53,8 +53,8 @@ final class EpochSpread {
         Round started = new Round(
                 epoch, new CompletableFuture<>(), System.nanoTime() + patience().toNanos());
         round = started;
-        confirm(started, forEach(owners, owner -> reached(owner, epoch)));
-        Map<String, CompletableFuture<Long>> next = forEach(owners, owner -> ask(owner, epoch + 1));
+        confirm(started, forEach(owners, (owner, digest) -> reached(owner, digest, epoch)));
+        Map<String, CompletableFuture<Long>> next = forEach(owners, (owner, digest) -> ask(owner, digest, epoch + 1));
         early = next;
         var unused = allOf(next).thenRun(() -> dispatcher.loop().execute(() -> follow(next)));
         return started;
@@ -85,9 +85,9 @@ final class EpochSpread {
         dispatcher.wantMap(now);
         List<String> owners = dispatcher.view().topology().owning();
         boolean sameOwners = answers.keySet().equals(Set.copyOf(owners));
-        confirm(open, forEach(owners, owner -> {
+        confirm(open, forEach(owners, (owner, digest) -> {
             CompletableFuture<Long> answer = sameOwners ? answers.get(owner) : null;
-            return answer == null || answer.getNow(open.epoch) < open.epoch ? ask(owner, open.epoch) : answer;
+            return answer == null || answer.getNow(open.epoch) < open.epoch ? ask(owner, digest, open.epoch) : answer;
         }));
     }
 
@@ -97,19 +97,20 @@ final class EpochSpread {
     }
 
     private static Map<String, CompletableFuture<Long>> forEach(
-            List<String> owners, Function<String, CompletableFuture<Long>> question) {
-        return owners.stream().distinct().collect(Collectors.toMap(owner -> owner, question));
+            List<String> owners, BiFunction<String, Long, CompletableFuture<Long>> question) {
+        long digest = Request.AwaitSpread.digest(owners);
+        return owners.stream().distinct().collect(Collectors.toMap(owner -> owner, owner -> question.apply(owner, digest)));
     }
 
     private static CompletableFuture<Void> allOf(Map<String, CompletableFuture<Long>> answers) {
         return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<Long> reached(String owner, long epoch) {
+    private CompletableFuture<Long> reached(String owner, long digest, long epoch) {
         CompletableFuture<Long> asked = early.get(owner);
         if (asked != null && asked.getNow(0L) >= epoch) return asked;
         // The early question may time out, or be answered with an epoch in between, so it cannot stand alone.
-        CompletableFuture<Long> known = ask(owner, epoch);
+        CompletableFuture<Long> known = ask(owner, digest, epoch);
         if (asked != null) {
             var unused = asked.thenAccept(at -> {
                 if (at >= epoch) known.complete(at);
@@ -118,11 +119,11 @@ final class EpochSpread {
         return known;
     }
 
-    /** Gives the owner's epoch, or 0 if it does not get that far in time or cannot be reached. */
-    private CompletableFuture<Long> ask(String owner, long epoch) {
+    /** Gives the owner's epoch, or 0 if it does not get that far in time, cannot be reached, or knows of other owners than those of the digest. */
+    private CompletableFuture<Long> ask(String owner, long digest, long epoch) {
         Duration wait = patience();
         var call = new NodeCall<>(
-                dispatcher, Reply.AtEpoch.class, id -> new Request.AwaitEpoch(id, epoch, (int) wait.toMillis()));
+                dispatcher, Reply.AtEpoch.class, id -> new Request.AwaitSpread(new Request.AwaitEpoch(id, epoch, (int) wait.toMillis()), digest));
         return dispatcher
                 .submit(call.onceTo(owner).taking(wait), wait.plusNanos(Call.GRACE_NANOS), false)
                 .handle((reply, failure) -> reply == null ? 0 : reply.epoch());

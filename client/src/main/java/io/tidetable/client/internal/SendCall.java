@@ -54,6 +54,11 @@ class SendCall extends Call<Reply.Committed> {
     }
 
     @Override
+    boolean writes() {
+        return true;
+    }
+
+    @Override
     Links.Lane lane() {
         return Links.Lane.BULK;
     }

@@ -72,6 +72,11 @@ abstract class UpdateCall extends RowCall<Saved> {
     }
 
     @Override
+    final boolean writes() {
+        return true;
+    }
+
+    @Override
     final boolean waitsAtNode() {
         return true;
     }

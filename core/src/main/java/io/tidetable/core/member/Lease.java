@@ -46,6 +46,11 @@ public final class Lease {
         return context.now() < vouchesUntilNanos();
     }
 
+    /** For how long this node has had no lease, or zero. Any thread. */
+    public Duration lapse() {
+        return Duration.ofNanos(Math.max(0, context.now() - untilNanos));
+    }
+
     public long vouchesUntilNanos() {
         return vouchesUntil(untilNanos);
     }

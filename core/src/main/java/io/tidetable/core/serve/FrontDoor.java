@@ -39,6 +39,7 @@ public final class FrontDoor {
     private final Updates updates;
     private final Intake intake;
     private final StandbyMap standbys;
+    private final EpochWaits epochWaits;
     private final KeyTransfers keys;
 
     public FrontDoor(
@@ -54,6 +55,7 @@ public final class FrontDoor {
         this.intake = intake;
         keys = new KeyTransfers(context, reads, updates);
         standbys = new StandbyMap(context);
+        epochWaits = new EpochWaits(context.state(), reads);
     }
 
     public void read(Lookups batch) {
@@ -169,7 +171,8 @@ public final class FrontDoor {
             case Request.ScanStreams page -> () -> scans.scanStreams(page, caller);
             case Request.ListStreams list -> () -> scans.listStreams(list, caller);
             case Request.Sync sync -> () -> reads.sync(sync, caller);
-            case Request.AwaitEpoch wait -> () -> reads.awaitEpoch(wait, caller);
+            case Request.AwaitEpoch wait -> () -> epochWaits.await(wait, caller);
+            case Request.AwaitSpread wait -> () -> epochWaits.await(wait, caller);
             case Request.GetEpoch get -> () -> caller.reply(epoch(get));
             case Request.GetStandbys get -> () -> caller.reply(standbys.answer(get.id()));
             case Request.GetMap get ->

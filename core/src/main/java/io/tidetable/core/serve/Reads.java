@@ -202,18 +202,6 @@ public final class Reads {
                 () -> caller.reply(new Reply.AtEpoch(request.id(), state.committed())));
     }
 
-    /** P4: an owner that has just been replaced may have missed the newest commit. It has stopped vouching once the layout has settled. */
-    void awaitEpoch(Request.AwaitEpoch request, Caller caller) {
-        await(
-                request,
-                caller,
-                request.waitMillis(),
-                () -> view.newest().epoch() > request.epoch()
-                        || (view.newest().epoch() == request.epoch()
-                                && state.layout().settled()),
-                () -> caller.reply(new Reply.AtEpoch(request.id(), view.newest().epoch())));
-    }
-
     /** R10: a node that is behind waits, then refuses. */
     void whenAt(long epoch, int waitMillis, Request request, Caller caller, Runnable then) {
         await(request, caller, waitMillis, () -> view.newest().epoch() >= epoch, then);

@@ -1,0 +1,56 @@
+package io.tidetable.core.serve;
+
+import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.Peer;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.function.BooleanSupplier;
+
+/** P4: tells a client when this node has an epoch, so that its callers are not shown one that another owner still lacks. */
+final class EpochWaits {
+    private final ClusterState state;
+    private final Reads reads;
+    private long digestedGeneration = -1;
+    private long ownersDigest;
+
+    EpochWaits(ClusterState state, Reads reads) {
+        this.state = state;
+        this.reads = reads;
+    }
+
+    void await(Request.AwaitEpoch request, Caller caller) {
+        await(request, () -> false, caller);
+    }
+
+    /** A client whose map is from before a node became an owner would not ask that node, and nothing else would tell it so. */
+    void await(Request.AwaitSpread request, Caller caller) {
+        await(request.await(), () -> request.owners() != ownersDigest(), caller);
+    }
+
+    private void await(Request.AwaitEpoch request, BooleanSupplier otherOwners, Caller caller) {
+        reads.await(
+                request,
+                caller,
+                request.waitMillis(),
+                () -> otherOwners.getAsBoolean() || reached(request.epoch()),
+                () -> caller.reply(otherOwners.getAsBoolean()
+                        ? new Reply.Refused(request.id(), Refusal.NOT_OWNER, "this node knows of other owners")
+                        : new Reply.AtEpoch(request.id(), reads.view().newest().epoch())));
+    }
+
+    /** An owner that has just been replaced may have missed the newest commit. It has stopped vouching once the layout has settled. */
+    private boolean reached(long epoch) {
+        long newest = reads.view().newest().epoch();
+        return newest > epoch || (newest == epoch && state.layout().settled());
+    }
+
+    private long ownersDigest() {
+        if (digestedGeneration != state.generation()) {
+            digestedGeneration = state.generation();
+            ownersDigest = Request.AwaitSpread.digest(state.layout().owners().stream().map(Peer::address).toList());
+        }
+        return ownersDigest;
+    }
+}
