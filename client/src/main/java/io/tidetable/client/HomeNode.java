@@ -1,9 +1,9 @@
 package io.tidetable.client;
 
-import java.util.function.Supplier;
-import java.time.Duration;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,13 +1,13 @@
 package io.tidetable.client;
 
-import io.tidetable.wire.Refusal;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -69,7 +69,8 @@ class EpochSpreadTest {
     @Test
     void aNodeThatHasBecomeAnOwnerSinceTheMapIsWaitedFor() {
         List<Reply.Endpoint> nodes = client.map().nodes();
-        long owners = Request.AwaitSpread.digest(List.of(nodes.get(1).address(), nodes.get(2).address()));
+        long owners = Request.AwaitSpread.digest(
+                List.of(nodes.get(1).address(), nodes.get(2).address()));
         CompletableFuture<FakeCluster.Got> newOwnerAsked = new CompletableFuture<>();
         cluster.move(2, 1);
         cluster.script = got -> {

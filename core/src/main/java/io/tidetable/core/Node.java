@@ -1,6 +1,5 @@
 package io.tidetable.core;
 
-import java.time.Duration;
 import io.tidetable.core.controller.Leadership;
 import io.tidetable.core.history.Replicas;
 import io.tidetable.core.member.Context;
@@ -20,6 +19,7 @@ import io.tidetable.core.state.ClusterState;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

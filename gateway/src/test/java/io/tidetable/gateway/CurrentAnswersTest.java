@@ -1,6 +1,5 @@
 package io.tidetable.gateway;
 
-import io.tidetable.wire.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.gateway.access.Account;
@@ -8,6 +7,7 @@ import io.tidetable.gateway.access.Accounts;
 import io.tidetable.gateway.access.Right;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -44,9 +44,12 @@ class CurrentAnswersTest {
     void aNodeThatIsCutOffPassesNoWriteOn() throws IOException {
         gateway.node.cutOff = true;
 
-        assertThat(gateway.post("/v1/tables/viewers/rows/a", "{\"add\": {\"views\": 1}}").status()).isEqualTo(503);
+        assertThat(gateway.post("/v1/tables/viewers/rows/a", "{\"add\": {\"views\": 1}}")
+                        .status())
+                .isEqualTo(503);
         assertThat(gateway.post(EVENTS, "{\"viewer\": \"a\"}").status()).isEqualTo(503);
-        assertThat(TestGateway.talk(gateway.respPort(), "TT.UPDATE viewers:a 1 SET views 3\r\n")).startsWith("-UNAVAILABLE");
+        assertThat(TestGateway.talk(gateway.respPort(), "TT.UPDATE viewers:a 1 SET views 3\r\n"))
+                .startsWith("-UNAVAILABLE");
         assertThat(gateway.node.received(Request.Update.class)).isEmpty();
         assertThat(gateway.node.received(Request.Produce.class)).isEmpty();
     }

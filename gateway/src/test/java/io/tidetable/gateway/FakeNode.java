@@ -1,6 +1,5 @@
 package io.tidetable.gateway;
 
-import java.time.Duration;
 import io.tidetable.client.HomeNode;
 import io.tidetable.client.RowKey;
 import io.tidetable.wire.Catalog;
@@ -20,6 +19,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -99,7 +99,8 @@ public final class FakeNode implements AutoCloseable {
     }
 
     public HomeNode home() {
-        return new HomeNode(address(), read -> atHome.answer(read), () -> cutOff ? Duration.ofMinutes(1) : Duration.ZERO);
+        return new HomeNode(
+                address(), read -> atHome.answer(read), () -> cutOff ? Duration.ofMinutes(1) : Duration.ZERO);
     }
 
     public List<Received> received() {

@@ -1,7 +1,5 @@
 package io.tidetable.node;
 
-import java.util.Optional;
-import java.time.Duration;
 import io.micrometer.core.instrument.Timer;
 import io.tidetable.client.HomeNode;
 import io.tidetable.core.Node;
@@ -29,6 +27,8 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;

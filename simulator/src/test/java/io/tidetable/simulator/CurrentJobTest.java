@@ -83,8 +83,13 @@ class CurrentJobTest extends Script {
         List<String> owners = world.servers.stream().map(server -> server.name).toList();
         var wait = new Request.AwaitEpoch(0, state.committed(), 1000);
 
-        assertThat(answer(leader(), new Request.AwaitSpread(wait, Request.AwaitSpread.digest(owners)))).isInstanceOf(Reply.AtEpoch.class);
-        assertRefused(answer(leader(), new Request.AwaitSpread(wait, Request.AwaitSpread.digest(owners.subList(1, owners.size())))), Refusal.NOT_OWNER);
+        assertThat(answer(leader(), new Request.AwaitSpread(wait, Request.AwaitSpread.digest(owners))))
+                .isInstanceOf(Reply.AtEpoch.class);
+        assertRefused(
+                answer(
+                        leader(),
+                        new Request.AwaitSpread(wait, Request.AwaitSpread.digest(owners.subList(1, owners.size())))),
+                Refusal.NOT_OWNER);
     }
 
     @Test

@@ -1,10 +1,10 @@
 package io.tidetable.wire;
 
 import java.nio.charset.StandardCharsets;
-import java.util.zip.CRC32C;
-import java.util.TreeSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.zip.CRC32C;
 
 /**
  * What a client sends to a node. A connection starts with the four bytes of {@link #MAGIC}. Then each message, either

@@ -1,13 +1,13 @@
 package io.tidetable.client.internal;
 
 import io.tidetable.client.HomeNode;
-import java.time.Duration;
 import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.TidetableException;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

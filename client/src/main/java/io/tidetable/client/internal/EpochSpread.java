@@ -99,7 +99,9 @@ final class EpochSpread {
     private static Map<String, CompletableFuture<Long>> forEach(
             List<String> owners, BiFunction<String, Long, CompletableFuture<Long>> question) {
         long digest = Request.AwaitSpread.digest(owners);
-        return owners.stream().distinct().collect(Collectors.toMap(owner -> owner, owner -> question.apply(owner, digest)));
+        return owners.stream()
+                .distinct()
+                .collect(Collectors.toMap(owner -> owner, owner -> question.apply(owner, digest)));
     }
 
     private static CompletableFuture<Void> allOf(Map<String, CompletableFuture<Long>> answers) {
@@ -123,7 +125,9 @@ final class EpochSpread {
     private CompletableFuture<Long> ask(String owner, long digest, long epoch) {
         Duration wait = patience();
         var call = new NodeCall<>(
-                dispatcher, Reply.AtEpoch.class, id -> new Request.AwaitSpread(new Request.AwaitEpoch(id, epoch, (int) wait.toMillis()), digest));
+                dispatcher,
+                Reply.AtEpoch.class,
+                id -> new Request.AwaitSpread(new Request.AwaitEpoch(id, epoch, (int) wait.toMillis()), digest));
         return dispatcher
                 .submit(call.onceTo(owner).taking(wait), wait.plusNanos(Call.GRACE_NANOS), false)
                 .handle((reply, failure) -> reply == null ? 0 : reply.epoch());

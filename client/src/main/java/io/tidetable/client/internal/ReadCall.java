@@ -158,8 +158,10 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
         String standby =
                 partition >= 0 && !hedged && !ended() ? dispatcher.standbys().of(partition) : null;
         if (standby == null || standby.equals(owner)) return false;
-        // A node's Redis port waits only for the owners to have an epoch, so a standby that owns nothing may be behind it.
-        return dispatcher.options().home() == null || dispatcher.view().topology().owning().contains(standby);
+        // A node's Redis port waits only for the owners to have an epoch, so a standby that owns nothing may be behind
+        // it.
+        return dispatcher.options().home() == null
+                || dispatcher.view().topology().owning().contains(standby);
     }
 
     @Override

@@ -35,9 +35,11 @@ final class EpochWaits {
                 caller,
                 request.waitMillis(),
                 () -> otherOwners.getAsBoolean() || reached(request.epoch()),
-                () -> caller.reply(otherOwners.getAsBoolean()
-                        ? new Reply.Refused(request.id(), Refusal.NOT_OWNER, "this node knows of other owners")
-                        : new Reply.AtEpoch(request.id(), reads.view().newest().epoch())));
+                () -> caller.reply(
+                        otherOwners.getAsBoolean()
+                                ? new Reply.Refused(request.id(), Refusal.NOT_OWNER, "this node knows of other owners")
+                                : new Reply.AtEpoch(
+                                        request.id(), reads.view().newest().epoch())));
     }
 
     /** An owner that has just been replaced may have missed the newest commit. It has stopped vouching once the layout has settled. */
@@ -49,7 +51,8 @@ final class EpochWaits {
     private long ownersDigest() {
         if (digestedGeneration != state.generation()) {
             digestedGeneration = state.generation();
-            ownersDigest = Request.AwaitSpread.digest(state.layout().owners().stream().map(Peer::address).toList());
+            ownersDigest = Request.AwaitSpread.digest(
+                    state.layout().owners().stream().map(Peer::address).toList());
         }
         return ownersDigest;
     }

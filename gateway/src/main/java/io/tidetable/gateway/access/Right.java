@@ -22,7 +22,7 @@ public enum Right {
                     Request.GetStandbys _,
                     Request.GetEpoch _,
                     Request.AwaitEpoch _,
-Request.AwaitSpread _,
+                    Request.AwaitSpread _,
                     Request.Sync _ -> Optional.empty();
             case Request.RowRead _,
                     Request.Pin _,
