@@ -47,6 +47,7 @@ public final class Membership {
     private ToMember.Invite invite = new ToMember.Invite(0, "");
     private final DiskProbe disk;
     private @Nullable Peer askedForState;
+    private boolean admitted;
 
     /** @param changed called after each change of the state, while this incarnation is a member */
     public Membership(Context context, Lease lease, DiskProbe disk, Runnable changed) {
@@ -130,10 +131,19 @@ public final class Membership {
             context.host().restart("expelled from the cluster");
         } else if (state.isMember(context.self())) {
             if (mark.cluster() == 0) mark.claim(state.cluster());
-            if (linked.isEmpty()) context.ports().damage().admitted();
+            if (!admitted && !enter()) return;
             forgetExpelled();
             changed.run();
         }
+    }
+
+    /** Returns whether this incarnation may take up its work. */
+    private boolean enter() {
+        Optional<String> loss = LostCommits.shownBy(context.ports().pieces()::inventory, state);
+        loss.ifPresent(context.host()::halt);
+        context.ports().damage().admitted();
+        admitted = loss.isEmpty();
+        return admitted;
     }
 
     private void forgetExpelled() {
