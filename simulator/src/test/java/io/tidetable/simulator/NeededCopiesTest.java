@@ -22,11 +22,14 @@ class NeededCopiesTest extends Script {
     }
 
     @BeforeEach
-    void drainUntilItIsInNoTrio() {
+    void fill() {
         work();
         quieten();
-        node = follower();
-        assertThat(world.control.voters()).contains(node);
+    }
+
+    private void drainUntilItIsInNoTrio(boolean voter) {
+        node = voter ? follower() : world.servers.getLast();
+        assertThat(world.control.voters().contains(node)).isEqualTo(voter);
         answer(leader(), new Request.Drain(0, node.name, true));
         within(120, () -> !state.placed(node.name));
         assertThat(moving()).isNotEmpty();
@@ -34,6 +37,7 @@ class NeededCopiesTest extends Script {
 
     @Test
     void theLossOfAnotherHolderDoesNotMakeItDrained() {
+        drainUntilItIsInNoTrio(false);
         Server holder = moving().getFirst().whole().stream()
                 .map(world::serverAt)
                 .filter(server -> !server.equals(leader()))
@@ -49,6 +53,7 @@ class NeededCopiesTest extends Script {
 
     @Test
     void aNewControllerKnowsOfTheMoves() {
+        drainUntilItIsInNoTrio(false);
         long takeovers = state.takeovers();
         world.control.depose();
         within(5, () -> state.takeovers() > takeovers);
@@ -60,6 +65,7 @@ class NeededCopiesTest extends Script {
 
     @Test
     void itIsRetiredOnlyOnceNothingNeedsIt() {
+        drainUntilItIsInNoTrio(true);
         world.timeline.runFor(SECOND / 10);
         assertThat(answer(leader(), new Request.Retire(0, node.name))).isInstanceOf(Reply.Refused.class);
         within(120, () -> moving().isEmpty());
