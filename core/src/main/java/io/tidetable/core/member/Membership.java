@@ -161,10 +161,6 @@ public final class Membership {
                 .formatted(onDisk, cluster);
     }
 
-    public void retire(String node) {
-        context.ports().controlLog().retire(node, () -> {});
-    }
-
     /** Whether the name is surely no node's. A node that reaches no controller cannot tell. */
     public boolean stranger(String node) {
         return lease.held()

@@ -6,7 +6,9 @@ import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Membership;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Member;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Passes status and admin requests on to the controller. It works before this node is a member, too. */
 public final class Forwarder {
@@ -43,7 +46,7 @@ public final class Forwarder {
         if (caller.cluster() != 0 && state.cluster() != 0 && caller.cluster() != state.cluster()) {
             caller.reply(FrontDoor.otherCluster(request.id(), state.cluster(), caller.cluster()));
         } else if (request instanceof Request.Retire retire) {
-            caller.reply(retire(retire));
+            retire(retire, caller);
         } else if (request instanceof Request.GetJob) {
             caller.reply(
                     lease.vouches()
@@ -61,15 +64,22 @@ public final class Forwarder {
             caller.reply(
                     new Reply.Refused(request.id(), Refusal.BUSY, "too many requests are waiting for the controller"));
         } else {
-            long ticket = nextTicket++;
-            open.put(ticket, caller);
-            context.tellController(new ToController.Forward(ticket, caller.account(), request));
             long id = request.id();
-            context.host().after((status ? STATUS_WAIT : ADMIN_WAIT).toNanos(), () -> {
-                if (open.containsKey(ticket))
-                    answered(ticket, status ? ownView(id) : new Reply.Unknown(id, "the controller did not answer"));
-            });
+            long ticket = status
+                    ? await(caller, STATUS_WAIT, () -> ownView(id))
+                    : await(caller, ADMIN_WAIT, () -> new Reply.Unknown(id, "the controller did not answer"));
+            context.tellController(new ToController.Forward(ticket, caller.account(), request));
         }
+    }
+
+    /** Returns the ticket under which the caller is to be {@link #answered}. */
+    private long await(Caller caller, Duration patience, Supplier<Reply> otherwise) {
+        long ticket = nextTicket++;
+        open.put(ticket, caller);
+        context.host().after(patience.toNanos(), () -> {
+            if (open.containsKey(ticket)) answered(ticket, otherwise.get());
+        });
+        return ticket;
     }
 
     public void answered(long ticket, Reply reply) {
@@ -77,18 +87,20 @@ public final class Forwarder {
         if (caller != null) caller.reply(reply);
     }
 
-    private Reply retire(Request.Retire request) {
+    private void retire(Request.Retire request, Caller caller) {
         String node = request.node();
-        if (lease.held() && state.member(node) != null && state.needsCopyOn(node)) {
-            return new Reply.Refused(
-                    request.id(),
-                    Refusal.INVALID,
-                    "node '" + node + "' is up and holds partitions or needed copies: drain it first");
+        long id = request.id();
+        ControlLog controlLog = context.ports().controlLog();
+        Member member = lease.held() ? state.member(node) : null;
+        if (member != null && (state.needsCopyOn(node) || state.owesSeat(member, controlLog.voters()))) {
+            caller.reply(new Reply.Refused(
+                    id, Refusal.INVALID, "node '" + node + "' is up and holds partitions or needed copies: drain it first"));
+        } else if (membership.stranger(node)) {
+            caller.reply(new Reply.Refused(id, Refusal.INVALID, "no node named '" + node + "' has ever joined"));
+        } else {
+            long ticket = await(caller, ADMIN_WAIT, () -> new Reply.Unknown(id, "no disk has taken the retirement yet"));
+            controlLog.retire(node, () -> context.host().execute(() -> answered(ticket, new Reply.Done(id))));
         }
-        if (membership.stranger(node))
-            return new Reply.Refused(request.id(), Refusal.INVALID, "no node named '" + node + "' has ever joined");
-        membership.retire(node);
-        return new Reply.Done(request.id());
     }
 
     private Reply ownView(long id) {

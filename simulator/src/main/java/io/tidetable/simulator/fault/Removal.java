@@ -64,12 +64,17 @@ final class Removal {
     private void remove() {
         over = true;
         world.trace.count("drained nodes removed", 1);
-        undo.add(disks.wipeUncounted(node));
+        undoSoon(disks.wipeUncounted(node));
         loseAnother();
     }
 
+    private void undoSoon(Runnable revive) {
+        undo.add(revive);
+        world.timeline.after(world.dice.spread(100 * MILLI, 3000 * MILLI), revive);
+    }
+
     private void loseAnother() {
-        undo.add(disks.wipeIfAllowed(world.dice.pick(
+        undoSoon(disks.wipeIfAllowed(world.dice.pick(
                 world.servers.stream().filter(other -> !other.equals(node)).toList())));
     }
 }
