@@ -94,11 +94,14 @@ public final class Forwarder {
         Member member = lease.held() ? state.member(node) : null;
         if (member != null && (state.needsCopyOn(node) || state.owesSeat(member, controlLog.voters()))) {
             caller.reply(new Reply.Refused(
-                    id, Refusal.INVALID, "node '" + node + "' is up and holds partitions or needed copies: drain it first"));
+                    id,
+                    Refusal.INVALID,
+                    "node '" + node + "' is up and holds partitions or needed copies: drain it first"));
         } else if (membership.stranger(node)) {
             caller.reply(new Reply.Refused(id, Refusal.INVALID, "no node named '" + node + "' has ever joined"));
         } else {
-            long ticket = await(caller, ADMIN_WAIT, () -> new Reply.Unknown(id, "no disk has taken the retirement yet"));
+            long ticket =
+                    await(caller, ADMIN_WAIT, () -> new Reply.Unknown(id, "no disk has taken the retirement yet"));
             controlLog.retire(node, () -> context.host().execute(() -> answered(ticket, new Reply.Done(id))));
         }
     }
