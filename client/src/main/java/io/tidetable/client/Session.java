@@ -3,6 +3,7 @@ package io.tidetable.client;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
 
 /**
  * One client in the sense of P4: its epochs never go backward, and it sees its own acknowledged updates. A read of a key
@@ -13,6 +14,13 @@ public interface Session {
 
     /** Rows of any tables, all at one epoch. */
     CompletableFuture<MultiReadResult> getAllAsync(List<RowKey> keys);
+
+    /**
+     * The same, for a caller that must bound its memory. The rows are asked for in growing groups, and each that is found
+     * is shown to {@code arrived} with its place among the keys, on the client's thread. A row that is read again is shown
+     * again. If {@code arrived} throws, the row is dropped and the read fails with that exception.
+     */
+    CompletableFuture<MultiReadResult> getAllAsync(List<RowKey> keys, ObjIntConsumer<Row> arrived);
 
     /** Completes once the update is on three disks or, if it has conditions, has been applied. Fails with {@link RefusedException} or {@link OutcomeUnknownException}. */
     CompletableFuture<Saved> updateAsync(Update update);

@@ -71,6 +71,14 @@ public record Tuning(
         return intervalNanos / commitsPerInterval;
     }
 
+    /**
+     * The most that one node may send or get in one round of an epoch. On its way to the disks a record is copied about six
+     * times, and a message between nodes holds 512 MiB at most.
+     */
+    public long shuffleBytes() {
+        return Math.min(epochBytes, 96L << 20) * 8 / 3;
+    }
+
     /** For how many epochs a caller's own request key is remembered. */
     public long keyEpochs(long intervalNanos) {
         return Math.ceilDiv(keyLifetime.toNanos(), beatNanos(intervalNanos));

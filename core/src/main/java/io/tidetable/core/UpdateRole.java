@@ -20,7 +20,7 @@ final class UpdateRole implements Role {
         copies = new LogCopies(context, rows.audit::countsAsWhole);
         logs = new OwnedLogs(context, rows.replicas);
         groupCommit = new GroupCommit(context);
-        updates = new Updates(context, lease, rows.replicas, logs, groupCommit);
+        updates = new Updates(context, lease, rows.programs, rows.replicas, logs, groupCommit);
     }
 
     @Override

@@ -17,7 +17,10 @@ import io.tidetable.engine.table.BatchRead;
 import io.tidetable.engine.table.Store;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,8 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     private final Store store = new Store();
     private final Function<JobSpec, Job> jobs;
     private final Watchdog watchdog;
+    private final Set<CompiledProgram> programs =
+            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
     private final TimerCounts timers = new TimerCounts();
 
     public OffHeapEngine() {
@@ -54,7 +59,9 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     public Program load(JobSpec job, Catalog catalog, int partitions) {
         store.learn(catalog);
         Plan plan = Planner.plan(Definition.of(job, jobs, catalog), catalog);
-        return new CompiledProgram(plan, partitions, job.restoring().isPresent(), store, watchdog, timers);
+        var program = new CompiledProgram(plan, partitions, job.restoring().isPresent(), store, watchdog, timers);
+        programs.add(program);
+        return program;
     }
 
     @Override
@@ -75,6 +82,13 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     /** Any thread. */
     public TimerCounts timers() {
         return timers;
+    }
+
+    /** Lets go of the large buffers that past work has left, and returns whether a collection would now free any. Any thread. */
+    public boolean shrinkBuffers() {
+        boolean any = false;
+        for (CompiledProgram program : List.copyOf(programs)) any |= program.shrinkBuffers();
+        return any;
     }
 
     /** Off-heap bytes that rows have freed and the process still holds. Any thread. */

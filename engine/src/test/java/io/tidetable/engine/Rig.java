@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.tidetable.api.Job;
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Lookups;
 import io.tidetable.core.port.Program;
@@ -41,6 +42,7 @@ final class Rig implements AutoCloseable {
     Catalog catalog;
     Program program;
     List<EpochRun.StreamHash> holds = List.of();
+    Allowance allowance = Allowance.UNLIMITED;
     long opened;
     long committed;
 
@@ -93,6 +95,7 @@ final class Rig implements AutoCloseable {
                     tasks.add(new Program.Task(partition, updatesOf(partition.partition())));
             runs.add(program.begin(opened, time(opened), tasks, routing, workers));
             runs.getLast().hold(holds);
+            runs.getLast().limit(allowance);
         }
         List<List<byte[]>> sent = List.copyOf(routed);
         routed.clear();

@@ -65,7 +65,13 @@ final class Incarnation implements AutoCloseable {
 
     /** Keeps a row that is given before the call returns. A later answer goes unheard. */
     private static final class AtOnce implements Caller {
+        private final Thread asker = Thread.currentThread();
         volatile Reply.@Nullable Row row;
+
+        @Override
+        public void whenRoom(Runnable answer) {
+            if (asker.equals(Thread.currentThread())) answer.run();
+        }
 
         @Override
         public void reply(Reply reply) {

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,12 +72,17 @@ final class ClientSession implements Session {
 
     @Override
     public CompletableFuture<MultiReadResult> getAllAsync(List<RowKey> keys) {
-        return readAll(List.copyOf(keys), true);
+        return readAll(List.copyOf(keys), true, null);
+    }
+
+    @Override
+    public CompletableFuture<MultiReadResult> getAllAsync(List<RowKey> keys, ObjIntConsumer<Row> arrived) {
+        return readAll(List.copyOf(keys), true, arrived);
     }
 
     @Override
     public MultiReadResult getAll(List<RowKey> keys) {
-        return dispatcher.await(() -> readAll(List.copyOf(keys), false));
+        return dispatcher.await(() -> readAll(List.copyOf(keys), false, null));
     }
 
     @Override
@@ -178,14 +184,15 @@ final class ClientSession implements Session {
         return dispatcher.submit(call, timeout, begin(async));
     }
 
-    private CompletableFuture<MultiReadResult> readAll(List<RowKey> keys, boolean async) {
+    private CompletableFuture<MultiReadResult> readAll(
+            List<RowKey> keys, boolean async, @Nullable ObjIntConsumer<Row> arrived) {
         if (keys.isEmpty() || keys.size() > MultiRead.MAX_KEYS)
             return CompletableFuture.failedFuture(
                     RefusedException.invalid("a read takes 1 to " + MultiRead.MAX_KEYS + " keys, not " + keys.size()));
         List<SessionState.Need> needs =
                 keys.stream().map(key -> state.need(key, overlay)).toList();
         long least = needs.stream().mapToLong(SessionState.Need::epoch).max().orElseThrow();
-        return new MultiRead(dispatcher, keys, least, timeout, begin(async), writer)
+        return new MultiRead(dispatcher, keys, least, timeout, begin(async), writer, arrived)
                 .start()
                 .whenComplete((results, failure) -> callsUnderWay.decrementAndGet())
                 .thenApply(pure -> join(IntStream.range(0, keys.size())

@@ -36,6 +36,9 @@ final class Lister {
 
     private static final int MOST_AHEAD = 64;
 
+    /** A page ends before the row that would take it past this, which keeps it within what one HTTP reply may hold. */
+    private static final int PAGE_BYTES = 6 << 20;
+
     private final Dispatcher dispatcher;
     private final Schema table;
     private final Predicate<Listing.Entry> keep;
@@ -47,6 +50,7 @@ final class Lister {
     private long place;
 
     private int partitionsDone;
+    private long bytes;
 
     private Lister(Dispatcher dispatcher, Schema table, Predicate<Listing.Entry> keep, long epoch, long place) {
         this.dispatcher = dispatcher;
@@ -122,12 +126,21 @@ final class Lister {
             if (keep.test(entry)) found.add(entry);
         });
         found.sort(Comparator.comparingLong(entry -> Partitioning.rank(entry.key())));
-        int taken = fitting(found, limit - rows.size());
+        int taken = fitting(found, Math.min(limit - rows.size(), withinBytes(found)));
         rows.addAll(found.subList(0, taken));
         place = start
                 + (taken < found.size() ? Partitioning.rank(found.get(taken).key()) : slice.next());
         if (place >>> Integer.SIZE > partition) partitionsDone++;
         return taken == found.size() && rows.size() < limit;
+    }
+
+    /** Counts the rows in, and returns how many of the first the page has bytes for. An empty page takes any one. */
+    private int withinBytes(List<Listing.Entry> found) {
+        for (int i = 0; i < found.size(); i++) {
+            bytes += found.get(i).row().packed().length;
+            if (bytes > PAGE_BYTES && rows.size() + i > 0) return i;
+        }
+        return found.size();
     }
 
     /** A cursor cannot part keys of one rank. They wait for the next page, unless they would then be too many for that. */

@@ -3,12 +3,15 @@ package io.tidetable.client.internal;
 import io.tidetable.client.Futures;
 import io.tidetable.client.ReadResult;
 import io.tidetable.client.RefusedException;
+import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
 import io.tidetable.wire.Refusal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +22,18 @@ import org.jspecify.annotations.Nullable;
 final class MultiRead {
     static final int MAX_KEYS = 10_000;
 
+    /** A watched read asks for so many rows first, and then each time for as many more as this factor gives. */
+    private static final int FIRST_GROUP = 64;
+
+    private static final int GROUP_GROWTH = 4;
+
     private final Dispatcher dispatcher;
     private final List<RowKey> keys;
     private final long leastEpoch;
     private final long deadlineNanos;
     private final boolean patient;
     private final @Nullable String writer;
+    private final @Nullable ObjIntConsumer<Row> arrived;
 
     MultiRead(
             Dispatcher dispatcher,
@@ -32,7 +41,9 @@ final class MultiRead {
             long leastEpoch,
             Duration timeout,
             boolean patient,
-            @Nullable String writer) {
+            @Nullable String writer,
+            @Nullable ObjIntConsumer<Row> arrived) {
+        this.arrived = arrived;
         this.writer = writer;
         this.dispatcher = dispatcher;
         this.keys = keys;
@@ -60,14 +71,33 @@ final class MultiRead {
 
     private CompletableFuture<ReadResult> read(int index, long epoch, boolean exact) {
         Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());
-        return dispatcher.submit(
+        var answer = dispatcher.submit(
                 new ReadCall(dispatcher, keys.get(index), epoch, exact, exact ? null : writer), remaining, patient);
+        ObjIntConsumer<Row> watcher = arrived;
+        if (watcher == null) return answer;
+        return answer.thenApply(result -> {
+            Row row = result.row();
+            if (row != null) watcher.accept(row, index);
+            return result;
+        });
     }
 
     private CompletableFuture<List<ReadResult>> all(IntFunction<CompletableFuture<ReadResult>> read) {
-        List<CompletableFuture<ReadResult>> reads =
-                IntStream.range(0, keys.size()).mapToObj(read).toList();
+        return upTo(arrived == null ? keys.size() : FIRST_GROUP, new ArrayList<>(keys.size()), read);
+    }
+
+    /** Adds the rows before that place to those that it has, and then the rest. */
+    private CompletableFuture<List<ReadResult>> upTo(
+            int end, List<ReadResult> found, IntFunction<CompletableFuture<ReadResult>> read) {
+        List<CompletableFuture<ReadResult>> reads = IntStream.range(found.size(), Math.min(end, keys.size()))
+                .mapToObj(read)
+                .toList();
         return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                .thenApply(done -> reads.stream().map(CompletableFuture::join).toList());
+                .thenCompose(done -> {
+                    reads.forEach(one -> found.add(one.join()));
+                    return end >= keys.size()
+                            ? CompletableFuture.completedFuture(found)
+                            : upTo(GROUP_GROWTH * end, found, read);
+                });
     }
 }

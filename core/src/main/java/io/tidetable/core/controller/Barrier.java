@@ -2,12 +2,14 @@ package io.tidetable.core.controller;
 
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Layout;
 import io.tidetable.core.state.Proposal;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.Status;
 import java.util.ArrayList;
@@ -15,8 +17,8 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Drives epochs, one at a time.
@@ -24,7 +26,8 @@ import java.util.concurrent.TimeUnit;
  * <pre>
  * waiting -> gathering reports -> open -> committing -> waiting
  *            gathering reports -> waiting, if there is nothing to do
- * gathering or open -> waiting, when a decision raises the generation
+ * open -> overflowed, when a round is too large, which the next decision aborts
+ * gathering, open or overflowed -> waiting, when a decision raises the generation
  * </pre>
  *
  * An epoch may open as soon as every partition has its trio, and so runs while new terms start their segments. It commits
@@ -35,6 +38,7 @@ final class Barrier {
         WAITING,
         GATHERING,
         OPEN,
+        OVERFLOWED,
         COMMITTING
     }
 
@@ -49,6 +53,7 @@ final class Barrier {
     private final PartitionCosts costs;
     private final Runnable wake;
     private final EpochSizer sizer;
+    private final Allowances allowances;
     private final BatchClock clock;
     private final Reports reports;
     private final Alignment alignment = new Alignment();
@@ -59,6 +64,7 @@ final class Barrier {
     private List<String> full = List.of();
     private List<String> timerNotes = List.of();
     private BehindStreams behind = BehindStreams.of(List.of());
+    private boolean admitsInput;
     private boolean quiet;
     private boolean justEnded;
 
@@ -87,6 +93,7 @@ final class Barrier {
         this.wake = wake;
         reports = new Reports(context, wake);
         sizer = new EpochSizer(context.tuning().rangeBytes(), context.tuning().commitsPerInterval(), hadNoInput());
+        allowances = new Allowances(state, context.tuning().shuffleBytes());
         clock = new BatchClock(committedMillis(), context.now());
         manifest = Manifest.of(Map.of(), state, false);
         tick = context.ports().host().randomLong();
@@ -114,7 +121,8 @@ final class Barrier {
         early = false;
         tasks.ticked();
         freshness.ticked(now);
-        var message = new ToRunner.Tick(++tick, state.version(), now, sizer.shares(), alignment.pushedBack());
+        var message = new ToRunner.Tick(
+                ++tick, state.version(), now, sizer.shares(), allowances.inputBytes(), alignment.pushedBack());
         state.participants().forEach(member -> context.send(member.peer(), message));
         context.after(dueNanos - now, wake);
     }
@@ -140,15 +148,21 @@ final class Barrier {
         }
         reports.close();
         full = reports.full();
-        manifest = Manifest.of(reports.byMember(), state, full.isEmpty());
+        boolean needsEpoch = allowances.needsEpoch();
+        Catalog catalog = state.job().catalog();
+        boolean needsTime =
+                catalog.hasTimers() || catalog.tables().stream().anyMatch(table -> table.expiryMillis() != 0);
+        Allowance allowance = allowances.open(reports.hasUpdates(), needsTime);
+        admitsInput = full.isEmpty() && allowance.work() == Allowance.Work.ALL;
+        manifest = Manifest.of(reports.byMember(), state, admitsInput);
         // A late member may hold updates. Expiry and timers need batch time to pass, and accepted state a new epoch.
         // Only an epoch frees the memory of rows that were deleted.
-        boolean onlyInput = full.isEmpty()
+        boolean onlyInput = admitsInput
+                && !needsEpoch
                 && reports.fromAll()
                 && !reports.hasUpdates()
                 && state.acceptedEpoch() <= state.committed()
-                && !state.job().catalog().hasTimers()
-                && state.job().catalog().tables().stream().allMatch(table -> table.expiryMillis() == 0);
+                && !needsTime;
         // The first epoch runs in cold code, and is late. Run now, it delays the start and not the first write.
         quiet = onlyInput && manifest.attempts().isEmpty() && epoch.epoch() > 0;
         if (quiet) {
@@ -172,7 +186,7 @@ final class Barrier {
         epoch = new CommittedEpoch(state.nextEpoch(), Math.max(earliestMillis, clock.millis()));
         behind = BehindStreams.of(reports.byMember().values());
         var message = ToRunner.Opening.of(
-                new ToRunner.Open(state.version(), epoch, manifest.attempts(), behind.holds()),
+                new ToRunner.Open(state.version(), epoch, manifest.attempts(), behind.holds(), allowance),
                 state.layout().owners());
         state.layout().owners().forEach(owner -> context.send(owner, message));
         leases.renewOwed();
@@ -213,16 +227,24 @@ final class Barrier {
         if (phase == Phase.OPEN && report.epoch() == epoch.epoch()) prepared.put(from, report);
     }
 
-    /** The commit to propose, once every owner has prepared and every segment is active. */
-    Optional<Decision> commit() {
+    void overflowed(ToController.Overflowed report) {
+        if (phase != Phase.OPEN || report.epoch() != epoch.epoch()) return;
+        phase = Phase.OVERFLOWED;
+        allowances.overflowed(!manifest.attempts().isEmpty());
+    }
+
+    /** The abort of an epoch that has overflowed, or the commit to propose, once every owner has prepared and every segment is active. */
+    List<Decision> outcome() {
+        if (phase == Phase.OVERFLOWED) return List.of(new Decision.Abort());
         Layout layout = state.layout();
-        if (phase != Phase.OPEN || prepared.size() < layout.owners().size() || !layout.settled())
-            return Optional.empty();
+        if (phase != Phase.OPEN || prepared.size() < layout.owners().size() || !layout.settled()) return List.of();
         phase = Phase.COMMITTING;
         preparedNanos = context.now();
         BitSet touched = new BitSet();
         prepared.values().forEach(report -> report.touched().forEach(partition -> touched.set(partition.partition())));
-        return Optional.of(new Decision.Commit(epoch, touched.toByteArray(), manifest.consumed()));
+        var commit = new Decision.Commit(epoch, touched.toByteArray(), manifest.consumed());
+        return Stream.concat(Allowances.deferral(prepared.values()).stream(), Stream.of(commit))
+                .toList();
     }
 
     /** Call after each of this controller's proposals has taken effect. */
@@ -231,6 +253,7 @@ final class Barrier {
         finish();
         tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
         costs.committed(prepared.values());
+        allowances.committed(prepared.values());
         timerNotes = TimerNotes.of(prepared.values(), behind.missingFrom(manifest), alignment);
         alignment.committed(prepared.values());
         Tally tally = context.tally();
@@ -255,8 +278,8 @@ final class Barrier {
     private void finish() {
         phase = Phase.WAITING;
         justEnded = true;
-        freshness.ended(reports.byMember(), manifest);
-        if (full.isEmpty() && !early)
+        if (!state.arrears().any()) freshness.ended(reports.byMember(), manifest);
+        if (admitsInput && !early)
             sizer.ended(
                     reports.demands(),
                     reports.hasUpdates(),
@@ -266,11 +289,11 @@ final class Barrier {
         leases.renewAll();
     }
 
-    /** Gives up the tick or epoch under way, and tries again as soon as it can. Returns whether an epoch was open. */
+    /** Gives up the tick or epoch under way, and tries again as soon as it can. Returns whether an epoch was open, and still needs its abort. */
     boolean interrupt() {
         if (!hadNoInput()) sizer.interrupted();
         boolean wasOpen = phase == Phase.OPEN;
-        if (wasOpen) context.tally().abortedEpochs++;
+        if (wasOpen || phase == Phase.OVERFLOWED) context.tally().abortedEpochs++;
         if (phase != Phase.WAITING) dueNanos = context.now();
         phase = Phase.WAITING;
         return wasOpen;
@@ -324,6 +347,7 @@ final class Barrier {
             problems.add(
                     Status.NOTE
                             + "a restore has not finished, so the cluster takes no events or updates. If it was interrupted, run it again");
+        allowances.problem().ifPresent(problems::add);
         clock.problem().ifPresent(problems::add);
         long openFor = context.now() - openNanos;
         if (phase == Phase.OPEN && openFor > 2 * state.intervalNanos())

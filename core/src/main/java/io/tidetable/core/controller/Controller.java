@@ -195,6 +195,7 @@ final class Controller {
             case ToController.Report report -> barrier.reported(from, report);
             case ToController.Lag lag -> barrier.lagged(from, lag);
             case ToController.Ran ran -> barrier.ran(from, ran);
+            case ToController.Overflowed overflowed -> barrier.overflowed(overflowed);
             case ToController.Prepared prepared -> barrier.prepared(from, prepared);
             case ToController.Activated activated -> {
                 if (activations.isEmpty()) activationsDueNanos = context.now() + GATHERING.toNanos();
@@ -232,8 +233,7 @@ final class Controller {
     /** Proposes the most pressing thing, or else moves the barrier on. */
     private void step() {
         if (inFlight != null || !installed) return;
-        List<Decision> decisions = new ArrayList<>();
-        barrier.commit().ifPresent(decisions::add);
+        List<Decision> decisions = new ArrayList<>(barrier.outcome());
         if (decisions.isEmpty()) decisions.addAll(repairs());
         if (decisions.isEmpty() && barrier.takeEnd()) decisions.addAll(balancer.moves(barrier.full()));
         // Checkpoints ride with the next commit, and without one they are gathered, since each record costs every node.

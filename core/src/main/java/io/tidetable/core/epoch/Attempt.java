@@ -5,14 +5,17 @@ import io.tidetable.core.port.Routing;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
+import io.tidetable.wire.Packed;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** One try of a read task at a range of a stream: it gathers batches, is routed, and is then offered to every epoch until one takes it. */
 final class Attempt {
-    record Routed(List<byte[]> blocks, long checksum) {}
+    /** @param events how many of the attempt's first events the blocks and the checksum cover */
+    record Routed(List<byte[]> blocks, int events, long checksum) {}
 
     private static final int MOST_PARTED_BYTES = 64 << 10;
     private static final int MOST_PARTED_ATTEMPTS = 16;
@@ -34,6 +37,9 @@ final class Attempt {
     /** Set once its blocks have been sent. */
     @Nullable
     Span sent;
+
+    /** Set once its task has ended, for as long as its blocks take room. */
+    RoutingRoom.@Nullable Claim claim;
 
     /** Whether it was in the latest report. */
     boolean offered;
@@ -65,9 +71,46 @@ final class Attempt {
         return sources.getLast().sequence == sequence;
     }
 
+    /** Whether those first events are less than all, and end at a known offset. Inside a batch that skips offsets, none is known. */
+    boolean canEndAfter(int count) {
+        int end = 0;
+        for (int i = 0; i < sources.size() && end < count; i++) {
+            end += countOf(i);
+            if (end > count && !sources.get(i).dense()) return false;
+        }
+        return count < events;
+    }
+
+    /** Leaves all but those first events to later attempts; see {@link #canEndAfter}. */
+    void endAfter(int count) {
+        while (events > count) {
+            int last = batches.size() - 1;
+            int excess = events - count;
+            int inLast = countOf(last);
+            byte[] batch = batches.removeLast();
+            bytes -= batch.length;
+            events -= Math.min(excess, inLast);
+            if (excess >= inLast) {
+                sources.removeLast();
+                to = sources.isEmpty() ? from : sources.getLast().to();
+            } else {
+                batches.add(Arrays.copyOf(batch, Packed.skipRecords(batch, 0, inLast - excess)));
+                bytes += batches.getLast().length;
+                to -= excess;
+            }
+        }
+    }
+
+    /** How many events it took of that batch. */
+    private int countOf(int batch) {
+        Submission source = sources.get(batch);
+        long start = batch == 0 ? from : sources.get(batch - 1).to();
+        return source.request().count() - (int) (start - source.from());
+    }
+
     /** Call when this attempt, and no other of the same offsets, has committed. */
     void won() {
-        sources.forEach(submission -> submission.overlap.won());
+        sources.forEach(submission -> submission.overlap.won(to));
     }
 
     /** Its batches; none if offsets were skipped, since no event then has a known offset. */
@@ -76,7 +119,9 @@ final class Attempt {
         List<Events> all = new ArrayList<>(batches.size());
         for (int i = 0; i < batches.size(); i++)
             all.add(new Events(
-                    i == 0 ? from : all.getLast().to(), sources.get(i).to(), batches.get(i)));
+                    i == 0 ? from : all.getLast().to(),
+                    Math.min(to, sources.get(i).to()),
+                    batches.get(i)));
         return all;
     }
 
@@ -104,10 +149,19 @@ final class Attempt {
     }
 
     /** On a worker, after the last batch was added. */
-    Routed route(Program program, Routing routing) {
+    Routed route(Program program, Routing routing, Program.Room room) {
+        Program.Routed routed =
+                program.route(new Program.Input(stream.source(), stream.name(), from, batches), routing, room);
         CRC32C checksum = new CRC32C();
-        batches.forEach(checksum::update);
-        List<byte[]> blocks = program.route(new Program.Input(stream.source(), stream.name(), from, batches), routing);
-        return new Routed(blocks, events == to - from ? checksum.getValue() : Span.uncheckedWith(checksum.getValue()));
+        for (int i = 0, left = routed.events(); left > 0; left -= countOf(i++)) {
+            byte[] batch = batches.get(i);
+            checksum.update(batch, 0, left >= countOf(i) ? batch.length : Packed.skipRecords(batch, 0, left));
+        }
+        return new Routed(routed.blocks(), routed.events(), checksum.getValue());
+    }
+
+    /** Its range, once it is as long as what was routed. */
+    Span span(Routed routed) {
+        return new Span(from, to, events == to - from ? routed.checksum() : Span.uncheckedWith(routed.checksum()));
     }
 }

@@ -21,6 +21,8 @@ final class Backlog {
         long bytes(boolean bulk);
     }
 
+    final RoutingTurn turn = new RoutingTurn();
+
     private final StreamId id;
     private final List<Submission> waiting = new ArrayList<>();
     private final Deque<Attempt> attempts = new ArrayDeque<>();
@@ -163,6 +165,32 @@ final class Backlog {
         waiting.clear();
         heldBytes = 0;
         dropAttempts();
+    }
+
+    /** Its read task had room for only so many events. The attempts behind it continue nothing any more, and are made anew. */
+    void cutShort(Attempt attempt, int events) {
+        while (!attempts.getLast().equals(attempt)) attempts.removeLast().over = true;
+        unrouted.clear();
+        attempt.endAfter(events);
+        taken = events > 0 ? attempt.to : attempt.from;
+        if (events == 0) attempts.removeLast().over = true;
+        takeAll();
+    }
+
+    /** Whether a read task is at work on it. */
+    boolean isRouting() {
+        return attempts.stream().filter(attempt -> attempt.sent == null).count() > unrouted.size();
+    }
+
+    /** Whether it has input that no read task has begun with. */
+    boolean hasUnrouted() {
+        return !unrouted.isEmpty();
+    }
+
+    /** Voids what has been routed, so that it is routed again. */
+    void startOver() {
+        dropAttempts();
+        takeAll();
     }
 
     private void dropAttempts() {

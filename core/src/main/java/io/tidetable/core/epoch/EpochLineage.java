@@ -52,7 +52,7 @@ record EpochLineage(CommittedEpoch epoch, int jobVersion, Cut updates) {
 
     /** R7: lineage says which updates did not apply, so that whoever inherits the partition gives the same answers. */
     private List<LogEntry> withVerdicts(EpochRun.Outcome outcome) {
-        List<LogEntry> entries = updates.entries(outcome.partition());
+        List<LogEntry> entries = updates.entries(outcome.partition()).subList(0, outcome.updates());
         if (outcome.unapplied().isEmpty()) return entries;
         List<LogEntry> judged = new ArrayList<>(entries);
         for (int place : outcome.unapplied())

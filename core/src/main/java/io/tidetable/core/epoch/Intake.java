@@ -84,7 +84,7 @@ public final class Intake {
         if (submission.dense() && !submission.differs() && resends.differs(request, caller, position))
             submission.overlap.differsWithEarlierBatches();
         boolean mayBeKnown = request.from() < position.next() || sequence.conflictsBefore(request.from());
-        if (mayBeKnown && stream.answer(submission, position, state.committed())) {
+        if (mayBeKnown && stream.answer(submission, position, state.wholeEpoch())) {
             if (request.to() <= position.next() && !submission.differs())
                 lag.answered(position.stream(), submission.queuedNanos());
             return;
@@ -180,9 +180,9 @@ public final class Intake {
                     request.id(),
                     Refusal.INVALID,
                     "the cluster has " + ClusterState.MOST_STREAMS + " streams: reuse one, or run close-streams"));
-        // A stream that lacks its share may go over the limit, or other streams could hold all the room.
+        // The last quarter is kept for streams that lack their share, or other streams could hold all the room.
         boolean lacksShare = stream.idle() || (reporter.shares().calmTicks() == 0 && !stream.hasShare());
-        long room = lacksShare && stream.continuedBy(request) ? 2 : 1;
+        double room = lacksShare && stream.continuedBy(request) ? 1 : 0.75;
         if (heldBytes >= room * context.tuning().backlogBytes() || heldBatches >= room * MOST_BATCHES) {
             return Optional.of(new Reply.Refused(request.id(), Refusal.BUSY, "this node's backlog of input is full"));
         }
@@ -214,7 +214,7 @@ public final class Intake {
         heldBytes = 0;
         heldBatches = 0;
         streams.forEach((id, stream) -> {
-            stream.answer(state.stream(id), state.committed(), lease.horizonNanos());
+            stream.answer(state.stream(id), state.wholeEpoch(), lease.horizonNanos());
             stream.inquire(witness);
             heldBytes += stream.heldBytes();
             heldBatches += stream.heldBatches();

@@ -52,9 +52,9 @@ final class Overlap {
                 + "differ from the events that were committed there";
     }
 
-    /** The rest of this very batch has been committed. */
-    void won() {
-        checkedTo = batch.to();
+    /** This very batch has been committed, as far as it lies below that offset. */
+    void won(long upTo) {
+        checkedTo = Math.max(checkedTo, Math.min(batch.to(), upTo));
         if (!dense) uncompared = Optional.empty();
     }
 

@@ -6,11 +6,11 @@ import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Layout;
-import io.tidetable.core.state.Span;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Runs attempts on the workers, and has their blocks sent. */
 final class ReadTasks {
@@ -21,6 +21,8 @@ final class ReadTasks {
     private final Runnable ended;
     private final List<Attempt> started = new ArrayList<>();
     private final Set<Attempt> running = new LinkedHashSet<>();
+    private @Nullable RoutingRoom room;
+    private long quotaBytes;
     private long nextNumber;
     private int jobVersion;
 
@@ -31,29 +33,78 @@ final class ReadTasks {
         this.ended = ended;
         state = context.state();
         blocks = new BlockSender(context);
+        quotaBytes = context.tuning().shuffleBytes();
     }
 
-    /** Starts the stream's attempts that can grow no more, or every one if {@code all}. */
+    /** Starts the stream's attempts that can grow no more, or every one if {@code all}, as far as there is room for their blocks. */
     void start(Backlog stream, boolean all) {
-        if (!state.layout().routable() || !programs.ready()) return;
-        for (Attempt attempt = stream.seal(all); attempt != null; attempt = stream.seal(all)) start(attempt);
+        if (!state.layout().routable() || !programs.ready() || !stream.hasUnrouted()) return;
+        if (room == null) room = new RoutingRoom(state.layout().routing().nodes(), quotaBytes);
+        RoutingTurn turn = stream.turn;
+        turn.seen(nextNumber);
+        turn.overdue |= all;
+        boolean heavy = turn.isHeavy(state.committed());
+        // A heavy stream's task is likely to be cut short, which would void those that ran beside it.
+        while (!room.isFull(heavy) && !(heavy && stream.isRouting())) {
+            Attempt attempt = stream.seal(turn.overdue);
+            if (attempt == null) {
+                turn.overdue = false;
+                return;
+            }
+            start(stream, attempt, room.claim(attempt, heavy));
+        }
+        turn.overdue &= stream.hasUnrouted();
     }
 
-    private void start(Attempt attempt) {
+    private void start(Backlog stream, Attempt attempt, RoutingRoom.Claim claim) {
         attempt.number = nextNumber++;
         started.add(attempt);
         running.add(attempt);
         Layout layout = state.layout();
         Program program = programs.current();
         Workers.Urgency urgency = attempt.bulk ? Workers.Urgency.BACKGROUND : Workers.Urgency.INPUT;
-        context.workers().run(urgency, () -> attempt.route(program, layout.routing()), routed -> {
+        context.workers().run(urgency, () -> attempt.route(program, layout.routing(), claim), routed -> {
             running.remove(attempt);
-            if (!attempt.over) {
+            if (!attempt.over && routed.events() < attempt.events) cutShort(stream, attempt, routed.events());
+            if (attempt.over) {
+                claim.release();
+            } else {
+                claim.settle(routed.blocks());
+                attempt.claim = claim;
                 blocks.send(attempt, layout.owners(), routed.blocks());
-                attempt.sent = new Span(attempt.from, attempt.to, routed.checksum());
+                attempt.sent = attempt.span(routed);
+                stream.turn.servedAt = nextNumber;
             }
+            start(stream, false);
             ended.run();
         });
+    }
+
+    private void cutShort(Backlog stream, Attempt attempt, int events) {
+        stream.cutShort(attempt, events);
+        stream.turn.overdue = true;
+        if (events > 0) stream.turn.filledRoom(state.committed());
+        forgetEnded();
+    }
+
+    private void forgetEnded() {
+        started.removeIf(attempt -> {
+            if (attempt.over && attempt.claim != null) attempt.claim.release();
+            return attempt.over;
+        });
+    }
+
+    /** Call when all attempts have been voided. The owners may then be others. */
+    void startOver() {
+        room = null;
+    }
+
+    /** Takes the controller's quota, and returns whether that is less than what the attempts were routed under. */
+    boolean follow(long bytes) {
+        boolean less = bytes < quotaBytes;
+        quotaBytes = bytes;
+        if (room != null) room.setQuota(bytes);
+        return less;
     }
 
     /** Sends the small blocks that have waited for one another. Call before offering any attempt. */
@@ -63,7 +114,7 @@ final class ReadTasks {
 
     /** Call after the streams have followed the state. */
     void reconcile() {
-        started.removeIf(attempt -> attempt.over);
+        forgetEnded();
         if (jobVersion == state.job().number()) return;
         jobVersion = state.job().number();
         List<Attempt> old = List.copyOf(running);

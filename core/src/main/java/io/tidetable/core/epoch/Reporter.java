@@ -10,6 +10,7 @@ import io.tidetable.core.state.StreamId;
 import io.tidetable.wire.RemoteClock;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,7 @@ final class Reporter {
 
     /** R2: call before the streams follow a new generation. */
     void rewind() {
+        tasks.startOver();
         tick = null;
         shares = shares.afterOutage();
         recovering |= state.layout().recovering();
@@ -79,7 +81,14 @@ final class Reporter {
         if (committed != state.committed()) committedNanos = context.now();
         committed = state.committed();
         tasks.reconcile();
-        streams.forEach(this::route);
+        inTurn().forEach(this::route);
+    }
+
+    /** The streams, in the order in which they get the room that there is. */
+    private List<Backlog> inTurn() {
+        return streams.stream()
+                .sorted(Comparator.comparingLong(stream -> stream.turn.servedAt))
+                .toList();
     }
 
     void route(Backlog stream) {
@@ -88,6 +97,12 @@ final class Reporter {
 
     void tick(ToRunner.Tick tick) {
         if (tick.version() > state.version()) return;
+        // The last epoch was given up for its size, and this node has since routed as much again.
+        if (tasks.follow(tick.quotaBytes())) {
+            streams.forEach(Backlog::startOver);
+            tasks.startOver();
+            tasks.reconcile();
+        }
         long now = context.now();
         controllersClock.heard(tick.sentNanos(), now);
         this.tick = tick;
@@ -106,7 +121,7 @@ final class Reporter {
 
     private void cut(ToRunner.Tick tick) {
         if (!tick.equals(this.tick)) return;
-        streams.forEach(stream -> tasks.start(stream, true));
+        inTurn().forEach(stream -> tasks.start(stream, true));
         startedByTick = tasks.nextNumber();
         reportIfRouted();
         if (this.tick == null) return;

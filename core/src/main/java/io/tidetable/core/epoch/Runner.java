@@ -9,12 +9,14 @@ import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Layout;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * opened -> waiting for takeovers -> (waiting for blocks -> running) for each round -> saving lineage -> prepared -> committed
+ * waiting for blocks or running -> overflowed, when a round is over the {@link Allowance}
  * any of these -> aborting -> dropped, when the generation changes
  * </pre>
  */
@@ -48,6 +51,7 @@ public final class Runner {
         long waitedNanos;
         int round;
         boolean running;
+        boolean overflowed;
         boolean aborting;
 
         Run(
@@ -70,6 +74,7 @@ public final class Runner {
             this.early = early;
             work.listen(early);
             work.hold(open.holds());
+            work.limit(open.allowance());
         }
 
         long epoch() {
@@ -135,6 +140,8 @@ public final class Runner {
     }
 
     public void stage(Peer from, ToRunner.Records records) {
+        // The epoch is about to be aborted, and keeping its blocks could take any amount of memory.
+        if (run != null && run.overflowed && !run.aborting) return;
         staging.add(from, records);
         advance();
     }
@@ -184,7 +191,8 @@ public final class Runner {
             opened = null;
         }
         Run current = run;
-        if (current == null || current.aborting || current.running || current.round == current.rounds) return;
+        if (current == null || current.aborting || hasOverflowed(current)) return;
+        if (current.running || current.round == current.rounds) return;
         Optional<List<byte[]>> input = current.input.take(staging);
         if (input.isEmpty()) return;
         current.waitedNanos = takeoverNanos + current.input.waitedNanos();
@@ -192,9 +200,22 @@ public final class Runner {
         current.work.round(input.get(), output -> ran(current, output));
     }
 
+    /** Tells the controller, once, if a round has made or brought more than the epoch allows. */
+    private boolean hasOverflowed(Run current) {
+        if (!current.overflowed && peakBytes(current) > current.open.allowance().mostBytes()) {
+            current.overflowed = true;
+            context.tellController(new ToController.Overflowed(current.epoch()));
+        }
+        return current.overflowed;
+    }
+
+    private long peakBytes(Run current) {
+        return Math.max(current.work.peakBytes(), staging.peakBytes(current.epoch()));
+    }
+
     private Run begin(ToRunner.Open open) {
         long epoch = open.epoch().epoch();
-        Cut cut = updates.cut(epoch);
+        Cut cut = updates.cut(epoch, open.allowance().work());
         List<Replica> owned = replicas.serving();
         Layout layout = state.layout();
         int self = layout.owners().indexOf(context.self());
@@ -224,6 +245,7 @@ public final class Runner {
     private void ran(Run current, List<byte[]> output) {
         if (current.aborting) return;
         current.running = false;
+        if (hasOverflowed(current)) return;
         if (current.round++ == 0) context.tellController(new ToController.Ran(current.epoch(), current.waitedNanos));
         if (current.round == current.rounds) {
             prepare(current);
@@ -238,8 +260,18 @@ public final class Runner {
         EpochRun.Result result = current.work.result();
         List<EpochLineage.Change> changes = new ArrayList<>();
         List<ToController.Touched> touched = new ArrayList<>();
+        List<Decision.Applied> applied = new ArrayList<>();
+        long taken = 0;
         for (EpochRun.Outcome outcome : result.outcomes()) {
             int partition = outcome.partition();
+            taken += outcome.updates();
+            if (outcome.updates() > 0 && current.open.allowance().updatesOnly())
+                applied.add(new Decision.Applied(
+                        partition,
+                        current.updates
+                                .entries(partition)
+                                .get(outcome.updates() - 1)
+                                .position()));
             Replica replica = Objects.requireNonNull(replicas.serving(partition));
             changes.add(new EpochLineage.Change(
                     replica,
@@ -252,11 +284,14 @@ public final class Runner {
         var prepared = new ToController.Prepared(
                 current.epoch(),
                 touched,
-                current.updates.size(),
+                taken,
                 result.deadLetters(),
                 result.timers(),
                 crowded(result.timers().waiting()),
-                result.hotKeys());
+                result.hotKeys(),
+                peakBytes(current),
+                taken < current.updates.size(),
+                applied);
         var lineage = new EpochLineage(current.open.epoch(), current.jobVersion, current.updates);
         context.workers().run(Workers.Urgency.BARRIER, () -> lineage.write(changes), written -> {
             if (!current.aborting) save(current, written, prepared);

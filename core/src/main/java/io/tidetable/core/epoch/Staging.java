@@ -24,7 +24,35 @@ final class Staging {
     private final Map<Key, Staged<Parcel>> toRelay = new HashMap<>();
     private final Map<Key, Staged<Parcel>> relayed = new HashMap<>();
 
+    /** The sizes of all blocks that have come for the later rounds, by epoch and round. */
+    private final Map<Round, Long> shuffled = new HashMap<>();
+
+    private record Round(long epoch, int round) {}
+
+    /** The most that has come for one of that epoch's rounds. The first round's blocks are bounded by their senders. */
+    long peakBytes(long epoch) {
+        return shuffled.entrySet().stream()
+                .filter(round -> round.getKey().epoch == epoch)
+                .mapToLong(Map.Entry::getValue)
+                .max()
+                .orElse(0);
+    }
+
+    private void count(ToRunner.Records message) {
+        switch (message) {
+            case ToRunner.Block _, ToRunner.Blocks _ -> {}
+            case ToRunner.Shuffle(long epoch, int round, byte[] records) -> count(epoch, round, records.length);
+            case ToRunner.Shuffles(long epoch, int round, Parcel parcel) -> count(epoch, round, parcel.bytes());
+            case ToRunner.Relayed(long epoch, int round, Parcel parcel) -> count(epoch, round, parcel.bytes());
+        }
+    }
+
+    private void count(long epoch, int round, long bytes) {
+        shuffled.merge(new Round(epoch, round), bytes, Long::sum);
+    }
+
     void add(Peer sender, ToRunner.Records message) {
+        count(message);
         long from = sender.incarnation();
         switch (message) {
             case ToRunner.Block(ToRunner.Origin origin, byte[] records) ->
@@ -58,11 +86,13 @@ final class Staging {
 
     /** R1: drops the attempts that can no longer continue their streams. */
     void dropOvertaken(ClusterState state) {
+        shuffled.keySet().removeIf(round -> round.epoch <= state.committed());
         direct.values().removeIf(staged -> overtaken(staged.origin, state));
         toRelay.values().removeIf(staged -> overtaken(staged.origin, state));
     }
 
     void clear() {
+        shuffled.clear();
         direct.clear();
         toRelay.clear();
         relayed.clear();

@@ -135,7 +135,9 @@ public final class Checkpointer {
         for (Replica replica : replicas.serving()) {
             int partition = replica.partition();
             Placement placement = state.placement(partition);
-            if (replica.head == 0 || replica.head > state.committed() || jobs.containsKey(partition)) continue;
+            // A delta picks request ids by their stamps, so one that followed a partial epoch would lack the rest of
+            // them.
+            if (replica.head == 0 || replica.head > state.wholeEpoch() || jobs.containsKey(partition)) continue;
             if (state.needsRepair(partition) && state.settled(partition)) return Optional.of(replica);
             if (!settled) continue;
             if (state.purgeAwaits(partition)

@@ -4,6 +4,7 @@ import io.tidetable.core.message.LogEntry;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The updates that a node's logs held at one moment, by partition and in order. It never changes, so any thread may read it. */
 public final class Cut {
@@ -17,13 +18,17 @@ public final class Cut {
     }
 
     /** A counting sort, which keeps the order within a partition. */
-    static Cut of(List<Stamped> stamps, int partitions) {
+    static Cut of(List<Stamped> stamps, Predicate<PendingUpdate> wanted, int partitions) {
         int[] starts = new int[partitions + 1];
-        stamps.forEach(stamped -> stamped.forEach(update -> starts[update.partition + 1]++));
+        stamps.forEach(stamped -> stamped.forEach(update -> {
+            if (wanted.test(update)) starts[update.partition + 1]++;
+        }));
         for (int partition = 0; partition < partitions; partition++) starts[partition + 1] += starts[partition];
         LogEntry[] entries = new LogEntry[starts[partitions]];
         int[] next = starts.clone();
-        stamps.forEach(stamped -> stamped.forEach(update -> entries[next[update.partition]++] = update.entry));
+        stamps.forEach(stamped -> stamped.forEach(update -> {
+            if (wanted.test(update)) entries[next[update.partition]++] = update.entry;
+        }));
         return new Cut(entries, starts);
     }
 

@@ -134,7 +134,7 @@ public final class LogCopies {
 
     /** An entry that comes this late is committed, and writing it would bring back the bytes that a purge has removed. */
     private boolean purged(long stamp) {
-        return stamp <= state.purges().rebased();
+        return stamp <= Math.min(state.purges().rebased(), state.wholeEpoch());
     }
 
     private void append(Peer from, List<ToLog.Appended> entries) {
@@ -176,12 +176,12 @@ public final class LogCopies {
                 || !placement.activated()
                 || !placement.active().peers().contains(context.self())) return OptionalLong.empty();
         sort();
-        segment.dropUpTo(state.committed());
+        segment.dropUpTo(state.wholeEpoch());
         for (LogEntry entry : segment.entries.reversed()) {
             if (entry.account().equals(account) && RowUpdate.rowHash(entry.body()) == rowHash)
                 return OptionalLong.of(entry.stamp());
         }
-        return OptionalLong.of(state.committed());
+        return OptionalLong.of(state.wholeEpoch());
     }
 
     /** R12: the answer covers every append accepted, synced yet or not. */
@@ -192,7 +192,7 @@ public final class LogCopies {
             SegmentId id = new SegmentId(takeover.partition(), takeover.activeTerm());
             Segment segment = segments.get(id);
             if (segment == null) lacking.add(takeover);
-            else held.add(new ToLog.Held(takeover, segment.uncommitted(id, state.committed())));
+            else held.add(new ToLog.Held(takeover, segment.uncommitted(id, state.wholeEpoch())));
         }
         context.send(from, Lane.PROMPT, new ToLog.Fenced(held, lacking));
     }
@@ -206,7 +206,7 @@ public final class LogCopies {
                     .removeIf(id ->
                             id.term < state.placement(id.partition).active().term());
         }
-        long committed = state.committed();
+        long committed = state.wholeEpoch();
         if (trimmedFor == committed) return;
         trimmedFor = committed;
         unsorted.removeIf(append -> append.newestStamp() <= committed);
@@ -218,7 +218,7 @@ public final class LogCopies {
     public void snapshot() {
         List<byte[]> records = new ArrayList<>();
         records.add(JournalRecord.CODEC.encode(new JournalRecord.Segments(segments.entrySet().stream()
-                .map(e -> e.getValue().uncommitted(e.getKey(), state.committed()))
+                .map(e -> e.getValue().uncommitted(e.getKey(), state.wholeEpoch()))
                 .toList())));
         unsorted.forEach(append -> records.add(append.record()));
         gate.snapshot(JournalRecord.CODEC.encode(new JournalRecord.Summary(records)));

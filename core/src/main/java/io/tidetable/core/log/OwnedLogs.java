@@ -59,7 +59,7 @@ public final class OwnedLogs {
             pending.forEach(activated, this::activated);
             pending.abandon(lost);
         }
-        pending.commit(state.committed());
+        pending.commit(state.wholeEpoch());
         advance();
         if (toldTakeover != state.takeovers()) {
             toldTakeover = state.takeovers();
@@ -145,7 +145,7 @@ public final class OwnedLogs {
         log.phase = OwnedLog.Phase.LOADING;
         log.nextPosition = tail.end();
         for (LogEntry entry : tail.entries()) {
-            if (entry.stamp() > state.committed())
+            if (entry.stamp() > state.wholeEpoch())
                 add(new PendingUpdate(entry), PendingRows.key(entry.account(), RowUpdate.rowHash(entry.body())));
         }
         rows.setComplete(log.partition, true);

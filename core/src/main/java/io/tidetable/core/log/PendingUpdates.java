@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +60,12 @@ final class PendingUpdates {
 
     /** R6: those with a stamp up to that epoch. */
     Cut upTo(long epoch) {
-        return Cut.of(stamps.stream().filter(stamped -> stamped.stamp <= epoch).toList(), partitions);
+        return upTo(epoch, _ -> true);
+    }
+
+    /** Those of them that pass the test. */
+    Cut upTo(long epoch, Predicate<PendingUpdate> wanted) {
+        return Cut.of(stamps.stream().filter(stamped -> stamped.stamp <= epoch).toList(), wanted, partitions);
     }
 
     /** An update that its epoch's lineage holds is on three disks, whatever became of its append. */

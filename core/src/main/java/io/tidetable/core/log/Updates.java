@@ -5,8 +5,12 @@ import io.tidetable.core.history.Replicas;
 import io.tidetable.core.history.RequestLedger;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
+import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.Caller;
+import io.tidetable.core.port.Rows;
+import io.tidetable.core.state.Arrears;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
@@ -32,7 +36,7 @@ public final class Updates {
             Request.Update request,
             RequestId id,
             int partition,
-            boolean deletes,
+            RowUpdate change,
             boolean conditional,
             Caller caller,
             long rowKey) {
@@ -42,7 +46,7 @@ public final class Updates {
                     request,
                     RequestId.of(request, caller.account()),
                     Partitioning.of(change.table(), change.key(), partitions),
-                    change.delete(),
+                    change,
                     change.isConditional(),
                     caller,
                     PendingRows.key(caller.account(), RowUpdate.rowHash(request.body())));
@@ -62,6 +66,7 @@ public final class Updates {
     private final GroupCommit groupCommit;
     private final UpdateInbox inbox;
     private final Verdicts verdicts;
+    private final ChangeRoom changes;
     private List<Parked> parked = new ArrayList<>();
     private long parkedBytes;
     private long lastCut;
@@ -69,7 +74,14 @@ public final class Updates {
     @SuppressWarnings("UnusedVariable") // Keeps the loads from being optimised away.
     private long sink;
 
-    public Updates(Context context, Lease lease, Replicas replicas, OwnedLogs logs, GroupCommit groupCommit) {
+    public Updates(
+            Context context,
+            Lease lease,
+            Programs programs,
+            Replicas replicas,
+            OwnedLogs logs,
+            GroupCommit groupCommit) {
+        changes = new ChangeRoom(context, programs);
         this.context = context;
         this.state = context.state();
         this.lease = lease;
@@ -119,7 +131,7 @@ public final class Updates {
 
     /** Answers what a commit has judged, tries the parked updates again, and refuses those that have waited too long. */
     public void reconcile() {
-        verdicts.reconcile(state.committed());
+        verdicts.reconcile(state.wholeEpoch());
         if (parked.isEmpty()) return;
         List<Parked> waiting = parked;
         parked = new ArrayList<>();
@@ -146,7 +158,7 @@ public final class Updates {
         if (!lease.held()) refuse(update, Refusal.UNAVAILABLE, "this node is cut off from the control majority");
         else if (log == null) refuse(update, Refusal.NOT_OWNER, "another node owns partition " + update.partition);
         else if (!log.takesUpdates() || replica == null) return false;
-        else if (!answerRetry(update, replica.ledger())) append(update, log);
+        else if (!answerRetry(update, replica.ledger())) append(update, log, replica.rows());
         return true;
     }
 
@@ -202,7 +214,7 @@ public final class Updates {
                 pressure, state.committed(), pressure >= 1 && !state.layout().settled());
     }
 
-    private void append(Checked update, OwnedLog log) {
+    private void append(Checked update, OwnedLog log, Rows rows) {
         Request.Update request = update.request;
         long stamp = Math.max(lastCut + 1, state.nextEpoch());
         if (request.birth() > stamp + Limits.REQUEST_ID_EPOCHS) {
@@ -212,11 +224,13 @@ public final class Updates {
                     "the request id names epoch " + request.birth() + ", which this node has not reached");
         } else if (logs.pending().weight() >= context.tuning().pendingUpdateBytes()) {
             refuse(update, Refusal.BUSY, "too many updates are waiting for an epoch");
-        } else if (!update.deletes && room.exhausted()) {
+        } else if (!update.change.delete() && room.exhausted()) {
             refuse(
                     update,
                     Refusal.BUSY,
                     "memory is at its limit, and the room for updates is used up, so only deletes are taken");
+        } else if (!changes.take(update.change, rows)) {
+            refuse(update, Refusal.BUSY, "the changes of earlier updates fill the next epoch");
         } else {
             long expires = Math.max(stamp, request.birth()) + lifetime(request);
             var pending = new PendingUpdate(new LogEntry(
@@ -247,9 +261,12 @@ public final class Updates {
     }
 
     /** R6: the uncommitted updates that the epoch applies. From now on updates are stamped above it. */
-    public Cut cut(long epoch) {
+    public Cut cut(long epoch, Allowance.Work work) {
         lastCut = epoch;
-        return logs.pending().upTo(epoch);
+        changes.cut(work);
+        Arrears arrears = state.arrears();
+        if (!arrears.any()) return logs.pending().upTo(epoch);
+        return logs.pending().upTo(epoch, update -> !arrears.hasApplied(update.partition, update.entry.position()));
     }
 
     private static void refuseReuse(Checked update) {

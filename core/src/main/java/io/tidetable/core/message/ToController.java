@@ -136,6 +136,9 @@ public sealed interface ToController extends Message {
      * The epoch has run, and its lineage is on all three of each trio.
      *
      * @param crowded whether the records that wait for event time are running out of room on this node
+     * @param peakBytes the most that this node has sent or got in one round
+     * @param updatesLeft whether it has left updates to a later epoch
+     * @param applied how far it has got in the logs that it took updates from, if the epoch only applies updates
      */
     record Prepared(
             long epoch,
@@ -144,8 +147,14 @@ public sealed interface ToController extends Message {
             long deadLetters,
             EpochRun.Timers timers,
             boolean crowded,
-            List<Status.HotKey> hotKeys)
+            List<Status.HotKey> hotKeys,
+            long peakBytes,
+            boolean updatesLeft,
+            List<Decision.Applied> applied)
             implements ToController {}
+
+    /** A round has made or brought more than the epoch allows, so the sender has stopped running it. */
+    record Overflowed(long epoch) implements ToController {}
 
     record Touched(int partition, long records) {}
 

@@ -1,5 +1,6 @@
 package io.tidetable.core.message;
 
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.CommittedEpoch;
@@ -11,23 +12,32 @@ public sealed interface ToRunner extends Message {
     /**
      * Asks for a report, if the receiver knows the state of that version. The shares hold from that report on.
      *
+     * @param quotaBytes how much the receiver's read tasks may have made that no epoch has consumed
      * @param ahead the streams whose batches are to be refused until the next tick, so that event time can catch up with them
      */
-    record Tick(long tick, long version, long sentNanos, Shares shares, List<EpochRun.StreamHash> ahead)
+    record Tick(
+            long tick, long version, long sentNanos, Shares shares, long quotaBytes, List<EpochRun.StreamHash> ahead)
             implements ToRunner {}
 
     /** @param manifest the admitted attempts, in the order in which their records are folded */
-    record Open(long version, CommittedEpoch epoch, List<AttemptId> manifest, List<EpochRun.StreamHash> holds) {}
+    record Open(
+            long version,
+            CommittedEpoch epoch,
+            List<AttemptId> manifest,
+            List<EpochRun.StreamHash> holds,
+            Allowance allowance) {}
 
     /** An {@link Open} on its way, with a {@link PackedManifest}. */
-    record Opening(long version, CommittedEpoch epoch, byte[] manifest, List<EpochRun.StreamHash> holds)
+    record Opening(
+            long version, CommittedEpoch epoch, byte[] manifest, List<EpochRun.StreamHash> holds, Allowance allowance)
             implements ToRunner {
         public static Opening of(Open open, List<Peer> owners) {
-            return new Opening(open.version, open.epoch, PackedManifest.pack(open.manifest, owners), open.holds);
+            return new Opening(
+                    open.version, open.epoch, PackedManifest.pack(open.manifest, owners), open.holds, open.allowance);
         }
 
         public Open unpack(List<Peer> owners) {
-            return new Open(version, epoch, PackedManifest.unpack(manifest, owners), holds);
+            return new Open(version, epoch, PackedManifest.unpack(manifest, owners), holds, allowance);
         }
     }
 

@@ -24,6 +24,14 @@ public interface Caller {
         return false;
     }
 
+    /**
+     * Runs work that copies rows into a reply, on the connection's own thread and once it has room to send one. Thousands
+     * of reads may wait for one commit, and their copies together would not fit in memory. Any thread.
+     */
+    default void whenRoom(Runnable answer) {
+        answer.run();
+    }
+
     /** A conditional update tells its caller about the row, so it needs this right too. On the thread that brought it. */
     default boolean mayRead() {
         return true;

@@ -12,6 +12,7 @@ public interface EpochRun {
      * What it takes to run one partition's task again.
      *
      * @param digests for each table by number, a digest of what the task wrote
+     * @param updates how many of the task's first updates it took; fewer than all only under {@link Allowance#updatesOnly}
      * @param unapplied the places among the task's updates of those that a condition or an overflow kept from applying
      * @param busyNanos the time that went on work which a replay does too
      */
@@ -19,6 +20,7 @@ public interface EpochRun {
             int partition,
             List<byte[]> inputs,
             List<Long> digests,
+            int updates,
             List<Integer> unapplied,
             long records,
             long busyNanos) {}
@@ -60,6 +62,15 @@ public interface EpochRun {
 
     /** Before the first round. */
     void listen(InputListener listener);
+
+    /** Before the first round. Without this call there is no limit. */
+    void limit(Allowance allowance);
+
+    /**
+     * Between rounds: the most that any of them has made. If that is over {@link Allowance#mostBytes}, the last round
+     * was left unfinished, and the epoch must be aborted.
+     */
+    long peakBytes();
 
     /** Before the first round: the streams that have a backlog, and so hold their event time even while they give nothing. */
     void hold(List<StreamHash> holds);

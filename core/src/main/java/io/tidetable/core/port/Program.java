@@ -1,5 +1,6 @@
 package io.tidetable.core.port;
 
+import io.tidetable.wire.RowUpdate;
 import java.util.List;
 
 /** One version of the job, ready to run. */
@@ -13,8 +14,36 @@ public interface Program {
     /** The number of shuffles in an epoch, one at least. Read tasks feed the first. */
     int rounds();
 
+    /** Decides how far a read task goes. The task asks before each batch, and between two events after each {@link #stepBytes}. */
+    interface Room {
+        Room UNLIMITED = new Room() {
+            @Override
+            public long stepBytes() {
+                return Long.MAX_VALUE;
+            }
+
+            @Override
+            public boolean allowsMore(int events, long[] bytesByNode) {
+                return true;
+            }
+        };
+
+        long stepBytes();
+
+        /** Whether the task is to go on, after so many events have made about so many bytes for each node. */
+        boolean allowsMore(int events, long[] bytesByNode);
+    }
+
+    /** A block for each node, made of so many of the input's first events. */
+    record Routed(List<byte[]> blocks, int events) {}
+
     /** A read task: decodes, maps, combines and splits input into a block for each node. Bad records travel as dead letters. Any thread. */
-    List<byte[]> route(Input input, Routing routing);
+    Routed route(Input input, Routing routing, Room room);
+
+    /** The blocks of all the input. */
+    default List<byte[]> route(Input input, Routing routing) {
+        return route(input, routing, Room.UNLIMITED).blocks();
+    }
 
     /** Starts an epoch over all of this node's partitions. Nothing runs until its first round. */
     EpochRun begin(long epoch, long timeMillis, List<Task> tasks, Routing routing, Workers workers);
@@ -32,6 +61,15 @@ public interface Program {
      * need not have committed: {@link Rows#abort} takes it back.
      */
     List<Long> follow(long epoch, long timeMillis, Task task, List<byte[]> inputs);
+
+    /** Whether the update may give the job a change. No other update makes an epoch send anything. */
+    boolean watches(RowUpdate update);
+
+    /**
+     * About how large the change is that such an update makes of its row at that committed epoch. It is 0 if the job's
+     * schemas keep every such change small. May throw {@link Rows.GoneException}.
+     */
+    long changeBytes(Rows rows, RowUpdate update, long epoch, long timeMillis);
 
     /** The names of the stages that write the table of that number. */
     List<String> stagesWriting(int table);

@@ -278,7 +278,7 @@ public final class FrontDoor {
         ClusterState state = context.state();
         return request.generation() == state.generation()
                         && request.members() == state.participants().size()
-                ? new Reply.AtEpoch(request.id(), state.committed())
+                ? new Reply.AtEpoch(request.id(), state.wholeEpoch())
                 : new Reply.Refused(request.id(), Refusal.NOT_OWNER, "this node has another map");
     }
 
@@ -289,7 +289,7 @@ public final class FrontDoor {
                 id,
                 state.cluster(),
                 state.generation(),
-                state.committed(),
+                state.wholeEpoch(),
                 state.intervalMillis(),
                 nodes.stream()
                         .map(peer -> new Reply.Endpoint(peer.name(), peer.address()))

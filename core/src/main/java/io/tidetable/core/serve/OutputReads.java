@@ -3,7 +3,6 @@ package io.tidetable.core.serve;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.Rows;
-import io.tidetable.core.port.Workers;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Outputs;
@@ -37,7 +36,7 @@ final class OutputReads {
 
     /**
      * On the caller's thread, as a point read is: a worker is free only between epochs, so a reader would get one slice
-     * in each, and never catch up. One that has waited for a commit does take a worker, to spare the protocol thread.
+     * in each, and never catch up.
      */
     void read(Request.ReadOutput request, Caller caller) {
         View view = reads.view();
@@ -48,8 +47,7 @@ final class OutputReads {
             caller.reply(answer(request, partition));
             return;
         }
-        Runnable later =
-                () -> context.workers().run(Workers.Urgency.INPUT, () -> answer(request, partition), caller::reply);
+        Runnable later = () -> caller.whenRoom(() -> caller.reply(answer(request, partition)));
         context.host().execute(() -> reads.whenAt(needed, request.waitMillis(), request, caller, later));
     }
 

@@ -95,7 +95,7 @@ public final class Reads {
             else if (now < waiter.deadlineNanos) waiters.add(waiter);
             else
                 waiter.caller.reply(new Reply.Refused(
-                        waiter.request.id(), Refusal.UNAVAILABLE, "this node is still at epoch " + state.committed()));
+                        waiter.request.id(), Refusal.UNAVAILABLE, "this node is still at epoch " + state.wholeEpoch()));
         }
     }
 
@@ -104,7 +104,7 @@ public final class Reads {
         return new View(
                 state.cluster(),
                 state.job().catalog(),
-                state.recent(context.tuning().readableEpochs()),
+                state.readable(context.tuning().readableEpochs()),
                 served,
                 standbys,
                 layout.routing().nodeOfPartition(),
@@ -135,6 +135,10 @@ public final class Reads {
     }
 
     private void read(Request.Read request, Caller caller, boolean anyCopy) {
+        caller.whenRoom(() -> readNow(request, caller, anyCopy));
+    }
+
+    private void readNow(Request.Read request, Caller caller, boolean anyCopy) {
         View seen = view;
         int partition = Partitioning.of(request.table(), request.key(), seen.served().length);
         View.Served rows = seen.served()[partition];
@@ -199,7 +203,7 @@ public final class Reads {
                 caller,
                 request.waitMillis(),
                 () -> lease.horizonNanos() > asked,
-                () -> caller.reply(new Reply.AtEpoch(request.id(), state.committed())));
+                () -> caller.reply(new Reply.AtEpoch(request.id(), state.wholeEpoch())));
     }
 
     /** R10: a node that is behind waits, then refuses. */

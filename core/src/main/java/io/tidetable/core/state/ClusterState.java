@@ -33,6 +33,7 @@ public final class ClusterState implements ControlLog.Machine {
     final Streams streams = new Streams();
     final Nodes nodes = new Nodes();
     final Purges purges = new Purges();
+    final Arrears arrears = new Arrears();
     Partitions partitions = new Partitions(0);
 
     @Nullable
@@ -120,6 +121,20 @@ public final class ClusterState implements ControlLog.Machine {
     /** The latest committed epochs, oldest first. */
     public List<CommittedEpoch> recent(int count) {
         return List.copyOf(recent.subList(Math.max(0, recent.size() - count), recent.size()));
+    }
+
+    public Arrears arrears() {
+        return arrears;
+    }
+
+    /** The newest committed epoch that holds every update with a stamp up to its number. Only {@link Arrears} put it below the newest of all. */
+    public long wholeEpoch() {
+        return arrears.wholeEpoch(committed());
+    }
+
+    /** The latest epochs that may be read, oldest first: one at least, and at most that many. */
+    public List<CommittedEpoch> readable(int count) {
+        return arrears.readable(recent(count));
     }
 
     public boolean recentlyCommitted(long epoch) {

@@ -69,4 +69,10 @@ public sealed interface Decision {
 
     /** The node has removed its files of that epoch and the earlier ones. */
     record Purged(String node, long epoch) implements Decision {}
+
+    /** The {@link Commit} that follows leaves some of its updates to later epochs; see {@link Arrears}. */
+    record Defer(List<Applied> applied) implements Decision {}
+
+    /** Lineage holds the partition's updates up to that position of its log. */
+    record Applied(int partition, long position) {}
 }

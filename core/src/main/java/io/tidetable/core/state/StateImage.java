@@ -34,12 +34,13 @@ record StateImage(
         List<String> passedOver,
         List<StandIn> standIns,
         List<Purges.Image> purges,
-        List<Moves.Move> moves) {
-    static final int FORMAT = 4;
+        List<Moves.Move> moves,
+        List<Arrears.Image> arrears) {
+    static final int FORMAT = 5;
     static final int FORMAT_WITH_MOVES = 4;
 
     /** By format, from 1 on: how many lists at the end it lacks. An empty list is one zero. */
-    private static final int[] LISTS_LACKING = {6, 4, 1, 0};
+    private static final int[] LISTS_LACKING = {7, 5, 2, 1, 0};
 
     private static final Codec<StateImage> CODEC = Codec.of(StateImage.class);
 
@@ -69,7 +70,8 @@ record StateImage(
                 List.copyOf(state.nodes.passedOver),
                 state.partitions.standIns.all(),
                 state.purges.image(),
-                state.partitions.moves.all());
+                state.partitions.moves.all(),
+                state.arrears.image());
     }
 
     void restore(ClusterState state) {
@@ -86,6 +88,7 @@ record StateImage(
         state.streams.restore(streams);
         state.nodes.restore(this);
         state.purges.restore(purges);
+        state.arrears.restore(arrears);
         state.partitions = new Partitions(this);
     }
 

@@ -44,6 +44,7 @@ final class Transitions {
                 Grouping.forEach(
                         group, (partition, term) -> activate(new Decision.Activate(partition, term, group.whole())));
             case Decision.Checkpoint checkpoint -> state.partitions.checkpoint(checkpoint);
+            case Decision.Defer defer -> state.arrears.defer(state.nextEpoch, state.recent.getLast(), defer);
             case Decision.Commit commit -> commit(commit);
             case Decision.Deploy deploy ->
                 state.jobs.add(new JobVersion(deploy.job(), deploy.catalog(), state.nextEpoch));
@@ -84,6 +85,7 @@ final class Transitions {
         // cannot load, and must not stand between them and a replay of the epochs around it.
         state.jobs.removeIf(job -> job.firstEpoch() > state.committed()
                 && job.number() < state.job().number());
+        state.arrears.committed(epoch);
         state.recent.add(commit.epoch());
         if (state.recent.size() > RECENT_EPOCHS) state.recent.removeFirst();
         state.partitions.commit(epoch, BitSet.valueOf(commit.touched()));

@@ -2,6 +2,7 @@ package io.tidetable.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
@@ -50,7 +51,8 @@ class PackingTest {
                 3,
                 new CommittedEpoch(4, 5),
                 List.of(new ToRunner.AttemptId(-6, 0), new ToRunner.AttemptId(Long.MIN_VALUE, 1L << 40)),
-                List.of(EpochRun.StreamHash.of(1, "s")));
+                List.of(EpochRun.StreamHash.of(1, "s")),
+                new Allowance(Allowance.Work.DUE, 7, 8, 9));
 
         assertThat(ToRunner.Opening.of(open, owners).unpack(owners)).isEqualTo(open);
     }

@@ -31,10 +31,18 @@ public final class Memory {
     private static final long MASK_EDGE =
             Arena.global().allocateFrom(JAVA_LONG_UNALIGNED, -1, -1, 0, 0).address() + TWO_WORDS;
 
+    private static final ThreadLocal<long[]> ALLOCATED = ThreadLocal.withInitial(() -> new long[1]);
+
     private Memory() {}
+
+    /** The sum of all that this thread has had from {@link #allocate}. */
+    public static long allocatedByThread() {
+        return ALLOCATED.get()[0];
+    }
 
     /** Zeros, on cache lines of their own, which last as long as the segment is reachable. */
     public static MemorySegment allocate(long bytes) {
+        ALLOCATED.get()[0] += bytes;
         if (bytes < Libc.HUGE_PAGE_BYTES) return Arena.ofAuto().allocate(bytes + SLACK, SLACK);
         MemorySegment large = Arena.ofAuto().allocate(bytes + SLACK, Libc.HUGE_PAGE_BYTES);
         // The arena has zeroed it, and so put it on small pages.

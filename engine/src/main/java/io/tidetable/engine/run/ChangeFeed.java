@@ -87,6 +87,7 @@ final class ChangeFeed {
                         .computeIfAbsent(watch.table(), _ -> new ArrayList<>())
                         .add(noted.toArray());
         } else if (round == watch.lastRound()) {
+            shuffle.noted(-noted.size());
             // They follow from no one record of the input.
             shuffle.sendFrom(task.partition.partition(), round + 1);
             for (byte[] held : task.heldChanges.getOrDefault(watch.table(), List.of())) {
@@ -99,6 +100,7 @@ final class ChangeFeed {
     }
 
     private void note(Changes.Cause cause, RowImage from, RowImage to) {
+        if (shuffle.overflowed()) return;
         int start = noted.size();
         noted.addLong(0);
         noted.addSized(key, keyLength);
@@ -107,11 +109,12 @@ final class ChangeFeed {
         noted.addSmall(to.exists() ? 1 : 0);
         for (int i = 0; i < watch.copies().size(); i++) (watch.copies().get(i).after() ? to : from).addTo(noted, i);
         Memory.putLong(noted.start() + start, noted.size() - start);
+        shuffle.noted(noted.size() - start);
     }
 
     private void send(TaskState task, Buffer changes) {
         int sent = 0;
-        for (long at = changes.start(); at < changes.end(); at += Memory.getLong(at)) {
+        for (long at = changes.start(); at < changes.end() && !shuffle.overflowed(); at += Memory.getLong(at)) {
             send(task, at + Long.BYTES, at + Memory.getLong(at));
             if (++sent % ProbeBatch.SIZE > 0) continue;
             activity.progress();

@@ -6,12 +6,12 @@ import io.tidetable.core.port.Routing;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.port.Workers;
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.table.Store;
+import io.tidetable.wire.RowUpdate;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Function;
 
 /** A planned job on one engine. */
@@ -29,7 +29,7 @@ public final class CompiledProgram implements Program {
     /** The batch time of the last epoch that this has begun, or 0. */
     volatile long lastTimeMillis;
 
-    private final Deque<Lane> idleLanes = new ConcurrentLinkedDeque<>();
+    private final IdleLanes idleLanes = new IdleLanes();
 
     public CompiledProgram(
             Plan plan, int partitions, boolean beingRestored, Store store, Watchdog watchdog, TimerCounts timerCounts) {
@@ -47,8 +47,8 @@ public final class CompiledProgram implements Program {
     }
 
     @Override
-    public List<byte[]> route(Input input, Routing routing) {
-        return inLane(lane -> lane.reader.route(input, routing));
+    public Routed route(Input input, Routing routing, Room room) {
+        return inLane(lane -> lane.reader.route(input, routing, room));
     }
 
     @Override
@@ -99,6 +99,16 @@ public final class CompiledProgram implements Program {
     }
 
     @Override
+    public boolean watches(RowUpdate update) {
+        return plan.isWatched(update.table());
+    }
+
+    @Override
+    public long changeBytes(Rows rows, RowUpdate update, long epoch, long timeMillis) {
+        return new ChangeSizes(plan).of(rows, update, epoch, timeMillis);
+    }
+
+    @Override
     public List<String> stagesWriting(int table) {
         return plan.stages().stream()
                 .filter(stage -> stage.table() == table && stage.fold() != null)
@@ -107,17 +117,24 @@ public final class CompiledProgram implements Program {
                 .toList();
     }
 
+    /** As {@link IdleLanes#shrink}. */
+    public boolean shrinkBuffers() {
+        return idleLanes.shrink();
+    }
+
     /** A lane whose work throws is in no known state, and is not used again. */
     <T> T inLane(Function<Lane, T> work) {
-        Lane lane = Objects.requireNonNullElseGet(idleLanes.pollFirst(), () -> new Lane(this));
+        Lane lane = Objects.requireNonNullElseGet(idleLanes.take(), () -> new Lane(this));
         watchdog.watch(lane.activity);
+        long allocated = Memory.allocatedByThread();
         T result;
         try {
             result = work.apply(lane);
         } finally {
             watchdog.forget(lane.activity);
         }
-        idleLanes.addFirst(lane);
+        lane.grownBytes += Memory.allocatedByThread() - allocated;
+        idleLanes.giveBack(lane);
         return result;
     }
 }

@@ -1,5 +1,6 @@
 package io.tidetable.engine.run;
 
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Timing;
@@ -37,6 +38,11 @@ final class EpochTimers {
 
     volatile boolean keyCrowded;
 
+    /** For the keys that are taken from timers' queues, and for what stages in event time then fold. Set before the first round. */
+    Ration dueKeys = new Ration(Allowance.UNLIMITED);
+
+    Ration sequenced = dueKeys;
+
     private final Plan plan;
     private final Set<String> stranded = new ConcurrentSkipListSet<>();
     private final AtomicLong spareSteps;
@@ -55,6 +61,11 @@ final class EpochTimers {
         if (!plan.timing().unused()) task.timers = new TaskTimers(this, plan.timing(), task);
         for (Timing.Dropped dropped : plan.timing().dropped())
             if (task.partition.hasRows(dropped.table())) stranded.add(dropped.name());
+    }
+
+    void limit(Allowance allowance) {
+        dueKeys = new Ration(allowance);
+        sequenced = new Ration(allowance);
     }
 
     boolean takeSpare(int steps) {

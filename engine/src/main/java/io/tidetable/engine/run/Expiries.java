@@ -11,6 +11,8 @@ final class Expiries {
     Buffer of(TaskState task, Watch watch) {
         records.truncate(0);
         for (byte[] key : task.partition.expired(watch.table())) {
+            // The sweeper finds the others again on its next pass.
+            if (task.expiries == null || !task.expiries.take()) break;
             records.addVarint(watch.expiryStage());
             records.addVarint(key.length);
             records.add(key, 0, key.length);

@@ -102,7 +102,8 @@ final class Folder {
             // Earlier releases let an update saturate. One that fails now leaves a dead letter, and so a recorded
             // input.
             boolean saturating = task.replaying && !RecordedInput.isOne(input);
-            for (int from = 0; from < task.updates.size(); from += ProbeBatch.SIZE) update(task, from, saturating);
+            for (int from = 0; from < task.updates.size() && from == task.takenUpdates; from += ProbeBatch.SIZE)
+                update(task, from, saturating);
             if (failedUpdates.letters.size() > 0) foldRecords(task, round, failedUpdates.letters);
             failedUpdates.letters.truncate(0);
             if (!beingRestored)
@@ -118,7 +119,7 @@ final class Folder {
 
     private void foldRecords(TaskState task, int round, Buffer records) {
         batch.open(records);
-        while (batch.advance()) runBatch(task, round);
+        while (!shuffle.overflowed() && batch.advance()) runBatch(task, round);
         batch.reportLeader();
     }
 
@@ -137,8 +138,10 @@ final class Folder {
         }
         editors.prefetch(task, probes, updates.length, true);
         for (int i = 0; i < updates.length; i++) {
-            RowEditor row = open(task, probes.probe(i), updates[i].key());
             ChangeFeed feed = changes.of(task, updates[i].table());
+            if (feed != null && (shuffle.overflowed() || shuffle.hasEnoughChanges())) return;
+            task.takenUpdates++;
+            RowEditor row = open(task, probes.probe(i), updates[i].key());
             if (feed != null) feed.opening(row, probes.probe(i), key.start(), key.size());
             HeldQueue dropped = updates[i].delete() && plan.isHeld(updates[i].table()) ? new HeldQueue(row) : null;
             try {

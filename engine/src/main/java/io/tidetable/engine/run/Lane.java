@@ -17,6 +17,9 @@ final class Lane {
     /** For each task of a slice, its ordered runs and then its partial ones. */
     final Inbox.Runs[] runs = new Inbox.Runs[2 * Slices.MOST_TASKS];
 
+    /** All that its buffers have taken as they grew, which is at most twice what they hold. */
+    long grownBytes;
+
     Lane(CompiledProgram program) {
         Plan plan = program.plan;
         DeadLetters letters = new DeadLetters(plan);

@@ -45,6 +45,24 @@ final class Outbox {
         return 2 * partition + 1;
     }
 
+    int bytes() {
+        return data.size();
+    }
+
+    /** Adds the sizes of the records from that one on to their nodes' sums, and returns how many records there are. */
+    int tally(int first, Routing routing, long[] bytesByNode) {
+        long at = records.start() + (long) first * Long.BYTES;
+        for (int from = first == 0 ? 0 : Memory.getInt(at - Long.BYTES); at != records.end(); at += Long.BYTES) {
+            bytesByNode[routing.nodeOfPartition()[Memory.getInt(at + Integer.BYTES) >> 1]] += Memory.getInt(at) - from;
+            from = Memory.getInt(at);
+        }
+        return records.size() / Long.BYTES;
+    }
+
+    void clear() {
+        dropLast(records.size() / Long.BYTES);
+    }
+
     void dropLast(int count) {
         records.truncate(records.size() - count * Long.BYTES);
         data.truncate(records.size() == 0 ? 0 : Memory.getInt(records.end() - Long.BYTES));
@@ -75,7 +93,7 @@ final class Outbox {
         }
         int[] starts = layOut(version, routing);
         scatter();
-        dropLast(records.size() / Long.BYTES);
+        clear();
         return IntStream.range(0, routing.nodes())
                 .mapToObj(node -> Memory.read(sorted.start() + starts[node], starts[node + 1] - starts[node]))
                 .toList();

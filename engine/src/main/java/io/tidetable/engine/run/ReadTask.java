@@ -15,8 +15,8 @@ import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Rejected;
 import io.tidetable.wire.Resent;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One thread's read tasks: checks each event, and runs it through the steps before the first shuffle. */
 final class ReadTask {
@@ -50,21 +50,27 @@ final class ReadTask {
                 .toArray(Pipe[]::new);
     }
 
-    List<byte[]> route(Program.Input input, Routing routing) {
+    Program.Routed route(Program.Input input, Routing routing, Program.Room room) {
+        ReadLimit limit = new ReadLimit(room, routing, shuffle);
         shuffle.sendFromReadTask();
         activity.reading(input.stream());
         long offset = input.offset();
         for (byte[] batch : input.batches()) {
+            if (limit.reached() || limit.ask((int) (offset - input.offset()))) break;
             copy.fill(batch, 0, batch.length);
             PackedReader in = new PackedReader(batch, 0, batch.length);
-            while (in.hasMore()) offset = routeSome(input, offset, batch, in);
+            while (in.hasMore() && !limit.reached()) offset = routeSome(input, offset, batch, in, limit);
         }
         shuffle.progress.report(input.stream(), shuffle);
-        return shuffle.seal(routing);
+        return new Program.Routed(shuffle.seal(routing), (int) (offset - input.offset()));
     }
 
-    /** Returns the offset after the events that it took. */
-    private long routeSome(Program.Input input, long first, byte[] batch, PackedReader in) {
+    /**
+     * Returns the offset after the events that it took.
+     *
+     * @param limit null in a bundle, whose events share one offset and so cannot be parted
+     */
+    private long routeSome(Program.Input input, long first, byte[] batch, PackedReader in, @Nullable ReadLimit limit) {
         activity.progress();
         int source = input.source();
         boolean live = source >= 0
@@ -75,6 +81,7 @@ final class ReadTask {
         long start = copy.start();
         long offset = first;
         for (; offset < first + ProbeBatch.SIZE && in.hasMore(); offset++) {
+            if (limit != null && limit.isDue() && limit.ask((int) (offset - input.offset()))) break;
             int from = in.position();
             int end = in.end();
             activity.atOffset(offset);
@@ -119,7 +126,7 @@ final class ReadTask {
         if (inBundle || !Bundle.isAt(batch, from, end)) return false;
         inBundle = true;
         PackedReader events = new PackedReader(batch, from + Bundle.FLAG_BYTES, end);
-        while (events.hasMore()) routeSome(input, offset, batch, events);
+        while (events.hasMore()) routeSome(input, offset, batch, events, null);
         inBundle = false;
         return true;
     }

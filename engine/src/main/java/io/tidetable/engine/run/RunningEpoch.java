@@ -1,5 +1,6 @@
 package io.tidetable.engine.run;
 
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Routing;
 import io.tidetable.core.port.Workers;
@@ -31,6 +32,8 @@ final class RunningEpoch implements EpochRun {
     private final EpochTimers timers;
     private final List<Runnable> waitingForAbort = new ArrayList<>();
     private InputListener listener = (_, _) -> {};
+    private Allowance allowance = Allowance.UNLIMITED;
+    private long peakBytes;
     private int rounds;
     private int running;
     private volatile boolean aborted;
@@ -52,6 +55,16 @@ final class RunningEpoch implements EpochRun {
     }
 
     @Override
+    public void limit(Allowance allowance) {
+        this.allowance = allowance;
+    }
+
+    @Override
+    public long peakBytes() {
+        return peakBytes;
+    }
+
+    @Override
     public void hold(List<StreamHash> holds) {
         timers.holds = holds;
     }
@@ -61,6 +74,8 @@ final class RunningEpoch implements EpochRun {
         if (aborted) return;
         if (running > 0 || rounds == program.rounds()) throw new IllegalStateException("no round is due");
         int round = rounds++;
+        if (round == 0) dealRations();
+        RoundBudget budget = new RoundBudget(allowance);
         Inbox inbox = new Inbox(blocks, program.plan.version());
         timers.eventTimes.hear(inbox);
         Queue<Slices.Slice> waiting = new ConcurrentLinkedQueue<>(slices);
@@ -70,17 +85,27 @@ final class RunningEpoch implements EpochRun {
         Consumer<LaneOutput> collect = output -> {
             outputs.add(output);
             if (--running > 0) return;
+            peakBytes = Math.max(peakBytes, budget.peakBytes());
             if (aborted) dropVersions();
+            else if (budget.overflowed()) then.accept(List.of());
             else then.accept(timers.eventTimes.addTo(round, join(outputs)));
         };
         if (count > 1 && Slices.firstDominates(slices)) {
             Queue<Slices.Slice> longest = new ArrayDeque<>(List.of(waiting.remove()));
-            workers.runLongest(() -> program.inLane(lane -> work(lane, round, inbox, longest)), collect);
+            workers.runLongest(() -> program.inLane(lane -> work(lane, round, inbox, longest, budget)), collect);
             count--;
         }
         for (int i = 0; i < count; i++)
             workers.run(
-                    Workers.Urgency.BARRIER, () -> program.inLane(lane -> work(lane, round, inbox, waiting)), collect);
+                    Workers.Urgency.BARRIER,
+                    () -> program.inLane(lane -> work(lane, round, inbox, waiting, budget)),
+                    collect);
+    }
+
+    private void dealRations() {
+        timers.limit(allowance);
+        Ration expiries = new Ration(allowance);
+        for (TaskState task : tasks) task.expiries = expiries;
     }
 
     @Override
@@ -92,11 +117,12 @@ final class RunningEpoch implements EpochRun {
         for (TaskState task : tasks) {
             task.partition.noteRecords(task.records);
             deadLetters += task.deadLetters;
-            if (task.records > 0 || !task.updates.isEmpty())
+            if (task.records > 0 || task.takenUpdates > 0)
                 outcomes.add(new Outcome(
                         task.partition.partition(),
                         task.inputs,
                         task.digests(),
+                        task.takenUpdates,
                         task.unapplied,
                         task.records,
                         task.busyNanos));
@@ -114,9 +140,10 @@ final class RunningEpoch implements EpochRun {
         if (running == 0) dropVersions();
     }
 
-    private LaneOutput work(Lane lane, int round, Inbox inbox, Queue<Slices.Slice> waiting) {
+    private LaneOutput work(Lane lane, int round, Inbox inbox, Queue<Slices.Slice> waiting, RoundBudget budget) {
         lane.folder.checkNext();
-        while (!aborted) {
+        lane.shuffle.spend(budget);
+        while (!aborted && !budget.overflowed()) {
             Slices.Slice slice = waiting.poll();
             if (slice == null) break;
             for (Inbox.Runs runs : lane.runs) runs.clear();
@@ -127,7 +154,9 @@ final class RunningEpoch implements EpochRun {
         }
         HotKeys found = new HotKeys(program.plan.tables().size());
         lane.hotKeys.moveTo(found);
-        return new LaneOutput(round + 1 < program.rounds() ? lane.shuffle.seal(routing) : List.of(), found);
+        if (round + 1 < program.rounds()) return new LaneOutput(lane.shuffle.seal(routing), found);
+        lane.shuffle.endRound();
+        return new LaneOutput(List.of(), found);
     }
 
     private void run(Lane lane, TaskState task, int round, Inbox inbox, int place) {

@@ -15,6 +15,9 @@ final class Shuffle {
     /** Past this a combiner would spill out of the caches, and its partial results are sent. */
     private static final long MOST_COMBINED_BYTES = 12 << 20;
 
+    /** A record that makes more could not be sent to another node, however small its epoch. */
+    private static final long MOST_BYTES_OF_A_RECORD = 256 << 20;
+
     final StreamProgress progress;
     final Outbox outbox;
     final StreamOrder order;
@@ -31,6 +34,16 @@ final class Shuffle {
 
     private int nextRound;
 
+    private RoundBudget budget = RoundBudget.unlimited();
+
+    /** The changes that have been noted and not sent on yet. */
+    private long notedBytes;
+
+    /** What the budget has been told of, and what there was at the mark. */
+    private long reportedBytes;
+
+    private long markedBytes;
+
     Shuffle(Plan plan, int partitions, DeadLetters letters, Activity activity, StreamProgress progress) {
         this.plan = plan;
         this.partitions = partitions;
@@ -41,6 +54,39 @@ final class Shuffle {
         staged = combiner.staged;
         this.activity = activity;
         this.progress = progress;
+    }
+
+    /** Counts all that is made up to the next {@link #seal} against that budget. */
+    void spend(RoundBudget round) {
+        budget = round;
+    }
+
+    boolean overflowed() {
+        return budget.overflowed();
+    }
+
+    /** Whether the epoch is to take no more updates that make changes. */
+    boolean hasEnoughChanges() {
+        if (!budget.allowance.updatesOnly()) return false;
+        report();
+        return budget.quotaSpent();
+    }
+
+    /** Counts changes that wait to be sent on. A negative size takes them off again. */
+    void noted(long bytes) {
+        notedBytes += bytes;
+        reportIfDue();
+    }
+
+    private void reportIfDue() {
+        if (bytes() + notedBytes - reportedBytes >= budget.stepBytes) report();
+    }
+
+    /** Tells the budget what this thread has made. */
+    void report() {
+        long made = bytes() + notedBytes;
+        if (made != reportedBytes) budget.add(made - reportedBytes);
+        reportedBytes = made;
     }
 
     void sendFromReadTask() {
@@ -59,6 +105,12 @@ final class Shuffle {
         if (length == 0 || length > Limits.KEY_BYTES)
             throw new IllegalArgumentException(
                     "stage '" + stage.name() + "' needs a key of 1 to " + Limits.KEY_BYTES + " bytes, not " + length);
+        if (budget.overflowed()) return;
+        reportIfDue();
+        if (sent == 0) markedBytes = bytes();
+        else if (bytes() - markedBytes > MOST_BYTES_OF_A_RECORD)
+            throw new IllegalStateException(
+                    "one record may make at most " + (MOST_BYTES_OF_A_RECORD >> 20) + " MiB of records");
         long hash = record.hash(key);
         // A record for a later round, from a retry or a union, is passed along unmerged until then.
         if (stage.merge() != null && stage.round() == nextRound) {
@@ -70,6 +122,11 @@ final class Shuffle {
                 stage.fold() == null ? importedPartition(stage, record, hash) : Partitioning.ofHash(hash, partitions);
         outbox.addOrdered(partition, stage.id(), record);
         sent += 1L << 32;
+    }
+
+    /** About the size of all that has been sent since the last {@link #seal}. */
+    long bytes() {
+        return outbox.bytes() + staged.bytes() + combiner.merged.bytes();
     }
 
     /** Starts a record, whose output {@link #rollBack} can drop. */
@@ -94,7 +151,19 @@ final class Shuffle {
     List<byte[]> seal(Routing routing) {
         combiner.mergeStaged();
         flush();
-        return outbox.seal(plan.version(), routing);
+        report();
+        List<byte[]> segments = List.of();
+        if (budget.overflowed()) outbox.clear();
+        else segments = outbox.seal(plan.version(), routing);
+        endRound();
+        return segments;
+    }
+
+    /** In place of {@link #seal} after the last round, which sends nothing. */
+    void endRound() {
+        budget = RoundBudget.unlimited();
+        notedBytes = 0;
+        reportedBytes = 0;
     }
 
     private void flush() {

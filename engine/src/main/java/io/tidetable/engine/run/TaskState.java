@@ -40,6 +40,13 @@ final class TaskState {
     @Nullable
     TaskTimers timers;
 
+    /** How many of the first updates have been taken. */
+    int takenUpdates;
+
+    /** Null in a replay, whose input has the records that remove expired rows. */
+    @Nullable
+    Ration expiries;
+
     long records;
     long deadLetters;
 

@@ -69,7 +69,7 @@ final class TaskTimers {
         if (!queue.hasDue(time)) return;
         renew(queue.latelyAdded());
         TimerQueue.Due keep = (key, length, set) -> due.add(new Firing(timer, Memory.read(key, length), set));
-        while (queue.hasDue(time) && step()) queue.takeFirst(timeMillis, keep);
+        while (queue.hasDue(time) && step() && epoch.dueKeys.take()) queue.takeFirst(timeMillis, keep);
         if (queue.hasDue(time)) epoch.leftOver(time - Math.max(0, queue.earliest()));
     }
 

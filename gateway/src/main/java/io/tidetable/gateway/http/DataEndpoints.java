@@ -47,17 +47,20 @@ record DataEndpoints(HeavyWork work, PostedBatches posted) {
     CompletableFuture<Response> read(Tidetable client, Exchange request) {
         Session session = request.openSession(client);
         return work.runIf(request.hasLargeBody(), () -> KeysJson.parse(request.takeBody()))
-                .thenCompose(session::getAllAsync)
-                .thenCompose(read -> work.format(
-                        read.rows(),
-                        () -> Response.json(200, out -> {
-                            atEpoch(out, read.epoch(), read.stale())
-                                    .name("rows")
-                                    .raw("[");
-                            for (int i = 0; i < read.rows().size(); i++)
-                                out.raw(i == 0 ? "" : ",").row(read.rows().get(i));
-                            out.raw("]");
-                        })));
+                .thenCompose(keys -> work.holding(
+                        keys.size(),
+                        held -> session.getAllAsync(keys, held::add)
+                                .thenCompose(read -> work.format(
+                                        held,
+                                        () -> Response.json(200, out -> {
+                                            atEpoch(out, read.epoch(), read.stale())
+                                                    .name("rows")
+                                                    .raw("[");
+                                            for (int i = 0; i < read.rows().size(); i++)
+                                                out.raw(i == 0 ? "" : ",")
+                                                        .row(read.rows().get(i));
+                                            out.raw("]");
+                                        })))));
     }
 
     CompletableFuture<Response> list(Tidetable client, Exchange request, Route.ListRows list) {

@@ -10,6 +10,7 @@ import io.tidetable.gateway.serve.Answer;
 import io.tidetable.gateway.serve.Failure;
 import io.tidetable.gateway.serve.Footprint;
 import io.tidetable.gateway.serve.HeavyWork;
+import io.tidetable.gateway.serve.HeldRows;
 import io.tidetable.gateway.serve.Operation;
 import io.tidetable.gateway.serve.Stages;
 import java.util.Collections;
@@ -26,16 +27,20 @@ record ReadCommands(Connection connection, HeavyWork work) {
             boolean takesStale = query.statesAge() || connection.isReadOnly();
             return Stages.then(
                     caughtUp(takesStale),
-                    open -> fetch(open.session(), account, query.keys(), takesStale, read -> {
-                        if (read.stale() && !takesStale) throw tooOld(read).wrapped();
-                        // The caller's next read may come through another node, which knows nothing of this one.
-                        return Stages.then(
-                                open.client().whenEverywhere(read.epoch()),
-                                _ -> work.format(read.rows(), () -> {
-                                    query.format().write(open.client(), read, out);
-                                    return new Answer.AtEpoch(read.epoch(), out);
-                                }));
-                    }));
+                    open -> work.holding(
+                            query.keys().size(),
+                            held -> fetch(open.session(), account, query.keys(), held, takesStale, read -> {
+                                if (read.stale() && !takesStale)
+                                    throw tooOld(read).wrapped();
+                                // The caller's next read may come through another node, which knows nothing of this
+                                // one.
+                                return Stages.then(
+                                        open.client().whenEverywhere(read.epoch()),
+                                        _ -> work.format(held, () -> {
+                                            query.format().write(open.client(), read, out);
+                                            return new Answer.AtEpoch(read.epoch(), out);
+                                        }));
+                            })));
         });
     }
 
@@ -70,22 +75,29 @@ record ReadCommands(Connection connection, HeavyWork work) {
             Session session,
             Account account,
             List<RowKey> keys,
+            HeldRows held,
             boolean takesStale,
             Function<MultiReadResult, CompletableFuture<Answer>> answer) {
-        if (!takesStale || account.may(Right.UPDATE)) return fetch(session, keys, answer);
+        if (!takesStale || account.may(Right.UPDATE)) return fetch(session, keys, held, answer);
         return fetch(
                 session,
                 keys,
+                held,
                 read -> read.stale()
-                        ? fetch(session.seeingUpdatesOf(account.name()), keys, answer)
+                        ? fetch(session.seeingUpdatesOf(account.name()), keys, held, answer)
                         : answer.apply(read));
     }
 
     private static CompletableFuture<Answer> fetch(
-            Session session, List<RowKey> keys, Function<MultiReadResult, CompletableFuture<Answer>> answer) {
-        if (keys.size() > 1) return session.getAllAsync(keys).thenCompose(answer);
-        return session.getAsync(keys.getFirst())
-                .thenCompose(one -> answer.apply(new MultiReadResult(
-                        one.epoch(), one.stale(), one.overlaid(), Collections.singletonList(one.row()))));
+            Session session,
+            List<RowKey> keys,
+            HeldRows held,
+            Function<MultiReadResult, CompletableFuture<Answer>> answer) {
+        if (keys.size() > 1) return session.getAllAsync(keys, held::add).thenCompose(answer);
+        return session.getAsync(keys.getFirst()).thenCompose(one -> {
+            held.add(one.row(), 0);
+            return answer.apply(new MultiReadResult(
+                    one.epoch(), one.stale(), one.overlaid(), Collections.singletonList(one.row())));
+        });
     }
 }

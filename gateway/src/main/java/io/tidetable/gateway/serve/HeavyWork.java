@@ -2,12 +2,11 @@ package io.tidetable.gateway.serve;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidetable.client.Row;
-import io.tidetable.wire.Catalog;
-import io.tidetable.wire.FieldType;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,15 +32,25 @@ public final class HeavyWork {
 
     /** @throws Failure if the rows are over {@link GatewayLimits#ROWS_BYTES}, or there is no room for them */
     public <T> CompletableFuture<T> format(List<@Nullable Row> rows, Supplier<T> work) {
-        long bytes = 0;
-        for (Row row : rows) if (row != null) bytes += sizeOf(row);
-        if (bytes > GatewayLimits.ROWS_BYTES && rows.size() > 1)
-            throw Failure.Kind.TOO_LARGE.because(
-                    "these rows are over " + GatewayLimits.ROWS_BYTES + " bytes together: ask for fewer at a time");
-        if (bytes <= GatewayLimits.SMALL_REPLY_BYTES) return CompletableFuture.completedFuture(work.get());
-        long held = bytes;
-        if (!largeReplies.tryTake(held)) throw Budgets.tooManyReplies();
-        return run(work).whenComplete((_, _) -> largeReplies.giveBack(held));
+        return holding(rows.size(), held -> {
+            for (int i = 0; i < rows.size(); i++) held.add(rows.get(i), i);
+            return format(held, work);
+        });
+    }
+
+    public <T> CompletableFuture<T> format(HeldRows rows, Supplier<T> work) {
+        return runIf(rows.areLarge(), work);
+    }
+
+    /** Runs a read of so many rows, and frees the room that they take when it ends. */
+    public <T> CompletableFuture<T> holding(int count, Function<HeldRows, CompletableFuture<T>> read) {
+        HeldRows rows = new HeldRows(largeReplies, count);
+        try {
+            return read.apply(rows).whenComplete((_, _) -> rows.release());
+        } catch (RuntimeException e) {
+            rows.release();
+            throw e;
+        }
     }
 
     public Listings listings() {
@@ -50,13 +59,5 @@ public final class HeavyWork {
 
     public void close() {
         threads.shutdownNow();
-    }
-
-    /** A vector that was never written is stored as one byte, but is sent in full. */
-    private static long sizeOf(Row row) {
-        long vectors = 0;
-        for (Catalog.Field field : row.schema().fields())
-            if (field.type() == FieldType.FLOATS) vectors += (long) field.size() * Float.BYTES;
-        return Math.max(vectors, row.packed().length);
     }
 }

@@ -135,6 +135,22 @@ class LimitsTest {
     }
 
     @Test
+    void aReadThatIsTooLargeIsRefusedBeforeMostOfItsRowsAreFetched() throws IOException {
+        assertThat(gateway.post(ROW, "{\"set\": {\"note\": \"" + "x".repeat(200_000) + "\"}}")
+                        .status())
+                .isEqualTo(200);
+        String[] exists = Stream.concat(Stream.of("EXISTS"), Collections.nCopies(1000, "viewers:a").stream())
+                .toArray(String[]::new);
+
+        assertThat(gateway.post("/v1/read", keys(1000)).status()).isEqualTo(413);
+        assertThat(TestGateway.talk(gateway.respPort(), resp(exists))).contains("ask for fewer at a time");
+
+        assertThat(gateway.node.received(Request.Read.class).size()
+                        + gateway.node.received(Request.ReadCopy.class).size())
+                .isBetween(80, 300);
+    }
+
+    @Test
     void pastTheLimitOnConnectionsComesARefusal() throws IOException {
         for (int i = 0; i < GatewayLimits.CONNECTIONS; i++) sockets.add(TestGateway.open(gateway.httpPort()));
         await().atMost(LONG).until(() -> gateway.gauge("connections") == GatewayLimits.CONNECTIONS);

@@ -38,6 +38,9 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private final Mailbox mailbox;
     private final ReadBatch readBatch;
     private final Queue<Request> waitingReads = new ArrayDeque<>();
+    /** What answers the reads that have waited for an epoch. They go before {@link #waitingReads}, which came later. */
+    private final Queue<Runnable> resumed = new ArrayDeque<>();
+
     private final ReplyWriter replies;
     private final Function<Request.Hello, Greeting> greeter;
     private final Map<Long, Open> open = new HashMap<>();
@@ -49,6 +52,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private boolean mayRead;
     private int wireVersion;
     private int inFlight;
+    private boolean resuming;
     /** The request that is being handled on this thread, until it is answered. */
     private @Nullable Request current;
 
@@ -66,13 +70,27 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     @Override
     public void reply(Reply reply) {
-        Request request = channel.eventLoop().inEventLoop() ? current : null;
+        boolean onLoop = channel.eventLoop().inEventLoop();
+        Request request = onLoop ? current : null;
         if (request == null || request.id() != reply.id()) {
-            mailbox.post(this, reply);
+            if (onLoop && resuming) answerLate(reply);
+            else mailbox.post(this, () -> answerLate(reply));
             return;
         }
         current = null;
         answer(reply, port.meters().timer(request), arrivedNanos);
+    }
+
+    @Override
+    public void whenRoom(Runnable answer) {
+        if (channel.eventLoop().inEventLoop() && (current != null || resuming)) {
+            answer.run();
+            return;
+        }
+        mailbox.post(this, () -> {
+            resumed.add(answer);
+            answerReads();
+        });
     }
 
     @Override
@@ -179,7 +197,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     /** On the connection's loop, for a reply that came from another thread. */
-    void answerLate(Reply reply) {
+    private void answerLate(Reply reply) {
         Open request = open.remove(reply.id());
         if (request != null) answer(reply, request.timer, request.arrivedNanos);
         else write(reply); // the client gave two requests one id
@@ -200,6 +218,14 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     /** Those that a client leaves no room for wait until it has read its replies. */
     private void answerReads() {
+        while (!resumed.isEmpty() && channel.isWritable()) {
+            resuming = true;
+            try {
+                resumed.remove().run();
+            } finally {
+                resuming = false;
+            }
+        }
         while (!waitingReads.isEmpty() && channel.isWritable()) handle(waitingReads.remove());
     }
 

@@ -2,7 +2,6 @@ package io.tidetable.node.client;
 
 import io.netty.channel.EventLoop;
 import io.tidetable.node.net.Transport;
-import io.tidetable.wire.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -10,9 +9,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Carries replies from other threads to one event loop: one wake-up for many, and one write for each connection. */
+/** Carries replies, and the work that makes them, from other threads to one event loop: one wake-up for many, and one write for each connection. */
 final class Mailbox {
-    private record Letter(ClientSession to, Reply reply) {}
+    private record Letter(ClientSession to, Runnable delivery) {}
 
     /** After this many the loop gets a turn at its sockets. */
     private static final int PER_TURN = 4096;
@@ -29,8 +28,8 @@ final class Mailbox {
     }
 
     /** Bounded by the requests in flight. */
-    void post(ClientSession to, Reply reply) {
-        letters.add(new Letter(to, reply));
+    void post(ClientSession to, Runnable delivery) {
+        letters.add(new Letter(to, delivery));
         if (due.get() || !due.compareAndSet(false, true)) return;
         // The protocol thread answers a whole group commit in one task. Waking the loop at its first reply would split
         // it.
@@ -47,7 +46,7 @@ final class Mailbox {
         for (int i = 0; i < PER_TURN; i++) {
             Letter letter = letters.poll();
             if (letter == null) break;
-            letter.to.answerLate(letter.reply);
+            letter.delivery.run();
             touched.add(letter.to);
         }
         touched.forEach(ClientSession::flush);

@@ -59,11 +59,13 @@ public final class MemoryAccount implements AutoCloseable {
 
     /**
      * Memory that was freed goes on counting until the C library gives it back, or a collection shows that the heap has
-     * emptied. A node that takes no input might wait for either for good.
+     * emptied or that work buffers are no longer used. A node that takes no input might wait for either for good.
      */
     private void giveBack() {
-        if (pressure() >= 1) System.gc();
-        if (pressure() >= TRIM_FROM) jvm.trimNativeHeap();
+        if (pressure() < TRIM_FROM) return;
+        boolean shrunk = engine.map(OffHeapEngine::shrinkBuffers).orElse(false);
+        if (shrunk || pressure() >= 1) System.gc();
+        jvm.trimNativeHeap();
     }
 
     private void every(Duration period, Runnable task) {

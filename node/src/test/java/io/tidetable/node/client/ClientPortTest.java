@@ -25,6 +25,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -219,6 +220,28 @@ class ClientPortTest {
         for (int id = 1; id <= 1_000; id++) slow.send(read(id));
         for (int id = 1; id <= 30; id++) assertThat(slow.receive().id()).isEqualTo(id);
         assertThat(mostWaiting.get()).isLessThanOrEqualTo(2 * ReadFrames.CAPACITY);
+    }
+
+    @Test
+    void rowsForReadsThatWaitedAreCopiedOnlyAsTheClientTakesThem() throws IOException {
+        int count = 500;
+        List<Runnable> waiting = new CopyOnWriteArrayList<>();
+        AtomicInteger copied = new AtomicInteger();
+        setup.node = (request, caller) -> waiting.add(() -> caller.whenRoom(() -> {
+            copied.incrementAndGet();
+            caller.reply(new Reply.Row(request.id(), 1, false, 1, true, new byte[1 << 20]));
+        }));
+        RawClient client = anonymous();
+        for (int id = 1; id <= count; id++) client.send(read(id));
+        client.out.flush();
+        await().until(() -> waiting.size() == count);
+
+        station.host.execute(() -> waiting.forEach(Runnable::run));
+
+        for (int id = 1; id <= count; id++) {
+            assertThat(client.receive().id()).isEqualTo(id);
+            assertThat(copied.get()).as("rows copied, with those in the socket").isLessThan(id + 64);
+        }
     }
 
     @Test

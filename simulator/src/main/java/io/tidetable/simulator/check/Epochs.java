@@ -1,7 +1,9 @@
 package io.tidetable.simulator.check;
 
 import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Proposal;
@@ -9,9 +11,11 @@ import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
 import io.tidetable.simulator.world.World;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -24,6 +28,12 @@ public final class Epochs implements Watcher {
     private final ClusterState state = new ClusterState();
     private final Map<Long, Long> openedAt = new HashMap<>();
     private final TreeSet<Long> committed = new TreeSet<>(List.of(0L));
+    /** These are committed too, but may not be read, and so count for no promise. */
+    private final Set<Long> partial = new HashSet<>();
+
+    /** After an overflow: the epochs that may leave timers to later ones. */
+    private final Set<Long> rationed = new HashSet<>();
+
     private final TreeMap<Long, Long> committedByTime = new TreeMap<>();
     private final TreeMap<Long, Long> committedByOpening = new TreeMap<>();
 
@@ -33,8 +43,11 @@ public final class Epochs implements Watcher {
 
     @Override
     public void sent(Server from, Server to, Message message) {
-        if (message instanceof ToRunner.Opening open)
-            openedAt.putIfAbsent(open.epoch().epoch(), world.now());
+        if (message instanceof ToController.Overflowed) world.trace.count("overflows", 1);
+        if (!(message instanceof ToRunner.Opening open)) return;
+        openedAt.putIfAbsent(open.epoch().epoch(), world.now());
+        if (open.allowance().dueRecords() != Allowance.ANY)
+            rationed.add(open.epoch().epoch());
     }
 
     @Override
@@ -42,6 +55,10 @@ public final class Epochs implements Watcher {
         Proposal proposal = Proposal.CODEC.decode(controlRecord);
         if (state.apply(proposal) && proposal.decisions().stream().anyMatch(Decision.PassOver.class::isInstance))
             world.trace.count(PASSED_OVER, 1);
+        if (state.arrears().any()) {
+            if (partial.add(state.committed())) world.trace.count("partial epochs", 1);
+            return;
+        }
         if (!committed.add(state.committed())) return;
         committedByOpening.put(Objects.requireNonNull(openedAt.get(state.committed())), state.committed());
         committedByTime.put(state.recent(1).getFirst().timeMillis(), state.committed());
@@ -50,6 +67,10 @@ public final class Epochs implements Watcher {
 
     public ClusterState state() {
         return state;
+    }
+
+    boolean isPartial(long epoch) {
+        return partial.contains(epoch);
     }
 
     boolean isCommitted(long epoch) {
@@ -64,6 +85,14 @@ public final class Epochs implements Watcher {
     long firstCommittedAtTime(long timeMillis) {
         var first = committedByTime.ceilingEntry(timeMillis);
         return first == null ? Long.MAX_VALUE : first.getValue();
+    }
+
+    /** The first committed one from there on that had room for all its timers. */
+    long firstUnrationedFrom(long epoch) {
+        return committed.tailSet(epoch).stream()
+                .filter(one -> !rationed.contains(one))
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     long firstCommittedOpenedAfter(long nanos) {

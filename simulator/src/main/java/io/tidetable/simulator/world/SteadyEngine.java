@@ -1,6 +1,7 @@
 package io.tidetable.simulator.world;
 
 import io.tidetable.api.Job;
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Lookups;
@@ -13,6 +14,7 @@ import io.tidetable.simulator.Outcome;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.RowUpdate;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -86,8 +88,8 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
-        public List<byte[]> route(Input input, Routing routing) {
-            return real.route(input, routing);
+        public Routed route(Input input, Routing routing, Room room) {
+            return real.route(input, routing, room);
         }
 
         @Override
@@ -106,6 +108,16 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
+        public boolean watches(RowUpdate update) {
+            return real.watches(update);
+        }
+
+        @Override
+        public long changeBytes(Rows rows, RowUpdate update, long epoch, long timeMillis) {
+            return real.changeBytes(rows, update, epoch, timeMillis);
+        }
+
+        @Override
         public List<String> stagesWriting(int table) {
             return real.stagesWriting(table);
         }
@@ -115,6 +127,16 @@ final class SteadyEngine implements Engine {
         @Override
         public void listen(InputListener listener) {
             real.listen(listener);
+        }
+
+        @Override
+        public void limit(Allowance allowance) {
+            real.limit(allowance);
+        }
+
+        @Override
+        public long peakBytes() {
+            return real.peakBytes();
         }
 
         @Override
@@ -145,7 +167,13 @@ final class SteadyEngine implements Engine {
         private static Outcome steady(Outcome real) {
             long busyNanos = (1 + real.records()) * NANOS_PER_RECORD;
             return new Outcome(
-                    real.partition(), real.inputs(), real.digests(), real.unapplied(), real.records(), busyNanos);
+                    real.partition(),
+                    real.inputs(),
+                    real.digests(),
+                    real.updates(),
+                    real.unapplied(),
+                    real.records(),
+                    busyNanos);
         }
     }
 }

@@ -1,0 +1,96 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.port.Allowance;
+import io.tidetable.core.port.Allowance.Work;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import java.util.Collection;
+import java.util.Optional;
+
+/**
+ * Keeps what epochs shuffle within the nodes' memory. An epoch that overflows is aborted. Its updates, what had fallen due
+ * in it and its input are then tried apart, each under a {@link Quota} of its own, so that only the one at fault is slowed.
+ *
+ * <pre>
+ * an overflow -> UPDATES, if there are any, until none is left -> DUE, if the job has timers or expiry -> ALL
+ * </pre>
+ */
+final class Allowances {
+    /** More than an epoch takes of its own accord. */
+    private static final long USUAL_DUE_RECORDS = 1 << 18;
+
+    private final ClusterState state;
+    private final long mostBytes;
+    private final Quota input;
+    private final Quota due = new Quota(USUAL_DUE_RECORDS);
+    private final Quota changes;
+
+    /** The work of the epoch that opened last, and the first that the next may have. */
+    private Work opened = Work.ALL;
+
+    private Work next = Work.ALL;
+
+    Allowances(ClusterState state, long mostBytes) {
+        this.state = state;
+        this.mostBytes = mostBytes;
+        input = new Quota(mostBytes);
+        changes = new Quota(mostBytes / 2);
+    }
+
+    /** For the nodes' read tasks. */
+    long inputBytes() {
+        return input.amount();
+    }
+
+    /** Whether a tick needs an epoch even if there is nothing new. Nodes refuse some updates until one with all work begins. */
+    boolean needsEpoch() {
+        return opened != Work.ALL;
+    }
+
+    /** For the epoch that is about to open. */
+    Allowance open(boolean hasUpdates, boolean needsTime) {
+        if (state.arrears().any() || (next == Work.UPDATES && hasUpdates)) opened = Work.UPDATES;
+        else opened = next != Work.ALL && needsTime ? Work.DUE : Work.ALL;
+        // Nothing may fall due ahead of an update that was acknowledged before its time.
+        if (opened == Work.UPDATES) return new Allowance(opened, limit(changes.isUnbounded()), 0, changes.amount());
+        boolean unbounded = due.isUnbounded() || (opened == Work.ALL && input.isUnbounded());
+        return new Allowance(opened, limit(unbounded), due.isReduced() ? due.amount() : Allowance.ANY, Allowance.ANY);
+    }
+
+    private long limit(boolean unbounded) {
+        return unbounded ? Allowance.ANY : mostBytes;
+    }
+
+    void overflowed(boolean hadInput) {
+        next = Work.UPDATES;
+        if (opened == Work.UPDATES) changes.overflowed();
+        else if (opened == Work.DUE) due.overflowed();
+        else if (hadInput) input.overflowed();
+    }
+
+    void committed(Collection<ToController.Prepared> reports) {
+        long peak = reports.stream()
+                .mapToLong(ToController.Prepared::peakBytes)
+                .max()
+                .orElse(0);
+        double fill = (double) peak / (double) mostBytes;
+        next = opened == Work.UPDATES ? Work.DUE : Work.ALL;
+        if (opened == Work.UPDATES) changes.committed(fill);
+        else due.committed(fill);
+        if (opened == Work.ALL) input.committed(fill);
+    }
+
+    /** What goes before the commit of an epoch that has left updates behind. */
+    static Optional<Decision> deferral(Collection<ToController.Prepared> reports) {
+        if (reports.stream().noneMatch(ToController.Prepared::updatesLeft)) return Optional.empty();
+        return Optional.of(new Decision.Defer(
+                reports.stream().flatMap(report -> report.applied().stream()).toList()));
+    }
+
+    Optional<String> problem() {
+        if (!state.arrears().any()) return Optional.empty();
+        return Optional.of(
+                "saved updates make more changes than an epoch can hold; they are being applied in pieces, and input waits");
+    }
+}

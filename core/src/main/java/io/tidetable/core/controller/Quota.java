@@ -1,0 +1,66 @@
+package io.tidetable.core.controller;
+
+/** How much of one kind of work a node may start in an epoch. It shrinks when an epoch overflows, and grows while epochs have room. */
+final class Quota {
+    private static final int SHRINK = 8;
+    private static final int MOST_GROWTH = 64;
+
+    /** Input is routed ahead of its epoch, so a larger quota shows in the epochs' sizes only after this many. */
+    private static final int LEAST_PATIENCE = 3;
+
+    private static final int MOST_PATIENCE = 48;
+
+    private final long usual;
+    private long amount;
+    private boolean unbounded;
+
+    /** The epochs between two growths. It doubles after one that was a mistake, since input that is slow to route may miss several epochs. */
+    private int patience = LEAST_PATIENCE;
+
+    private boolean grown;
+    private int epochs;
+    private double fullest;
+
+    Quota(long usual) {
+        this.usual = usual;
+        amount = usual;
+    }
+
+    long amount() {
+        return amount;
+    }
+
+    boolean isReduced() {
+        return amount < usual;
+    }
+
+    /** Whether the least that an epoch can take has overflowed. That cannot be parted, so it must run whatever it makes. */
+    boolean isUnbounded() {
+        return unbounded;
+    }
+
+    void overflowed() {
+        if (grown) patience = Math.min(2 * patience, MOST_PATIENCE);
+        grown = false;
+        unbounded = amount == 1;
+        amount = Math.ceilDiv(amount, SHRINK);
+        epochs = 0;
+        fullest = 0;
+    }
+
+    /**
+     * Aims at rounds that are half full.
+     *
+     * @param fill the epoch's largest round, as a part of the limit
+     */
+    void committed(double fill) {
+        fullest = Math.max(fullest, fill);
+        if (++epochs < patience) return;
+        grown = isReduced();
+        if (!grown) patience = Math.max(patience / 2, LEAST_PATIENCE);
+        amount = Math.min(usual, (long) ((double) amount * Math.clamp(0.5 / fullest, 1, MOST_GROWTH)));
+        unbounded &= amount == 1;
+        epochs = 0;
+        fullest = 0;
+    }
+}

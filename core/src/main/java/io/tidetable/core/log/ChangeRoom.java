@@ -1,0 +1,74 @@
+package io.tidetable.core.log;
+
+import io.tidetable.core.member.Context;
+import io.tidetable.core.member.Programs;
+import io.tidetable.core.port.Allowance;
+import io.tidetable.core.port.Rows;
+import io.tidetable.core.state.Arrears;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.wire.RowUpdate;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Pushes back on updates whose changes the next epoch could not send. A small update of a wide row makes a large change,
+ * and once it is acknowledged it must be applied. What cannot be foreseen here ends in {@link Arrears}.
+ */
+final class ChangeRoom {
+    /** The changes may take this part of a round. The rest is left to the input, and to what the job makes of them. */
+    private static final int SHARE_DIVISOR = 4;
+
+    /** An update with a smaller change than this is taken even when the room is used up, so that a viewer can still be banned. */
+    private static final int SMALL_BYTES = 4096;
+
+    private final Context context;
+    private final ClusterState state;
+    private final Programs programs;
+
+    /** By row, the large changes since the last cut. It spares a hot row's reads, and knows of rows that an update has just made wide. */
+    private final Map<Long, Long> large = new HashMap<>();
+
+    private long usedBytes;
+
+    /** The generation in which the last epoch to begin took no input because of an overflow, or -1. */
+    private long catchingUpIn = -1;
+
+    ChangeRoom(Context context, Programs programs) {
+        this.context = context;
+        this.programs = programs;
+        state = context.state();
+    }
+
+    /** Counts the update in, and returns false if it must be refused. */
+    boolean take(RowUpdate update, Rows rows) {
+        // Without its job a node runs no epoch, and what it takes meanwhile is applied in pieces if need be.
+        if (!programs.ready() || !programs.current().watches(update)) return true;
+        // Otherwise new updates would keep the arrears from ever ending, or make every epoch with input overflow.
+        if (state.arrears().any() || catchingUpIn == state.generation()) return false;
+        long row = RowUpdate.rowHash(update.table(), update.key());
+        Long known = large.get(row);
+        long bytes = known != null ? known : sizeOfChange(update, rows);
+        if (bytes < SMALL_BYTES) return true;
+        large.put(row, bytes);
+        if (usedBytes >= context.tuning().shuffleBytes() / SHARE_DIVISOR) return false;
+        usedBytes += bytes;
+        return true;
+    }
+
+    private long sizeOfChange(RowUpdate update, Rows rows) {
+        CommittedEpoch newest = state.recent(1).getFirst();
+        try {
+            return programs.current().changeBytes(rows, update, newest.epoch(), newest.timeMillis());
+        } catch (Rows.GoneException leaving) {
+            return 0;
+        }
+    }
+
+    /** An epoch has taken the updates so far. */
+    void cut(Allowance.Work work) {
+        catchingUpIn = work == Allowance.Work.ALL ? -1 : state.generation();
+        usedBytes = 0;
+        large.clear();
+    }
+}

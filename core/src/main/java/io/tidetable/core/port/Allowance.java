@@ -1,0 +1,27 @@
+package io.tidetable.core.port;
+
+/**
+ * How much one epoch may do on one node. Only running a job shows how much it makes of its work, so the controller
+ * gives up an epoch that makes too much, and allows the next ones less.
+ *
+ * @param mostBytes what the node may send or get in one round. Past that, the epoch overflows.
+ * @param dueRecords how many timers, expiries and records in event time it may take, of each. The rest stays due.
+ * @param changeBytes in an epoch of {@link Work#UPDATES}, the size of the changes at which it takes no more updates
+ */
+public record Allowance(Work work, long mostBytes, long dueRecords, long changeBytes) {
+    public static final long ANY = Long.MAX_VALUE;
+    public static final Allowance UNLIMITED = new Allowance(Work.ALL, ANY, ANY, ANY);
+
+    /** After an overflow, each kind of work gets an epoch to itself, in this order. That shows which kind is too large. */
+    public enum Work {
+        /** Only updates, and perhaps not all. */
+        UPDATES,
+        /** All updates, and what has fallen due, but no input. */
+        DUE,
+        ALL
+    }
+
+    public boolean updatesOnly() {
+        return work == Work.UPDATES;
+    }
+}

@@ -1,0 +1,216 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.Tuning;
+import io.tidetable.core.message.Message;
+import io.tidetable.core.message.ToRunner;
+import io.tidetable.simulator.job.Extra;
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.simulator.world.Setup;
+import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Work that makes more records than one round may hold. The limit is so small here that ordinary events and updates pass it. */
+class ShuffleLimitTest extends Script {
+    private static final int EPOCH_BYTES = 1536;
+    private static final int UPDATES = 600;
+    private static final int EVENTS = 300;
+
+    private final long limit = world.setup.tuning().shuffleBytes();
+    private long largestShuffle;
+    private long routedBytes;
+
+    ShuffleLimitTest() {
+        super(Mode.FAULTS, Extra.OUTPUTS, withSmallEpochs(setup(5, 5, 2, false)));
+    }
+
+    @BeforeEach
+    void watchTheBlocks() {
+        serve();
+        answer(leader(), move(0));
+        world.timeline.runFor(SECOND);
+        world.watch(new Watcher() {
+            @Override
+            public void sent(Server from, Server to, Message message) {
+                switch (message) {
+                    case ToRunner.Block block -> routedBytes += block.records().length;
+                    case ToRunner.Blocks blocks ->
+                        blocks.parcels()
+                                .forEach(sent -> routedBytes += sent.parcel().bytes());
+                    case ToRunner.Shuffle shuffle ->
+                        largestShuffle = Math.max(largestShuffle, shuffle.records().length);
+                    case ToRunner.Shuffles shuffles ->
+                        largestShuffle =
+                                Math.max(largestShuffle, shuffles.parcel().bytes());
+                    default -> {}
+                }
+            }
+        });
+    }
+
+    enum Fault {
+        NONE,
+        OWNER_DIES,
+        ALL_RESTART
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void savedUpdatesAreAppliedInPiecesOnceAndNoReadShowsAPart(Fault fault) {
+        List<List<Reply>> answers =
+                IntStream.range(0, UPDATES).mapToObj(this::addOne).toList();
+        within(5, () -> answers.stream().noneMatch(List::isEmpty));
+        assertThat(answers).allMatch(replies -> replies.getFirst() instanceof Reply.Saved);
+        long stamp = ((Reply.Saved) answers.getFirst().getFirst()).stamp();
+        within(5, () -> state.committed() > stamp + 1);
+        assertThat(state.arrears().any())
+                .as("updates are left after two epochs")
+                .isTrue();
+        List<Reply> meanwhile = addOne(UPDATES);
+        within(1, () -> !meanwhile.isEmpty());
+        assertThat(meanwhile.getFirst()).isInstanceOf(Reply.Refused.class);
+
+        if (fault == Fault.OWNER_DIES) owner(partition(ACCOUNT)).kill();
+        if (fault == Fault.ALL_RESTART) restartAll();
+        List<List<Reply>> reads = new ArrayList<>();
+        while (state.arrears().any()) {
+            Server owner = owner(partition(ACCOUNT));
+            if (owner.ready())
+                reads.add(ask(owner, new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0)));
+            world.timeline.runFor(SECOND / 4);
+            assertThat(state.committed()).isLessThan(stamp + 200);
+        }
+
+        for (List<Reply> replies : reads)
+            if (!replies.isEmpty() && replies.getFirst() instanceof Reply.Row row)
+                assertThat(count(row)).as("at epoch %d", row.epoch()).isEqualTo(row.epoch() < stamp ? 1 : 1 + UPDATES);
+        assertThat(countNow()).isEqualTo(1 + UPDATES);
+        assertThat(largestShuffle).isLessThanOrEqualTo(limit);
+        assertThat(answer(leader(), move(1))).isInstanceOf(Reply.Committed.class);
+        within(5, () -> !state.arrears().any());
+        world.timeline.runFor(2 * SECOND);
+        List<Reply> afterwards = addOne(UPDATES);
+        within(5, () -> !afterwards.isEmpty());
+        assertThat(afterwards.getFirst()).isInstanceOf(Reply.Saved.class);
+    }
+
+    @Test
+    void theirRequestIdsOutlastTheCheckpointsThatFollow() {
+        // With this many ids in the base, the next checkpoints are deltas.
+        int earlier = 5 * UPDATES;
+        for (int id = 1; id <= earlier; id++) {
+            addOne(-id);
+            if (id % 20 == 0) world.timeline.runFor(SECOND);
+        }
+        world.timeline.runFor(5 * SECOND);
+        IntStream.range(0, UPDATES).forEach(this::addOne);
+        within(5, () -> state.arrears().any());
+        within(100, () -> !state.arrears().any());
+        within(10, () -> state.checkpoints(partition(ACCOUNT)).newest() >= state.head(partition(ACCOUNT)));
+        restartAll();
+        world.timeline.runFor(2 * SECOND);
+
+        List<List<Reply>> retries =
+                IntStream.range(0, UPDATES).mapToObj(this::addOne).toList();
+        world.timeline.runFor(30 * SECOND);
+        assertThat(retries).allMatch(replies -> replies.getFirst() instanceof Reply.Saved);
+        assertThat(countNow()).isEqualTo(1 + earlier + UPDATES);
+    }
+
+    @Test
+    void oneLargeBatchIsAppliedOnceOverSeveralEpochsAndLetsOtherStreamsThrough() {
+        List<Reply> large = ask(leader(), batch("large", EVENTS));
+        world.timeline.runFor(2 * SECOND);
+
+        assertThat(answer(leader(), move(1))).isInstanceOf(Reply.Committed.class);
+        assertThat(large).as("the large batch is still under way").isEmpty();
+        within(200, () -> !large.isEmpty());
+        assertThat(large).singleElement().isInstanceOf(Reply.Committed.class);
+        assertThat(countNow()).isEqualTo(2 + EVENTS);
+        assertThat(largestShuffle).isLessThanOrEqualTo(limit);
+    }
+
+    @Test
+    void theBacklogsOfAllNodesForOneKeyDoNotPileUpAtItsOwner() {
+        Server owner = owner(partition(ACCOUNT));
+        owner.handicaps.memoryPressure = 1;
+        world.timeline.runFor(SECOND);
+        List<List<Reply>> answers = new ArrayList<>();
+        for (Server server : world.servers)
+            for (int stream = 0; stream < 10; stream++) answers.add(ask(server, batch(server.name + stream, 10)));
+        world.timeline.runFor(5 * SECOND);
+
+        assertThat(routedBytes).isBetween(1L, 2 * limit);
+        owner.handicaps.memoryPressure = 0;
+        within(200, () -> answers.stream().noneMatch(List::isEmpty));
+        assertThat(countNow()).isEqualTo(1 + 10L * answers.size());
+    }
+
+    private List<Reply> addOne(int id) {
+        var edit = new RowUpdate.Edit(Ledger.COUNT, true, Ledger.varint(2));
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), false, List.of(edit)));
+        return ask(owner(partition(ACCOUNT)), new Request.Update(0, 0, 7, id, Request.Update.CALLER_KEY, body));
+    }
+
+    private Request.Produce batch(String stream, int events) {
+        var packed = new ByteArrayOutputStream();
+        for (int i = 0; i < events; i++)
+            packed.writeBytes(Ledger.event(stream + "-" + i, ACCOUNT, new Ledger.Key(Ledger.TARGETS, "t"), 2));
+        return new Request.Produce(0, 0, move(0).source(), stream, 0, events, events, packed.toByteArray());
+    }
+
+    private long countNow() {
+        var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), state.committed(), false, 5000);
+        return count((Reply.Row) answer(owner(partition(ACCOUNT)), read));
+    }
+
+    private static long count(Reply.Row row) {
+        return Ledger.row(row.row(), 0, row.row().length)[Ledger.COUNT];
+    }
+
+    private static Setup withSmallEpochs(Setup usual) {
+        Tuning was = usual.tuning();
+        var tuning = new Tuning(
+                was.suspectAfter(),
+                was.stallAfter(),
+                was.updateLinger(),
+                was.commitsPerInterval(),
+                was.rangeBytes(),
+                EPOCH_BYTES,
+                was.backlogBytes(),
+                was.pendingUpdateBytes(),
+                was.keyLifetime(),
+                was.readableEpochs(),
+                was.replayDebt(),
+                was.checkpointAge(),
+                was.lineageBytes(),
+                was.chunkBytes(),
+                was.bulkBytesPerSecond(),
+                was.heirSpread(),
+                was.standbys(),
+                was.balance());
+        return new Setup(
+                usual.nodes(),
+                usual.seeds(),
+                usual.partitions(),
+                usual.intervalMillis(),
+                tuning,
+                usual.sizes(),
+                usual.blockBytes(),
+                usual.delays(),
+                usual.encoded());
+    }
+}
