@@ -47,6 +47,21 @@ class MemoryTest {
     }
 
     @Test
+    void aFewWideRowsOfVariedSizesTakeLittleMoreThanTheirBytes() {
+        try (Rig rig = new Rig(job -> job.table("rows").string("text", 950_000), 16, 1)) {
+            long bytes = 0;
+            for (int i = 0; i < 200; i++) {
+                String text = "x".repeat(100_000 + 4000 * i);
+                bytes += text.length();
+                rig.send("import:rows", Packing.pack("key-" + i, text));
+            }
+            rig.retain(rig.commit(), 0);
+            idle(rig, 10);
+            assertThat(rig.engine.memoryBytes()).isBetween(bytes, 2 * bytes);
+        }
+    }
+
+    @Test
     void aLongPinKeepsOnlyItsOwnVersion() {
         try (Rig rig = new Rig(texts(0), 4, 1)) {
             write(rig, 1, TEXT_BYTES - 1);

@@ -118,8 +118,7 @@ final class Incarnation implements AutoCloseable {
 
     /** Returns once it has started, or has ended in trying to. */
     static Incarnation start(Surroundings around, Timer longTasks) throws IOException {
-        ProtocolThread host =
-                new ProtocolThread(nanos -> longTasks.record(nanos, TimeUnit.NANOSECONDS), around.memory::pressureWith);
+        ProtocolThread host = new ProtocolThread(nanos -> longTasks.record(nanos, TimeUnit.NANOSECONDS), around.memory);
         Storage storage;
         try {
             storage = Storage.open(

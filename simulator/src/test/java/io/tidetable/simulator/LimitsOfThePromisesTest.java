@@ -79,6 +79,19 @@ class LimitsOfThePromisesTest {
         }
 
         @Test
+        void whileTheHeapIsExhaustedDeletesAreRefusedTooButTheirRetriesAreAnswered() {
+            commitMove(0);
+            Server owner = owner(partition(ACCOUNT));
+            Reply first = answer(owner, update(1, true, List.of()));
+            owner.handicaps.heapExhausted = true;
+
+            assertRefused(answer(owner, update(2, true, List.of())), Refusal.BUSY);
+            assertThat(answer(owner, update(1, true, List.of()))).isEqualTo(first);
+            owner.handicaps.heapExhausted = false;
+            assertThat(answer(owner, update(2, true, List.of()))).isInstanceOf(Reply.Saved.class);
+        }
+
+        @Test
         void atTheMemoryLimitInputWaitsAndUpdatesGoOnUntilTheirOwnRoomIsUsed() {
             commitMove(0);
             Server owner = owner(partition(ACCOUNT));

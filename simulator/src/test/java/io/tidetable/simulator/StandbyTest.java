@@ -198,6 +198,25 @@ class StandbyTest {
         }
 
         @Test
+        void oneSlowLoadDoesNotPutOffTheNextForMinutes() {
+            commitMove(0);
+            Server.Handicaps handicaps = standby().handicaps;
+            for (int slowdown : new int[] {100_000, 1}) {
+                handicaps.memoryPressure = 0.95;
+                world.timeline.runFor(SECOND / 2);
+                assertDropped();
+                handicaps.workSlowdown = slowdown;
+                handicaps.memoryPressure = 0.5;
+                world.timeline.runFor(SECOND);
+                handicaps.workSlowdown = 1;
+                within(slowdown > 1 ? 600 : 30, () -> {
+                    List<Reply> replies = ask(standby(), ofStandby(0, false));
+                    return !replies.isEmpty() && replies.getFirst() instanceof Reply.Row;
+                });
+            }
+        }
+
+        @Test
         void itIsNotBuiltWhereItWouldHaveToGoAgain() {
             long written = commitMove(0);
             within(10, () -> state.checkpoints(partition).newest() == written);

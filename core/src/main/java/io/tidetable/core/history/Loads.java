@@ -26,6 +26,9 @@ final class Loads {
     /** The rest is this many times as long as the load took, reading included. So building takes a quarter of a core at most, and less on a busy node. */
     private static final int REST_FACTOR = 3;
 
+    /** A load that a pause or a slow disk has held up must not leave the node without its other standbys for minutes. */
+    private static final Duration LONGEST_REST = Duration.ofSeconds(10);
+
     private final Context context;
     private final ClusterState state;
     private final Keeper keeper;
@@ -87,10 +90,11 @@ final class Loads {
         long beganNanos = context.now();
         start(
                 standbys.removeFirst(),
-                () -> context.host().after(REST_FACTOR * (context.now() - beganNanos), () -> {
-                    buildingStandby = false;
-                    start();
-                }));
+                () -> context.host()
+                        .after(Math.min(REST_FACTOR * (context.now() - beganNanos), LONGEST_REST.toNanos()), () -> {
+                            buildingStandby = false;
+                            start();
+                        }));
     }
 
     /** About what its load will add to memory: its base checkpoint, or without one its lineage, unless it has rows already. */

@@ -224,6 +224,12 @@ public final class Updates {
                     "the request id names epoch " + request.birth() + ", which this node has not reached");
         } else if (logs.pending().weight() >= context.tuning().pendingUpdateBytes()) {
             refuse(update, Refusal.BUSY, "too many updates are waiting for an epoch");
+        } else if (context.host().heapExhausted()) {
+            // A delete frees no heap, and its request id takes some.
+            refuse(
+                    update,
+                    Refusal.BUSY,
+                    "this node's heap is full, so no update is taken until request ids have expired");
         } else if (!update.change.delete() && room.exhausted()) {
             refuse(
                     update,

@@ -40,6 +40,9 @@ public interface Host {
     /** What that would be with so many more bytes of rows. */
     double memoryPressureWith(long rowBytes);
 
+    /** Whether the heap is so full that a little more on it would end the process. */
+    boolean heapExhausted();
+
     /** The sum of the times for which this thread stood still with its process or machine. Waiting for a core is no pause. */
     default long pausedNanos() {
         return 0;

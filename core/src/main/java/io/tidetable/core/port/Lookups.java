@@ -55,9 +55,13 @@ public final class Lookups {
         return replyEnds[read];
     }
 
+    public void forgetReplies() {
+        Arrays.fill(replyEnds, 0, size(), 0);
+    }
+
     public void clear() {
         Arrays.fill(rows, 0, size(), null);
-        Arrays.fill(replyEnds, 0, size(), 0);
+        forgetReplies();
         requests.clear();
     }
 }

@@ -167,7 +167,8 @@ final class RowHeap {
             size.demand = Math.max(size.takenThisEpoch, size.demand * 3 / 4);
             size.takenThisEpoch = 0;
             int surplus = size.free.size() - size.demand;
-            boolean wasteful = surplus > size.slots / 6 && (surplus >= 16 || surplus == size.slots);
+            boolean wasteful = surplus > size.slots / 6
+                    && (surplus >= 16 || surplus == size.slots || (long) surplus * size.slotBytes >= FULL_PAGE_BYTES);
             if (size.demand > 0) settled = false;
             if (wasteful) drain(size, surplus);
         }
@@ -226,8 +227,13 @@ final class RowHeap {
 
     private void addPage(SizeClass size, boolean populate) {
         useStack();
-        int least = Math.max(BlockPool.LEAST_BYTES, Integer.highestOneBit(size.slotBytes) * 8);
-        long wanted = Long.highestOneBit((long) size.slots * size.slotBytes / 8);
+        long classBytes = (long) size.slots * size.slotBytes;
+        int half = Integer.highestOneBit(size.slotBytes - 1);
+        // A page of several slots wastes less, but only if they are used. Most sizes of wide rows have just one.
+        int least = Math.max(
+                BlockPool.LEAST_BYTES,
+                Math.clamp(Long.highestOneBit(classBytes), 2 * half, Integer.highestOneBit(size.slotBytes) * 8));
+        long wanted = Long.highestOneBit(classBytes / 8);
         Page page = newPage(Math.clamp(wanted, least, Math.max(least, FULL_PAGE_BYTES)), size);
         if (populate) pool.populate(address(page.number << SLOT_BITS), page.bytes);
         size.slots += page.slots();

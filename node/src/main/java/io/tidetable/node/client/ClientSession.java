@@ -191,9 +191,13 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(cause);
+    }
+
+    void fail(Throwable cause) {
         if (!(cause instanceof IOException))
             LOG.warn("closed the connection from {}: {}", channel.remoteAddress(), cause.toString());
-        var _ = context.close();
+        var _ = channel.close();
     }
 
     /** On the connection's loop, for a reply that came from another thread. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.SingleThreadEventLoop;
 import io.tidetable.core.port.Lookups;
 import io.tidetable.gateway.serve.Pacing;
+import io.tidetable.node.net.SparseLog;
 import io.tidetable.node.net.Transport;
 import io.tidetable.wire.ReadFrames;
 import java.time.Duration;
@@ -19,6 +20,8 @@ import java.util.function.Consumer;
  * as much as a dozen reads, and puts a worker off its core. It lives on that loop.
  */
 final class ReadBatch {
+    private static final SparseLog LOG = new SparseLog(ReadBatch.class);
+
     private final SingleThreadEventLoop loop;
     private final long paceNanos;
     private final Pacing pacing = new Pacing(System.nanoTime());
@@ -61,7 +64,7 @@ final class ReadBatch {
     void answer() {
         int count = lookups.size();
         if (count == 0) return;
-        node.accept(lookups);
+        lookUp();
         int answered = 0;
         int replyStart = 0;
         for (int read = 0, next; read < count; read = next) {
@@ -70,13 +73,31 @@ final class ReadBatch {
             int replyEnd = lookups.replyEnd(next - 1);
             if (replyEnd > 0 && asker.takeReplies(lookups.replies.bytes(), replyStart, replyEnd))
                 answered += next - read;
-            else for (int i = read; i < next; i++) asker.readAlone(lookups.requests.request(i));
+            else for (int i = read; i < next; i++) readAlone(asker, i);
             replyStart = Math.max(replyStart, replyEnd);
             unflushed.add(asker);
         }
         Arrays.fill(askers, 0, count, null);
         lookups.clear();
         meters.reads(answered, System.nanoTime() - turnNanos);
+    }
+
+    private void lookUp() {
+        try {
+            node.accept(lookups);
+        } catch (RuntimeException e) {
+            LOG.warn("a batch of reads failed, and is handled one by one: {}", e.toString());
+            lookups.forgetReplies(); // The last may lack its row.
+        }
+    }
+
+    /** A read that throws ends its connection, as any other request would, and no other read of the batch. */
+    private void readAlone(ClientSession asker, int read) {
+        try {
+            asker.readAlone(lookups.requests.request(read));
+        } catch (RuntimeException e) {
+            asker.fail(e);
+        }
     }
 
     /** A run is one connection's consecutive reads, which all have a reply or all lack one. */

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.node.net.SparseLog;
+import io.tidetable.node.threads.MemoryGauge;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -12,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Holds this process's memory against its limits, several times an epoch, and exports the result. */
-public final class MemoryAccount implements AutoCloseable {
+public final class MemoryAccount implements MemoryGauge, AutoCloseable {
     private static final SparseLog LOG = new SparseLog(MemoryAccount.class);
     private static final Duration PERIOD = Duration.ofMillis(100);
     private static final Duration GIVE_BACK_PERIOD = Duration.ofSeconds(5);
@@ -49,8 +50,14 @@ public final class MemoryAccount implements AutoCloseable {
     }
 
     /** What it would be with so many more bytes of rows. Any thread. */
+    @Override
     public double pressureWith(long rowBytes) {
         return limits.pressure(use.withRows(rowBytes));
+    }
+
+    @Override
+    public boolean heapExhausted() {
+        return MemoryLimits.heapExhausted(use);
     }
 
     private void measure() {

@@ -18,6 +18,9 @@ public record MemoryLimits(long processBytes, long rowBytes) {
     /** A collector that is left less than the rest stalls the threads that allocate. */
     private static final double LIVE_SHARE_OF_HEAP = 0.7;
 
+    /** Past this, the work of an epoch may no longer fit. */
+    private static final double MOST_LIVE_SHARE_OF_HEAP = 0.85;
+
     /**
      * What a process uses at one moment, in bytes.
      *
@@ -50,6 +53,10 @@ public record MemoryLimits(long processBytes, long rowBytes) {
     /** What the collector aims at. It overshoots that under overload, and keeps what it has taken for minutes. */
     long usualHeapBytes(long mostHeap) {
         return Math.min(mostHeap, processBytes / 3);
+    }
+
+    static boolean heapExhausted(Use use) {
+        return use.liveHeap >= MOST_LIVE_SHARE_OF_HEAP * use.mostHeap;
     }
 
     long countedBytes(Use use) {

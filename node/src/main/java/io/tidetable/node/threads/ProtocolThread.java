@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
-import java.util.function.LongToDoubleFunction;
 
 /** An incarnation's protocol thread. It is an event loop, so the prompt lane's messages need no hand-over. */
 public final class ProtocolThread implements Host, AutoCloseable {
@@ -29,7 +28,7 @@ public final class ProtocolThread implements Host, AutoCloseable {
     private static final long AFTERMATH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final LongConsumer longTasks;
-    private final LongToDoubleFunction memoryPressure;
+    private final MemoryGauge memory;
     private final EventLoopGroup group = Transport.loops("protocol", 1);
     private final EventLoop loop = group.next();
     private final CompletableFuture<Ending> ending = new CompletableFuture<>();
@@ -41,8 +40,8 @@ public final class ProtocolThread implements Host, AutoCloseable {
     private long stallEndedNanos = nanos() - AFTERMATH_NANOS;
 
     /** @param longTasks told the nanoseconds of each task that kept updates waiting for over a millisecond */
-    public ProtocolThread(LongConsumer longTasks, LongToDoubleFunction memoryPressure) {
-        this.memoryPressure = memoryPressure;
+    public ProtocolThread(LongConsumer longTasks, MemoryGauge memory) {
+        this.memory = memory;
         this.longTasks = longTasks;
         execute(this::probe);
     }
@@ -110,7 +109,12 @@ public final class ProtocolThread implements Host, AutoCloseable {
 
     @Override
     public double memoryPressureWith(long rowBytes) {
-        return memoryPressure.applyAsDouble(rowBytes);
+        return memory.pressureWith(rowBytes);
+    }
+
+    @Override
+    public boolean heapExhausted() {
+        return memory.heapExhausted();
     }
 
     @Override

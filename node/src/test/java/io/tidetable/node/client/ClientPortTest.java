@@ -94,6 +94,25 @@ class ClientPortTest {
     }
 
     @Test
+    void aReadThatThrowsEndsItsOwnConnectionAndHoldsUpNoOtherRead() throws IOException {
+        setup.reads = _ -> {
+            throw new IllegalStateException("in the batch");
+        };
+        setup.node = (request, caller) -> {
+            if (request.id() == 13) throw new IllegalStateException("alone");
+            caller.reply(new Reply.Done(request.id()));
+        };
+        RawClient unlucky = anonymous();
+        RawClient other = anonymous();
+        unlucky.send(read(13));
+        unlucky.out.flush();
+
+        assertThat(other.call(read(1))).isEqualTo(new Reply.Done(1));
+        assertThat(unlucky.isHungUpOn()).isTrue();
+        assertThat(other.call(read(2))).isEqualTo(new Reply.Done(2));
+    }
+
+    @Test
     void anAccountMayDoOnlyWhatItHasTheRightTo() throws IOException {
         Path file = folder.resolve("accounts");
         String reader = AccountsFile.add(file, "reader", Set.of(Right.READ));

@@ -61,6 +61,11 @@ final class ProtocolThread implements Host {
     }
 
     @Override
+    public boolean heapExhausted() {
+        return server.handicaps.heapExhausted;
+    }
+
+    @Override
     public double memoryPressureWith(long rowBytes) {
         return server.handicaps.memoryPressure + rowBytes * server.handicaps.pressurePerByte;
     }

@@ -64,6 +64,7 @@ public final class Server {
 
         public long wallStepMillis;
         public double memoryPressure;
+        public boolean heapExhausted;
 
         /** What each further byte of rows would add to that. */
         public double pressurePerByte;

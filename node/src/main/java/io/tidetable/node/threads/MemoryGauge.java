@@ -1,0 +1,13 @@
+package io.tidetable.node.threads;
+
+import io.tidetable.core.port.Host;
+
+/** What the protocol is told of the process's memory; see {@link Host}. Any thread. */
+@FunctionalInterface
+public interface MemoryGauge {
+    double pressureWith(long rowBytes);
+
+    default boolean heapExhausted() {
+        return false;
+    }
+}
