@@ -11,6 +11,6 @@ A page of a listing ends at 6 MiB.
 
 **Also considered.** Counting alone bounds the memory, but the refusal would still wait for a gigabyte of rows to cross the shared connections.
 
-**Test.** `LimitsTest.aReadThatIsTooLargeIsRefusedBeforeMostOfItsRowsAreFetched`.
+**Test.** `LimitsTest.aReadThatIsTooLargeIsRefusedBeforeMostOfItsRowsAreFetched` and `ListingTest`.
 
 **Cost.** A gateway's read of over 64 keys takes one more round trip to the owners, and one of over 256 takes two.

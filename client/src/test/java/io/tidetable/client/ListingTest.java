@@ -1,0 +1,61 @@
+package io.tidetable.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ListingTest {
+    private static final int ROW_BYTES = 900_000;
+
+    @AutoClose
+    private final FakeCluster cluster = new FakeCluster();
+
+    @Test
+    void aPageOfWideRowsEndsEarlyAndTheNextGoesOnFromThere() {
+        List<byte[]> keys = IntStream.range(0, 14)
+                .mapToObj(i -> ("key" + i).getBytes(StandardCharsets.UTF_8))
+                .sorted(Comparator.comparingLong(Partitioning::rank))
+                .toList();
+        Tidetable client = cluster.connect();
+        cluster.script = got -> got.reply(id -> {
+if (got.request() instanceof Request.ScanFrom scan) return slice(id, scan.partition() == 0 ? keys : List.of(), scan.rank());
+return got.request() instanceof Request.Pin ? new Reply.Done(id) : new Reply.AtEpoch(id, 10);
+});
+
+        List<byte[]> listed = new ArrayList<>();
+        long cursor = Listing.NO_CURSOR;
+        do {
+            Listing page = client.list("t", entry -> true, Listing.MOST_ROWS, cursor);
+            assertThat(page.rows()).hasSizeLessThanOrEqualTo(6);
+            page.rows().forEach(entry -> listed.add(entry.key()));
+            cursor = page.cursor();
+        } while (cursor != Listing.NO_CURSOR);
+
+        assertThat(listed).containsExactlyElementsOf(keys);
+    }
+
+    /** All the rows from that rank on. Their fields are never read. */
+    private static Reply slice(long id, List<byte[]> keys, long rank) {
+        var rows = new ByteArrayOutputStream();
+        for (byte[] key : keys) {
+            if (Partitioning.rank(key) < rank) continue;
+            for (byte[] part : List.of(key, new byte[ROW_BYTES])) {
+                byte[] length = new byte[Packed.varintSize(part.length)];
+                Packed.putVarint(length, 0, part.length);
+                rows.writeBytes(length);
+                rows.writeBytes(part);
+            }
+        }
+        return new Reply.Slice(id, rows.toByteArray(), 1L << Integer.SIZE);
+    }
+}
