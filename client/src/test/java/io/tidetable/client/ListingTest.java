@@ -1,6 +1,7 @@
 package io.tidetable.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
@@ -28,9 +29,10 @@ class ListingTest {
                 .toList();
         Tidetable client = cluster.connect();
         cluster.script = got -> got.reply(id -> {
-if (got.request() instanceof Request.ScanFrom scan) return slice(id, scan.partition() == 0 ? keys : List.of(), scan.rank());
-return got.request() instanceof Request.Pin ? new Reply.Done(id) : new Reply.AtEpoch(id, 10);
-});
+            if (got.request() instanceof Request.ScanFrom scan)
+                return slice(id, scan.partition() == 0 ? keys : List.of(), scan.rank());
+            return got.request() instanceof Request.Pin ? new Reply.Done(id) : new Reply.AtEpoch(id, 10);
+        });
 
         List<byte[]> listed = new ArrayList<>();
         long cursor = Listing.NO_CURSOR;

@@ -1,5 +1,6 @@
 package io.tidetable.engine.run;
 
+import java.util.List;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.engine.job.Plan;
@@ -68,7 +69,7 @@ final class ReadTask {
     /**
      * Returns the offset after the events that it took.
      *
-     * @param limit null in a bundle, whose events share one offset and so cannot be parted
+     * @param limit null in a bundle or a resent letter, whose events share one offset and so cannot be parted
      */
     private long routeSome(Program.Input input, long first, byte[] batch, PackedReader in, @Nullable ReadLimit limit) {
         activity.progress();
@@ -139,7 +140,7 @@ final class ReadTask {
         var input = new Program.Input(taker.source(), carrier.stream(), offset, List.of());
         if (taker.conversion().isEmpty()) {
             inLetter = true;
-            while (in.hasMore()) routeSome(input, offset, batch, in);
+            while (in.hasMore()) routeSome(input, offset, batch, in, null);
             inLetter = false;
         } else {
             int from = in.skip(in.length());
