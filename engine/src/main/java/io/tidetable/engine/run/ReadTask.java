@@ -1,6 +1,5 @@
 package io.tidetable.engine.run;
 
-import java.util.List;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.engine.job.Plan;
@@ -16,6 +15,7 @@ import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Rejected;
 import io.tidetable.wire.Resent;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
