@@ -11,11 +11,18 @@ import java.util.Map;
 public final class Schema {
     private final String name;
     private final int number;
+    private final int firstWidth;
     private final List<Catalog.Field> fields;
     private final Map<String, Integer> byName = new LinkedHashMap<>();
     private final Map<String, List<Integer>> byParent = new HashMap<>();
 
     public Schema(String name, int number, List<Catalog.Field> fields) {
+        this(name, number, fields, fields.size());
+    }
+
+    /** @param firstWidth as in {@link Catalog#firstWidth} */
+    public Schema(String name, int number, List<Catalog.Field> fields, int firstWidth) {
+        this.firstWidth = firstWidth;
         this.name = name;
         this.number = number;
         this.fields = List.copyOf(fields);
@@ -40,6 +47,11 @@ public final class Schema {
 
     public List<Catalog.Field> fields() {
         return fields;
+    }
+
+    /** How many of its fields every packed event has. */
+    public int firstWidth() {
+        return firstWidth;
     }
 
     /** The field's number, or -1. */

@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -40,8 +41,14 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     /** Before the source's name, in the dead letter of a record that must be decoded before the source can take it. */
     public static final String UNDECODED_PREFIX = "undecoded:";
 
-    /** A source that takes nothing. Its fields name the job's stages, in the order that gives them their ids on every node. */
-    public static final String DECLARED_ORDER = "declared:order";
+    /** Sources of this prefix take nothing. They keep facts about the deploys in a form that clients of every release can decode. */
+    public static final String DECLARED_PREFIX = "declared:";
+
+    /** Its fields name the job's stages, in the order that gives them their ids on every node. */
+    public static final String DECLARED_ORDER = DECLARED_PREFIX + "order";
+
+    /** Its fields name the sources that have gained fields, and their sizes are the {@link #firstWidth}s. */
+    public static final String FIRST_WIDTHS = DECLARED_PREFIX + "widths";
 
     /** A restore gives this prefix to the cluster's own tables and sources, which are empty, to free their names. */
     public static final String REPLACED_PREFIX = "replaced:";
@@ -81,6 +88,27 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     public boolean hasEventTime(int source) {
         int tick = sourceIndex(TIMER_PREFIX + sources.get(source).name() + TICK_SUFFIX);
         return tick >= 0 && sources.get(tick).live();
+    }
+
+    /**
+     * How many fields the source had before any deploy added one. Later ones are left off the end of a packed event while
+     * they have their defaults. So an event packs to the same bytes before and after such a deploy, and a resend has the
+     * checksum of the first sending.
+     */
+    public int firstWidth(String source) {
+        int widths = sourceIndex(FIRST_WIDTHS);
+        if (widths >= 0)
+            for (Field entry : sources.get(widths).fields()) if (entry.name().equals(source)) return entry.size();
+        return sources.get(sourceIndex(source)).fields().size();
+    }
+
+    /** With that source in place of the one of its name, or else after all others. */
+    public Catalog with(Source source) {
+        List<Source> all = new ArrayList<>(sources);
+        int place = sourceIndex(source.name());
+        if (place < 0) all.add(source);
+        else all.set(place, source);
+        return new Catalog(version, tables, List.copyOf(all));
     }
 
     /** The table's number, or -1. */

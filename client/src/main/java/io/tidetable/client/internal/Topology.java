@@ -36,7 +36,7 @@ final class Topology {
         for (Catalog.Table table : map.catalog().tables())
             tables.put(table.name(), new Schema(table.name(), tables.size(), table.fields()));
         for (Catalog.Source source : map.catalog().sources())
-            sources.put(source.name(), new Schema(source.name(), sources.size(), source.fields()));
+            sources.put(source.name(), new Schema(source.name(), sources.size(), source.fields(), map.catalog().firstWidth(source.name())));
     }
 
     Reply.ClusterMap map() {
@@ -106,7 +106,7 @@ final class Topology {
                     name,
                     schemas.keySet().stream()
                             .filter(known -> !Catalog.isReplaced(known) && !known.contains(Outputs.PREFIX))
-                            .filter(known -> !known.equals(Catalog.DECLARED_ORDER))
+                            .filter(known -> !known.startsWith(Catalog.DECLARED_PREFIX))
                             .toList());
         return schema;
     }

@@ -2,7 +2,6 @@ package io.tidetable.engine.job;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -39,11 +38,7 @@ public final class DeclaredOrder {
                         .map(entry -> DeclaredSchema.plain(entry, FieldType.BOOLEAN, 0))
                         .toList(),
                 false);
-        List<Catalog.Source> sources = new ArrayList<>(catalog.sources());
-        int place = catalog.sourceIndex(SOURCE);
-        if (place < 0) sources.add(order);
-        else sources.set(place, order);
-        return new Catalog(catalog.version(), catalog.tables(), List.copyOf(sources));
+        return FirstWidths.record(catalog.with(order), previous);
     }
 
     /** Fields that are new go last. */
