@@ -27,7 +27,8 @@ class FirstWidthsTest {
                 rig.deploy(withFields(count));
 
                 assertThat(rig.catalog.firstWidth("events")).isEqualTo(2);
-                assertThat(rig.catalog.firstWidth(Catalog.IMPORT_PREFIX + "rows")).isEqualTo(2);
+                assertThat(rig.catalog.firstWidth(Catalog.IMPORT_PREFIX + "rows"))
+                        .isEqualTo(2);
             }
         }
     }

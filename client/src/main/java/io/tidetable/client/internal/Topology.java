@@ -36,7 +36,13 @@ final class Topology {
         for (Catalog.Table table : map.catalog().tables())
             tables.put(table.name(), new Schema(table.name(), tables.size(), table.fields()));
         for (Catalog.Source source : map.catalog().sources())
-            sources.put(source.name(), new Schema(source.name(), sources.size(), source.fields(), map.catalog().firstWidth(source.name())));
+            sources.put(
+                    source.name(),
+                    new Schema(
+                            source.name(),
+                            sources.size(),
+                            source.fields(),
+                            map.catalog().firstWidth(source.name())));
     }
 
     Reply.ClusterMap map() {

@@ -17,8 +17,7 @@ final class FirstWidths {
                         && !source.name().startsWith(Catalog.DECLARED_PREFIX)
                         && previous.sourceIndex(source.name()) >= 0
                         && previous.firstWidth(source.name()) < source.fields().size())
-                .map(source ->
-                        DeclaredSchema.plain(source.name(), FieldType.BYTES, previous.firstWidth(source.name())))
+                .map(source -> DeclaredSchema.plain(source.name(), FieldType.BYTES, previous.firstWidth(source.name())))
                 .toList();
         return widths.isEmpty() ? catalog : catalog.with(new Catalog.Source(Catalog.FIRST_WIDTHS, widths, false));
     }
