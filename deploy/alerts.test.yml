@@ -58,6 +58,21 @@ tests:
           - {labels: '{alertname="TidetableSlowReads"}', value: 1}
           - {labels: '{alertname="TidetableFailingRequests"}', value: 1}
 
+  - name: a cluster whose nodes are all down is critical, and one with a node left is not
+    interval: 30s
+    input_series:
+      - {series: 'up{job="tidetable",instance="a"}', values: 1 0x4}
+      - {series: 'tidetable_ready{job="tidetable",instance="a"}', values: 1 stale}
+      - {series: 'tidetable_controller_reachable{job="tidetable",instance="a"}', values: 1 stale}
+      - {series: 'up{job="tidetable-other",instance="b"}', values: 0x5}
+      - {series: 'up{job="tidetable-other",instance="c"}', values: 1x5}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="TidetableNotServing",job="tidetable"}', value: 1}
+          - {labels: '{alertname="TidetableNoController",job="tidetable"}', value: 1}
+
   - name: memory warns before input stops
     interval: 1m
     input_series:

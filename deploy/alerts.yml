@@ -4,15 +4,16 @@ groups:
   - name: tidetable
     rules:
       - alert: TidetableNotServing
-        expr: max by (job) (tidetable_ready) == 0
+        # A node that cannot be scraped has no figures, so `up` stands in when none can.
+        expr: max by (job) (tidetable_ready) == 0 or max by (job) (up{job=~"tidetable(-.+)?"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: No node of {{ $labels.job }} serves.
-          description: "`tidetable status` names what the cluster is waiting for."
+          description: "`tidetable status` names what the cluster is waiting for. If it is healthy, Prometheus cannot scrape any node."
 
       - alert: TidetableNoController
-        expr: max by (job) (tidetable_controller_reachable) == 0
+        expr: max by (job) (tidetable_controller_reachable) == 0 or max by (job) (up{job=~"tidetable(-.+)?"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
