@@ -27,14 +27,16 @@ final class CsvEvents {
     private final Remarks remarks;
     private final CsvOptions options;
     private final CsvHeader header;
+    private final ColumnNames columnNames;
     private final boolean spaced;
     private final EventBatch batch;
 
-    CsvEvents(Spool spool, Remarks remarks, CsvOptions options, CsvHeader header) {
+    CsvEvents(Spool spool, Remarks remarks, CsvOptions options, CsvHeader header, ColumnNames columnNames) {
         this.spool = spool;
         this.remarks = remarks;
         this.options = options;
         this.header = header;
+        this.columnNames = columnNames;
         spaced = header.spaced();
         batch = new EventBatch(spool.source());
     }
@@ -60,21 +62,45 @@ final class CsvEvents {
             remarks.say("there is no column for '" + field.name() + "', so it has its default");
     }
 
-    private void take(long line, List<String> cells) throws IOException {
+    private void take(long line, List<CsvCell> cells) throws IOException {
         if (isBlank(cells, 0) || line == header.line()) return;
-        if (line < header.line()) remarks.say("ignoring line " + line + ", which is above the header");
-        else if (header.isRepeatedBy(line, cells)) remarks.say("ignoring line " + line + ", which repeats the header");
+        if (line < header.line()) leaveOutTitle(line, cells);
+        else if (header.isHeaderToo(cells, columnNames)) leaveOutHeader(line, cells);
         else add(line, cells);
     }
 
-    private void add(long line, List<String> cells) throws IOException {
+    private void leaveOutTitle(long line, List<CsvCell> cells) {
+        if (cells.stream().filter(cell -> !cell.isBlank()).count() > 1 && isEvent(line, cells))
+            refuse(line, "it looks like a row, but the header is in line " + header.line() + "; put the header first");
+        else remarks.say("ignoring line " + line + ", which is above the header");
+    }
+
+    private boolean isEvent(long line, List<CsvCell> cells) {
         try {
-            int columns = header.fields().length;
-            if (cells.size() < columns || !isBlank(cells, columns))
-                throw RefusedException.invalid("it has " + cells.size() + " cells, and the header has " + columns);
-            for (int column = 0; column < columns; column++)
-                if (header.fields()[column] >= 0) set(header.fields()[column], cells.get(column));
-            batch.endEvent();
+            pack(line, cells, new EventBatch(spool.source()));
+            return true;
+        } catch (RefusedException e) {
+            return false;
+        }
+    }
+
+    private void leaveOutHeader(long line, List<CsvCell> cells) {
+        header.checkSameColumns(line, cells, columnNames);
+        if (cells.size() > 1) remarks.say("ignoring line " + line + ", which repeats the header");
+        else
+            refuse(
+                    line,
+                    "it may be the header again or a value; --skip-bad-lines leaves it out, and JSON Lines can"
+                            + " send it as a value");
+    }
+
+    private void refuse(long line, String problem) {
+        remarks.badLine(Lines.atLine(line, RefusedException.invalid(problem)));
+    }
+
+    private void add(long line, List<CsvCell> cells) throws IOException {
+        try {
+            pack(line, cells, batch);
             remarkOnTotal(line, cells);
         } catch (RefusedException e) {
             batch.discardEvent();
@@ -85,13 +111,22 @@ final class CsvEvents {
         batch.clear();
     }
 
+    private void pack(long line, List<CsvCell> cells, EventBatch into) {
+        int columns = header.fields().length;
+        if (cells.size() < columns || !isBlank(cells, columns))
+            throw RefusedException.invalid("it has " + cells.size() + " cells, and the header has " + columns);
+        for (int column = 0; column < columns; column++)
+            if (header.fields()[column] >= 0) set(line, header.fields()[column], cells.get(column), into);
+        into.endEvent();
+    }
+
     /** A spreadsheet labels such a row in its first column or its key's. That may also be a real key, so the row is kept. */
-    private void remarkOnTotal(long line, List<String> cells) {
+    private void remarkOnTotal(long line, List<CsvCell> cells) {
         for (int column = 0; column < header.fields().length; column++) {
             int field = header.fields()[column];
             boolean label = column == 0
                     || (field >= 0 && spool.source().fields().get(field).required());
-            String cell = cells.get(column);
+            String cell = cells.get(column).text();
             if (label && isTotal(cell.strip()))
                 remarks.sayOnce(
                         "total " + cell,
@@ -104,23 +139,33 @@ final class CsvEvents {
         return false;
     }
 
-    private void set(int number, String cell) {
+    private void set(long line, int number, CsvCell cell, EventBatch into) {
         Catalog.Field field = spool.source().fields().get(number);
-        if (cell.contains(UNDECODABLE))
+        if (cell.text().contains(UNDECODABLE))
             throw RefusedException.invalid("field '" + field.name() + "' is not UTF-8; name the file's --encoding");
-        String text = spaced || field.type() != FieldType.STRING ? cell.strip() : cell;
-        if (!text.isEmpty() && !text.equals(options.nullMarker())) setValue(number, field, text);
+        if (!cell.quoted() && cell.text().indexOf(0) >= 0)
+            throw RefusedException.invalid("field '" + field.name()
+                    + "' has NUL bytes, as a crash leaves them in a file; if they are text, quote the cell");
+        boolean padded = field.type() != FieldType.STRING || (spaced && !cell.quoted());
+        String text = padded ? cell.text().strip() : cell.text();
+        boolean absent = text.isEmpty() || text.equals(options.nullMarker());
+        // Databases quote a text to tell it from their marker. Some writers quote every cell, but no number is such a text.
+        if (absent && !text.isEmpty() && cell.quoted() && (field.type() == FieldType.STRING || field.choices().contains(text))) {
+            remarks.sayOnce("quoted marker", "line " + line + " has '" + text + "' in quotes. Such cells are taken as text.");
+            absent = false;
+        }
+        if (!absent) setValue(number, field, text, into);
         else if (field.type() != FieldType.STRING && !field.required())
             remarks.sayOnce("empty " + field.name(), "empty cells of '" + field.name() + "' have its default");
     }
 
-    private void setValue(int number, Catalog.Field field, String text) {
+    private void setValue(int number, Catalog.Field field, String text, EventBatch into) {
         boolean unstated = options.nullMarker().isEmpty();
         if (unstated && text.equals(POSTGRES_NULL))
             throw RefusedException.invalid(
                     "field '" + field.name() + "' is \\N" + nullAdvice(text) + ", and if it is text, any other --null");
         try {
-            batch.set(number, Values.parse(field, withPoint(field, text)));
+            into.set(number, Values.parse(field, withPoint(field, text)));
         } catch (RefusedException e) {
             if (unstated && NULL_MARKERS.contains(text))
                 throw RefusedException.invalid(e.getMessage() + nullAdvice(text));
@@ -141,7 +186,7 @@ final class CsvEvents {
         return "; if that means no value, use --null '" + text + "'";
     }
 
-    private static boolean isBlank(List<String> cells, int fromColumn) {
+    private static boolean isBlank(List<CsvCell> cells, int fromColumn) {
         for (int column = fromColumn; column < cells.size(); column++)
             if (!cells.get(column).isBlank()) return false;
         return true;

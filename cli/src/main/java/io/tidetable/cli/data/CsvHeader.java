@@ -9,14 +9,16 @@ import io.tidetable.client.json.Lines;
 import io.tidetable.wire.Catalog;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * A CSV file's header: the first line that names the source's required fields, under any of the usual separators.
+ * A CSV file's header: the first line that names the source's required fields or any two, under any of the usual
+ * separators.
  *
  * @param line its number; lines above it are titles
  * @param fields for each column, the field that it names, or -1
@@ -30,16 +32,21 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
     /** @throws RefusedException if it lacks a required field, or names one twice */
     static Optional<CsvHeader> find(String start, Schema source, Quotes quotes) {
         List<String> lines = start.lines().limit(SEARCHED_LINES).toList();
+        ColumnNames columns = new ColumnNames(source);
         List<CsvHeader> candidates = new ArrayList<>();
         for (int i = 0; i < lines.size(); i++)
-            for (char separator : SEPARATORS.toCharArray())
-                candidates.add(parse(i + 1, lines.get(i), separator, quotes, source));
-        // Of equals, max keeps the first.
-        Optional<CsvHeader> best = candidates.stream()
-                .max(Comparator.comparingLong(CsvHeader::known))
-                .filter(header -> header.known() > 0);
-        best.ifPresent(header -> header.check(source));
-        return best;
+            if (!CsvRows.withoutMark(lines.get(i)).isBlank()) candidates.add(parse(i + 1, lines.get(i), quotes, columns));
+        Optional<CsvHeader> header = IntStream.range(0, candidates.size())
+                // A title may name a field, but it has no rows: a fuller header follows at once.
+                .filter(i -> i + 1 == candidates.size()
+                        || candidates.get(i + 1).known() <= candidates.get(i).known())
+                .mapToObj(candidates::get)
+                .filter(line -> line.known() > 1
+                        || (line.known() == 1 && line.missing(source).stream().noneMatch(Catalog.Field::required)))
+                .findFirst()
+                .or(() -> candidates.stream().filter(line -> line.known() > 0).findFirst());
+        header.ifPresent(found -> found.check(source));
+        return header;
     }
 
     static CsvReader.CsvReaderBuilder reader(char separator, Quotes quotes) {
@@ -56,20 +63,33 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
     }
 
     /**
-     * Whether a later row is this header again, as where files were joined. A lone column's could be a value.
-     *
-     * @throws RefusedException if it has the same names in another order, so that the rows after it would be misread
+     * Whether a later row is a header too, as where files were joined. A single cell that names a field may well be a
+     * value, so most cells must, or else the row must have this header's very names.
      */
-    boolean isRepeatedBy(long rowLine, List<String> row) {
-        if (names.size() < 2 || row.size() != names.size() || !names.contains(row.get(1))) return false;
-        List<String> cells = new ArrayList<>(row);
-        // After a byte-order mark, the library takes quotes for text.
-        cells.set(0, cells.getFirst().replaceFirst("^\uFEFF\"?(.*?)\"?$", "$1"));
-        if (cells.equals(names)) return true;
-        if (!cells.containsAll(names)) return false;
+    boolean isHeaderToo(List<CsvCell> row, ColumnNames columns) {
+        BitSet named = new BitSet();
+        for (CsvCell cell : row) {
+            int field = columns.fieldOf(cell.text());
+            if (field >= 0) named.set(field);
+        }
+        int count = named.cardinality();
+        if (count == 0) return false;
+        return (count > 1 && 2L * count > Math.min(known(), row.size()))
+                || folded(row.stream().map(CsvCell::text)).equals(folded(names.stream()));
+    }
+
+    /** @throws RefusedException if the rows under that later header would be misread under this one */
+    void checkSameColumns(long rowLine, List<CsvCell> row, ColumnNames columns) {
+        CsvHeader later = of(line, separator, row.stream().map(CsvCell::text).toList(), columns);
+        if (Arrays.equals(later.fields, fields) && (spaced() || !later.spaced())) return;
         throw Lines.atLine(
                 rowLine,
-                RefusedException.invalid("it is a header with the columns in another order; send such files apart"));
+                RefusedException.invalid("it is a header whose columns are not as in line " + line
+                        + "; send such files apart"));
+    }
+
+    private static List<String> folded(Stream<String> names) {
+        return names.map(ColumnNames::folded).sorted().toList();
     }
 
     List<Catalog.Field> missing(Schema source) {
@@ -99,37 +119,28 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
         }
     }
 
-    private static CsvHeader parse(int line, String text, char separator, Quotes quotes, Schema source) {
-        List<String> names;
+    /** Under the separator that makes it name most fields. Of equals, max keeps the first. */
+    private static CsvHeader parse(int line, String text, Quotes quotes, ColumnNames columns) {
+        return SEPARATORS
+                .chars()
+                .mapToObj(separator -> of(line, (char) separator, cells(text, (char) separator, quotes), columns))
+                .max(Comparator.comparingLong(CsvHeader::known))
+                .orElseThrow();
+    }
+
+    private static List<String> cells(String text, char separator, Quotes quotes) {
         try {
-            names = text.isEmpty()
-                    ? List.of()
-                    : reader(separator, quotes)
-                            .trimWhitespacesAroundQuotes(true)
-                            .ofSingleCsvRecord(text)
-                            .getFields();
+            return reader(separator, quotes)
+                    .trimWhitespacesAroundQuotes(true)
+                    .ofSingleCsvRecord(CsvRows.withoutMark(text))
+                    .getFields();
         } catch (CsvParseException e) {
-            names = List.of();
+            return List.of();
         }
+    }
+
+    private static CsvHeader of(int line, char separator, List<String> names, ColumnNames columns) {
         return new CsvHeader(
-                line,
-                separator,
-                names,
-                names.stream().mapToInt(name -> fieldOf(name, source)).toArray());
-    }
-
-    /** "Watch MS" and "watchMs" both name watch_ms. */
-    private static int fieldOf(String name, Schema source) {
-        int exact = source.find(name.strip());
-        return exact >= 0
-                ? exact
-                : source.fields().stream()
-                        .map(field -> folded(field.name()))
-                        .toList()
-                        .indexOf(folded(name));
-    }
-
-    private static String folded(String name) {
-        return name.toLowerCase(Locale.ROOT).replaceAll("[\\s_-]", "");
+                line, separator, names, names.stream().mapToInt(columns::fieldOf).toArray());
     }
 }

@@ -44,10 +44,10 @@ final class CsvLines extends Reader {
         return lines;
     }
 
-    /** Starts again after the first of these lines, which were the last to be taken. */
-    void rewind(List<String> taken) {
+    /** Starts again with these lines, in the place of the last that were taken. */
+    void rewind(List<String> again) {
         while (!handedOut.isEmpty()) toRepeat.addFirst(handedOut.removeLast());
-        taken.subList(1, taken.size()).reversed().forEach(toRepeat::addFirst);
+        again.reversed().forEach(toRepeat::addFirst);
         current = "";
         column = 0;
         insideQuotes = false;

@@ -1,7 +1,6 @@
 package io.tidetable.cli.data;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.json.Lines;
 import java.io.IOException;
@@ -13,9 +12,10 @@ import java.util.List;
 /** Cuts a CSV file into rows. A row whose quotes are wrong costs its first line only: reading goes on from the next. */
 final class CsvRows {
     interface Visitor {
-        void row(long line, List<String> cells) throws IOException;
+        void row(long line, List<CsvCell> cells) throws IOException;
     }
 
+    private static final String MARK = "\uFEFF";
     private static final String OR_AS_TEXT = "; if quotes are plain text in this file, use --quotes none";
 
     private final CsvHeader header;
@@ -36,10 +36,9 @@ final class CsvRows {
     void forEach(Visitor visitor) throws IOException {
         while (true) {
             try {
-                visitRest(visitor);
-                return;
+                if (visitRest(visitor)) return;
             } catch (Malformed e) {
-                lines.rewind(e.lines);
+                lines.rewind(e.lines.subList(1, e.lines.size()));
                 remarks.badLine(Lines.atLine(nextLine++, RefusedException.invalid(e.problem)));
             } catch (UncheckedIOException e) {
                 throw e.getCause();
@@ -47,31 +46,44 @@ final class CsvRows {
         }
     }
 
-    private void visitRest(Visitor visitor) throws IOException, Malformed {
-        Iterator<CsvRecord> rows = CsvHeader.reader(header.separator(), options.quotes())
+    /** Each part of joined files may start with a byte-order mark, which is no part of its first cell. */
+    static String withoutMark(String line) {
+        return line.startsWith(MARK) ? line.substring(1) : line;
+    }
+
+    /** Returns false if a new parser must go on. */
+    private boolean visitRest(Visitor visitor) throws IOException, Malformed {
+        Iterator<List<CsvCell>> rows = CsvHeader.reader(header.separator(), options.quotes())
                 .trimWhitespacesAroundQuotes(header.spaced())
                 .skipEmptyLines(false)
-                .ofCsvRecord(lines)
+                .build(new CsvCell.Collector(), lines)
                 .iterator();
         while (hasNext(rows)) {
-            List<String> cells = rows.next().getFields();
+            List<CsvCell> cells = rows.next();
             int span = 1;
-            for (String cell : cells) span += lineEnds(cell);
+            for (CsvCell cell : cells) span += lineEnds(cell.text());
             // The parser lets a quote that is never closed take the rest of the file, with its last line end.
             boolean open = span > lines.pending();
             List<String> text = lines.take(open ? lines.pending() : span);
+            if (text.getFirst().startsWith(MARK)) {
+                // After the mark, the parser has taken quotes for text.
+                text.set(0, withoutMark(text.getFirst()));
+                lines.rewind(text);
+                return false;
+            }
             if (open && growing && !areRows(text)) {
                 remarks.heldBack(nextLine);
-                return;
+                return true;
             }
             check(text, open);
             visitor.row(nextLine, cells);
             nextLine += span;
         }
         if (lines.heldBack()) remarks.heldBack(nextLine);
+        return true;
     }
 
-    private boolean hasNext(Iterator<CsvRecord> rows) throws Malformed {
+    private boolean hasNext(Iterator<List<CsvCell>> rows) throws Malformed {
         try {
             return rows.hasNext();
         } catch (CsvParseException e) {

@@ -43,7 +43,7 @@ final class EventFile {
             String start = input.peek(SNIFFED_BYTES);
             Optional<CsvHeader> header =
                     startsAsJson(start) ? Optional.empty() : CsvHeader.find(start, names, csv.quotes());
-            if (header.isPresent()) new CsvEvents(spool, remarks, csv, header.get()).read(input);
+            if (header.isPresent()) new CsvEvents(spool, remarks, csv, header.get(), new ColumnNames(names)).read(input);
             // The first line may be a comment or be cut, and is then a bad line like any other.
             else if (startsAsJson(start) || start.contains("\n{"))
                 new JsonLinesReader(events, spool, remarks).read(input);

@@ -123,6 +123,55 @@ class EventFileTest {
     }
 
     @Test
+    void aQuotedCellIsTakenAsItIs() throws IOException {
+        assertThat(read("user,cents,note\na,\"NULL\",\"NULL\"\nb,NULL,NULL\n", "--null", "NULL"))
+                .containsExactly("[a, 0, NULL]", "[b, 0, ]");
+        assertThat(read("user, note\n\"a \", \" x\"\nb , y\n")).containsExactly("[a , 0,  x]", "[b, 0, y]");
+    }
+
+    @Test
+    void whatACrashLeftIsNoPartOfAKey() {
+        assertThatThrownBy(() -> read("user,note\n\0\0\0a,x\n")).hasMessageContainingAll("line 2", "NUL");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "user,note\na,x\nuser,note,cents\nb,y,1\n",
+                "user\na\nuser,note\nb,y\n",
+                "user,note\na,x\nNote,User\ny,b\n",
+                "user,note,old\na,x,\nnote,user,new\ny,b,\n",
+                "user,other\na,x\nother,user\ny,b\n",
+                "user,note\na,x\nuser, note\nb, y\n"
+            })
+    void joinedFilesWithOtherColumnsAreRefusedEvenIfBadLinesAreSkipped(String text) {
+        assertThatThrownBy(() -> read(text, "--skip-bad-lines")).hasMessageContaining("line 3: it is a header");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "user,note\na,x\nUser,NOTE\nb,y\n",
+                "user,note,old\na,x,\nuser,note,new\nb,y,\n",
+                "user,note\na,x\n\uFEFFb,y\n",
+                "user,note\na,x\n\uFEFF\"b\",y\n",
+                "user, note\na, x\n\uFEFFuser, note\n\nb, y\n",
+                "User\n\nuser,note\na,x\nb,y\n"
+            })
+    void joinedFilesWithTheSameColumnsGiveTheirRows(String text) throws IOException {
+        assertThat(read(text)).containsExactly("[a, 0, x]", "[b, 0, y]");
+    }
+
+    @Test
+    void rowsAreNotTakenForTitlesNorHeadersForRows() throws IOException {
+        assertThatThrownBy(() -> read("a,1\nuser,cents\nb,2\n")).hasMessageContaining("line 1: it looks like a row");
+        assertThatThrownBy(() -> read("note,cents\nx,1\nuser,note,cents\nb,y,2\n"))
+                .hasMessageContaining("line 1: the header has no column for field 'user'");
+        assertThatThrownBy(() -> read("user\na\nuser\nb\n")).hasMessageContaining("line 3: it may be the header");
+        assertThat(read("Exported,in May\nuser,cents\nuser,2\n")).containsExactly("[user, 2, ]");
+    }
+
+    @Test
     void aDecimalCommaIsNamedAndRead() throws IOException {
         source = new Schema(
                 "prices",
