@@ -4,7 +4,9 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.json.EventJson;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Partitioning;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,19 +32,24 @@ final class EventFile {
             description = "Read a field from the CSV column or the JSON member of that name. May be repeated.")
     private Map<String, String> columns = new LinkedHashMap<>();
 
+    /** @param opening a hash of the first line that may be an event, which stays as the file grows */
+    record Content(Fingerprint fingerprint, String opening) {}
+
     Remarks remarks(Consumer<String> say) {
         return options.remarks(say);
     }
 
     /** @param growing whether its last line may still be being written */
-    Fingerprint read(String name, String file, boolean growing, Spool spool, Remarks remarks) throws IOException {
+    Content read(String name, String file, boolean growing, Spool spool, Remarks remarks) throws IOException {
         Schema names = asNamedInFile(spool.source());
         EventJson json = options.json(remarks);
         JsonLinesReader.LineFormat events = (text, from, to, batch) -> json.add(text, from, to, names, batch);
-        return options.readAndHash(name, file, growing, input -> {
+        StringBuilder opening = new StringBuilder();
+        Fingerprint fingerprint = options.readAndHash(name, file, growing, input -> {
             String start = input.peek(SNIFFED_BYTES);
             Optional<CsvHeader> header =
                     startsAsJson(start) ? Optional.empty() : CsvHeader.find(start, names, csv.quotes());
+            opening.append(opening(start, header));
             if (header.isPresent()) new CsvEvents(spool, remarks, csv, header.get(), new ColumnNames(names)).read(input);
             // The first line may be a comment or be cut, and is then a bad line like any other.
             else if (startsAsJson(start) || start.contains("\n{"))
@@ -50,6 +57,17 @@ final class EventFile {
             else throw unknownFormat(names);
             remarks.absentFields(spool.absentFields());
         });
+        byte[] text = opening.toString().getBytes(StandardCharsets.UTF_8);
+        return new Content(fingerprint, Long.toHexString(Partitioning.hash(text, 0, text.length)));
+    }
+
+    private static String opening(String start, Optional<CsvHeader> header) {
+        return start.lines()
+                .skip(header.map(CsvHeader::line).orElse(0))
+                .map(String::strip)
+                .filter(line -> header.isPresent() ? !line.isEmpty() : line.startsWith("{"))
+                .findFirst()
+                .orElse("");
     }
 
     private static boolean startsAsJson(String text) {

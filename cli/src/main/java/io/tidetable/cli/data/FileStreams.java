@@ -1,84 +1,168 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.client.ConflictException;
-import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
-import io.tidetable.client.Schema;
-import io.tidetable.client.Tidetable;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import org.apache.commons.io.IOUtils;
 
 /**
  * Finds the stream of a file for which the user named none. That is named by the file's content, unless the file begins
  * with the whole of one that was sent earlier: it has then grown, and a new stream would apply those lines twice.
  *
- * <p>To be found again, a file leaves a stream without events, which is named by the longest of its {@link
- * Fingerprint#standardLengths standard starts} and whose offset is the file's length.
+ * <p>All files with one {@link EventFile.Content#opening opening} share a list of {@link Registers}, named
+ * file-list-OPENING-N. Before a file sends anything under its own name, it takes the list's next place, with its length
+ * and a little of its hash. Only one run can win a place, so runs that overlap agree on the stream.
+ *
+ * <p>The fifth release left only a file's length, under the hash of the longest of its {@link
+ * Fingerprint#standardLengths standard starts}. Those registers are read too.
  */
-record FileStreams(Tidetable client, Schema source, Path file, Fingerprint content) {
+record FileStreams(Registers registers, Path file, EventFile.Content content) {
     private static final String FILE = "file-";
+    private static final String LIST = "file-list-";
     private static final String START = "file-start-";
+    /** The rest of a place holds the length, up to 8 TiB. */
+    private static final int HASH_BITS = 19;
+    /** A shorter start may be no more than a header, which unrelated files share. */
+    private static final long TELLING_START_BYTES = 4096;
 
     /**
      * @param committed how many events the stream has
-     * @param grown whether it is the stream of an earlier file with which this one begins
+     * @param grown whether the stream is named by another length of this file
      */
     record Found(String stream, long committed, boolean grown) {}
 
-    Found find() throws IOException {
-        String own = FILE + content.whole();
-        var ownPosition = client.position(source.name(), own);
-        List<Long> lengths = positions(START, content.starts().values());
-        long committed = Futures.await(ownPosition);
-        if (committed > 0) return new Found(own, committed, false);
+    /** @param applyWhole whether a file that looks like an edited copy of an earlier one gets a stream all the same */
+    Found find(Likeness likeness, long events, boolean applyWhole) throws IOException {
+        Fingerprint print = content.fingerprint();
+        NavigableMap<Long, String> starts = print.starts();
+        var askedLengths = registers.get(named(START, starts.values()));
+        var askedMarks = registers.get(likeness.sought());
+        Found own = streamOf(print.whole());
+        if (own.committed() > 0 || events == 0) return own;
 
-        Optional<Found> earlier = earlierFile(lengths);
+        List<Long> lengths = Futures.await(askedLengths);
+        Optional<Found> earlier = byLengths(lengths);
         if (earlier.isPresent()) return earlier.get();
-        if (!lengths.isEmpty() && lengths.getLast() < content.bytes()) leaveLength(lengths.getLast());
-        return new Found(own, 0, false);
+
+        // A run leaves its marks after it has its place, so the list, read later, has every file whose marks are seen.
+        boolean edited = anySet(Futures.await(askedMarks))
+                || anySet(lengths.subList(starts.headMap(TELLING_START_BYTES).size(), lengths.size()));
+        List<Long> places = places();
+        Optional<String> hash = listedHash(places);
+        if (hash.isEmpty() && edited && !applyWhole)
+            throw new IOException("much of this file is in one that was sent earlier, but it has not only grown."
+                    + " Nothing was applied, since the lines that they share would count twice. Send mended or new"
+                    + " lines from a file of their own, or apply all of this one with --apply-whole.");
+        for (int free = places.size(); hash.isEmpty(); free++) {
+            long winner = Futures.await(registers.set(placeName(free), place(print.bytes(), print.whole())));
+            hash = listedHash(List.of(winner));
+        }
+        if (!hash.get().equals(print.whole())) return streamOf(hash.get());
+        leaveMarks(likeness, events);
+        return own;
+    }
+
+    private void leaveMarks(Likeness likeness, long events) {
+        List<CompletableFuture<Long>> sent = new ArrayList<>();
+        for (String mark : likeness.left()) sent.add(registers.set(mark, 1));
+        // A lone row may be half written, and the file's opening then changes as it grows.
+        Fingerprint print = content.fingerprint();
+        if (events == 1 && print.bytes() < TELLING_START_BYTES && !print.starts().isEmpty())
+            sent.add(registers.set(START + print.starts().lastEntry().getValue(), print.bytes()));
+        sent.forEach(Futures::await);
     }
 
     /** Other files may have left those lengths, so only a stream named by that much of this file counts. */
-    private Optional<Found> earlierFile(List<Long> lengths) throws IOException {
-        NavigableSet<Long> shorter = new TreeSet<>(new TreeSet<>(lengths).subSet(1L, Math.max(1, content.bytes())));
-        if (shorter.isEmpty()) return Optional.empty();
-        List<String> hashes;
-        try (var raw = new BufferedInputStream(Files.newInputStream(file));
-                var again = new Fingerprint.Taker(Unzipped.ifZipped(raw), shorter)) {
-            again.transferTo(OutputStream.nullOutputStream());
-            hashes = List.copyOf(again.result().starts().reversed().values());
+    private Optional<Found> byLengths(List<Long> lengths) throws IOException {
+        List<Long> shorter = lengths.stream()
+                .filter(length -> length > 0 && length < content.fingerprint().bytes())
+                .toList();
+        return hashesAt(shorter).reversed().values().stream()
+                .map(this::streamOf)
+                .filter(found -> found.committed() > 0)
+                .findFirst();
+    }
+
+    /**
+     * The hash of the first listed file with which this one begins. That may be longer than what this run has read: the
+     * file has then grown since, and a later run was quicker.
+     */
+    private Optional<String> listedHash(List<Long> places) throws IOException {
+        Map<Long, String> hashes =
+                hashesAt(places.stream().map(place -> place >>> HASH_BITS).toList());
+        for (long place : places) {
+            String hash = hashes.get(place >>> HASH_BITS);
+            if (hash != null && place(place >>> HASH_BITS, hash) == place) return Optional.of(hash);
         }
-        List<Long> committed = positions(FILE, hashes);
-        for (int i = 0; i < hashes.size(); i++)
-            if (committed.get(i) > 0) return Optional.of(new Found(FILE + hashes.get(i), committed.get(i), true));
         return Optional.empty();
     }
 
-    private void leaveLength(long known) {
-        String stream = START + content.starts().lastEntry().getValue();
-        Futures.await(client.send(stream, known, content.bytes(), new EventBatch(source))
-                .handle((_, failure) -> {
-                    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-                    // In a conflict, another run has just left the length of a file with the same start.
-                    if (cause == null || cause instanceof ConflictException) return true;
-                    throw new CompletionException(cause);
-                }));
+    /** The hashes of the file's starts of those lengths, as far as it has them. */
+    private NavigableMap<Long, String> hashesAt(List<Long> lengths) throws IOException {
+        Fingerprint print = content.fingerprint();
+        if (lengths.isEmpty()) return new TreeMap<>();
+        NavigableSet<Long> wanted = new TreeSet<>(lengths);
+        if (wanted.equals(Set.of(print.bytes()))) return new TreeMap<>(Map.of(print.bytes(), print.whole()));
+        wanted.add(print.bytes());
+        try (var raw = new BufferedInputStream(Files.newInputStream(file));
+                var again = new Fingerprint.Taker(Unzipped.ifZipped(raw), wanted)) {
+            IOUtils.copyLarge(again, OutputStream.nullOutputStream(), 0, wanted.last());
+            NavigableMap<Long, String> hashes = again.result().starts();
+            if (!print.whole().equals(hashes.get(print.bytes())))
+                throw new IOException("the file was rewritten while it was being read. Nothing was applied.");
+            return hashes;
+        }
     }
 
-    private List<Long> positions(String prefix, Collection<String> hashes) {
-        List<CompletableFuture<Long>> asked = hashes.stream()
-                .map(hash -> client.position(source.name(), prefix + hash))
-                .toList();
-        return asked.stream().map(Futures::await).toList();
+    /** The list has no gaps, so it ends at the first place that is free. */
+    private List<Long> places() {
+        List<Long> places = new ArrayList<>();
+        while (true) {
+            int from = places.size();
+            List<String> names = IntStream.range(from, from + Math.clamp(from, 4, 1024))
+                    .mapToObj(this::placeName)
+                    .toList();
+            for (long place : Futures.await(registers.get(names))) {
+                if (place == 0) return places;
+                places.add(place);
+            }
+        }
+    }
+
+    private String placeName(int number) {
+        return LIST + content.opening() + "-" + number;
+    }
+
+    private static long place(long length, String hash) {
+        return length << HASH_BITS | HexFormat.fromHexDigitsToLong(hash, 0, 16) >>> (Long.SIZE - HASH_BITS);
+    }
+
+    private Found streamOf(String hash) {
+        long committed = Futures.await(registers.get(List.of(FILE + hash))).getFirst();
+        return new Found(FILE + hash, committed, !hash.equals(content.fingerprint().whole()));
+    }
+
+    private static List<String> named(String prefix, Collection<String> hashes) {
+        return hashes.stream().map(hash -> prefix + hash).toList();
+    }
+
+    private static boolean anySet(List<Long> values) {
+        return values.stream().anyMatch(value -> value > 0);
     }
 }

@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
         name = "ingest",
         description = {
             "Sends JSON Lines or CSV, gzipped or not, as one stream, and returns once all of it is committed.",
-            "The whole input is checked before any of it is sent. A file's stream is named by its content, so running this again applies nothing twice, also if the file has grown."
+            "The whole input is checked before any of it is sent. A file's stream is named by its content, so running this again applies nothing twice, also if the file has grown. An edited copy of an earlier file is refused."
         })
 public final class IngestCommand extends DataCommand {
     @Parameters(paramLabel = "FILE", description = "A file, or - for standard input, which is a new stream each time.")
@@ -41,6 +41,11 @@ public final class IngestCommand extends DataCommand {
             description = "Go on after the events that the stream has, without comparing them with the input's first.")
     private boolean assumeSame;
 
+    @Option(
+            names = "--apply-whole",
+            description = "Apply all of a file that is refused for sharing many lines with an earlier one.")
+    private boolean applyWhole;
+
     @Mixin
     private EventFile events = new EventFile();
 
@@ -51,8 +56,8 @@ public final class IngestCommand extends DataCommand {
         Remarks remarks = events.remarks(this::remark);
         try (Spool spool = new Spool(source);
                 Rereadable input = Rereadable.of(file, streamName == null)) {
-            Fingerprint content = events.read(file, input.file(), streamName != null && !finished, spool, remarks);
-            FileStreams.Found found = findStream(client, source, input, content);
+            EventFile.Content content = events.read(file, input.file(), streamName != null && !finished, spool, remarks);
+            FileStreams.Found found = findStream(client, spool, input, content, remarks);
             String stream = found.stream();
             long before = found.committed();
             if (found.grown())
@@ -66,10 +71,11 @@ public final class IngestCommand extends DataCommand {
         }
     }
 
-    private FileStreams.Found findStream(Tidetable client, Schema source, Rereadable input, Fingerprint content)
+    private FileStreams.Found findStream(Tidetable client, Spool spool, Rereadable input, EventFile.Content content, Remarks remarks)
             throws IOException {
+        Schema source = spool.source();
         if (streamName == null && !file.equals(Input.STANDARD))
-            return new FileStreams(client, source, Path.of(input.file()), content).find();
+            return new FileStreams(new Registers(client, source), Path.of(input.file()), content).find(Likeness.of(spool, remarks.skipped()), spool.records(), applyWhole);
         String stream = streamName != null ? streamName : ProducerOptions.newStreamName("stdin");
         return new FileStreams.Found(stream, Futures.await(client.position(source.name(), stream)), false);
     }

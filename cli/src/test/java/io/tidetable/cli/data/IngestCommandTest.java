@@ -3,12 +3,18 @@ package io.tidetable.cli.data;
 import static java.nio.charset.StandardCharsets.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.client.Schema;
+import io.tidetable.client.Tidetable;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -50,7 +56,102 @@ class IngestCommandTest extends LedgerCluster {
     }
 
     @Test
-    void soDoesAPipeThatHasGrown() throws Exception {
+    void anEditedFileIsRefusedWhereverTheEditIs() throws IOException {
+        String lines = payments("edited", 1, 101);
+        run("ingest", file(lines)).json();
+        for (int cents : new int[] {1, 30, 60, 100}) {
+            String line = payment("edited", cents);
+            for (String edit : new String[] {payment("edited", 0), "", payment("edited", 0) + line})
+                assertThat(run("ingest", file(lines.replace(line, edit) + payments("edited", 200, 200 + 9 * cents)))
+                                .error())
+                        .contains("Nothing was applied", "--apply-whole");
+        }
+        assertThat(row("edited").get("sum").asInt()).isEqualTo(5050);
+    }
+
+    @Test
+    void aFileWhoseSkippedLinesAreMendedIsRefused() throws IOException {
+        String lines = (payment("mended", 7) + payment("mended", 1)).repeat(3);
+        run("ingest", file(lines.replace("7", "?")), "--skip-bad-lines").json();
+        assertThat(run("ingest", file(lines)).error()).contains("a file of their own");
+        run("ingest", file(payment("mended", 7).repeat(3))).json();
+        assertThat(row("mended").get("sum").asInt()).isEqualTo(24);
+    }
+
+    @Test
+    void growthIsRecognisedBesideALongerFileWithTheSameStart() throws IOException {
+        String shared = payments("beside", 1, 101);
+        run("ingest", file(shared + payments("other", 1, 9))).json();
+        run("ingest", file(shared + payment("beside", 0)), "--apply-whole").json();
+        run("ingest", file(shared + payment("beside", 0) + payment("beside", 7))).json();
+        assertThat(row("beside").get("sum").asInt()).isEqualTo(2 * 5050 + 7);
+    }
+
+    @Test
+    void aFileThatTheFifthReleaseSentIsKnownWhenItHasGrownOrBeenEdited() throws IOException {
+        byte[] old = payments("old", 1, 201).getBytes(UTF_8);
+        Fingerprint print = fingerprint(old);
+        run("ingest", file(old), "--stream", "file-" + print.whole()).json();
+        try (Tidetable client = cluster.connect()) {
+            new Registers(client, source(client))
+                    .set("file-start-" + print.starts().lastEntry().getValue(), old.length).join();
+        }
+        run("ingest", file(old)).json();
+        run("ingest", file(payments("old", 1, 202))).json();
+        assertThat(run("ingest", file(payments("old", 1, 200) + payment("old", 0))).error())
+                .contains("--apply-whole");
+        assertThat(row("old").get("sum").asInt()).isEqualTo(201 * 202 / 2);
+    }
+
+    @Test
+    void runsThatOverlapOnAGrowingFileAgreeOnItsStreamBeforeEitherHasSentAnything() throws Exception {
+        try (Tidetable client = cluster.connect()) {
+            for (boolean shorterFirst : new boolean[] {true, false}) {
+                Path log = file(payments("race" + shorterFirst, 1, 3));
+                Callable<String> shorter = unfinishedRun(client, log);
+                Files.writeString(log, payments("race" + shorterFirst, 1, 300));
+                Callable<String> longer = unfinishedRun(client, log);
+                assertThat((shorterFirst ? shorter : longer).call()).isEqualTo((shorterFirst ? longer : shorter).call());
+            }
+        }
+    }
+
+    /** Reads the file now, and finds its stream when it is called. */
+    private static Callable<String> unfinishedRun(Tidetable client, Path log) throws IOException {
+        try (Spool spool = new Spool(source(client))) {
+            EventFile events = new EventFile();
+            var content = events.read("log", log.toString(), false, spool, events.remarks(_ -> {}));
+            Likeness likeness = Likeness.of(spool, 0);
+            var streams = new FileStreams(new Registers(client, spool.source()), log, content);
+            return () -> streams.find(likeness, spool.records(), false).stream();
+        }
+    }
+
+    private static Schema source(Tidetable client) {
+        return client.source("payments");
+    }
+
+    private static Fingerprint fingerprint(byte[] content) throws IOException {
+        try (var taker = new Fingerprint.Taker(new ByteArrayInputStream(content), Fingerprint.standardLengths())) {
+            taker.readAllBytes();
+            return taker.result();
+        }
+    }
+
+    private static String payments(String user, int fromCents, int toCents) {
+        return IntStream.range(fromCents, toCents)
+                .mapToObj(cents -> payment(user, cents))
+                .collect(Collectors.joining());
+    }
+
+    @Test
+    void aRowThatWasSentHalfWrittenIsNotSentAgain() throws IOException {
+        run("ingest", file("user,amount_cents\nhalf,1")).json();
+        assertThat(run("ingest", file("user,amount_cents\nhalf,12\n")).error()).contains("holds other events");
+    }
+
+    @Test
+    void aPipeThatHasGrownGoesOnWithItsStream() throws Exception {
         String first = payment("piped", 1) + payment("piped", 2);
         run("ingest", file(first)).json();
         Path pipe = folder.resolve("pipe");
