@@ -149,9 +149,14 @@ final class CsvEvents {
         boolean padded = field.type() != FieldType.STRING || (spaced && !cell.quoted());
         String text = padded ? cell.text().strip() : cell.text();
         boolean absent = text.isEmpty() || text.equals(options.nullMarker());
-        // Databases quote a text to tell it from their marker. Some writers quote every cell, but no number is such a text.
-        if (absent && !text.isEmpty() && cell.quoted() && (field.type() == FieldType.STRING || field.choices().contains(text))) {
-            remarks.sayOnce("quoted marker", "line " + line + " has '" + text + "' in quotes. Such cells are taken as text.");
+        // Databases quote a text to tell it from their marker. Some writers quote every cell, but no number is such a
+        // text.
+        if (absent
+                && !text.isEmpty()
+                && cell.quoted()
+                && (field.type() == FieldType.STRING || field.choices().contains(text))) {
+            remarks.sayOnce(
+                    "quoted marker", "line " + line + " has '" + text + "' in quotes. Such cells are taken as text.");
             absent = false;
         }
         if (!absent) setValue(number, field, text, into);

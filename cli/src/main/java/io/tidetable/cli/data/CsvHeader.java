@@ -35,7 +35,8 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
         ColumnNames columns = new ColumnNames(source);
         List<CsvHeader> candidates = new ArrayList<>();
         for (int i = 0; i < lines.size(); i++)
-            if (!CsvRows.withoutMark(lines.get(i)).isBlank()) candidates.add(parse(i + 1, lines.get(i), quotes, columns));
+            if (!CsvRows.withoutMark(lines.get(i)).isBlank())
+                candidates.add(parse(i + 1, lines.get(i), quotes, columns));
         Optional<CsvHeader> header = IntStream.range(0, candidates.size())
                 // A title may name a field, but it has no rows: a fuller header follows at once.
                 .filter(i -> i + 1 == candidates.size()
@@ -84,8 +85,8 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
         if (Arrays.equals(later.fields, fields) && (spaced() || !later.spaced())) return;
         throw Lines.atLine(
                 rowLine,
-                RefusedException.invalid("it is a header whose columns are not as in line " + line
-                        + "; send such files apart"));
+                RefusedException.invalid(
+                        "it is a header whose columns are not as in line " + line + "; send such files apart"));
     }
 
     private static List<String> folded(Stream<String> names) {
@@ -141,6 +142,9 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
 
     private static CsvHeader of(int line, char separator, List<String> names, ColumnNames columns) {
         return new CsvHeader(
-                line, separator, names, names.stream().mapToInt(columns::fieldOf).toArray());
+                line,
+                separator,
+                names,
+                names.stream().mapToInt(columns::fieldOf).toArray());
     }
 }

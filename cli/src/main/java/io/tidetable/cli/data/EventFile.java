@@ -50,7 +50,8 @@ final class EventFile {
             Optional<CsvHeader> header =
                     startsAsJson(start) ? Optional.empty() : CsvHeader.find(start, names, csv.quotes());
             opening.append(opening(start, header));
-            if (header.isPresent()) new CsvEvents(spool, remarks, csv, header.get(), new ColumnNames(names)).read(input);
+            if (header.isPresent())
+                new CsvEvents(spool, remarks, csv, header.get(), new ColumnNames(names)).read(input);
             // The first line may be a comment or be cut, and is then a bad line like any other.
             else if (startsAsJson(start) || start.contains("\n{"))
                 new JsonLinesReader(events, spool, remarks).read(input);

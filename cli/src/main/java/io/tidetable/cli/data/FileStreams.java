@@ -83,7 +83,9 @@ record FileStreams(Registers registers, Path file, EventFile.Content content) {
         for (String mark : likeness.left()) sent.add(registers.set(mark, 1));
         // A lone row may be half written, and the file's opening then changes as it grows.
         Fingerprint print = content.fingerprint();
-        if (events == 1 && print.bytes() < TELLING_START_BYTES && !print.starts().isEmpty())
+        if (events == 1
+                && print.bytes() < TELLING_START_BYTES
+                && !print.starts().isEmpty())
             sent.add(registers.set(START + print.starts().lastEntry().getValue(), print.bytes()));
         sent.forEach(Futures::await);
     }
@@ -155,7 +157,8 @@ record FileStreams(Registers registers, Path file, EventFile.Content content) {
 
     private Found streamOf(String hash) {
         long committed = Futures.await(registers.get(List.of(FILE + hash))).getFirst();
-        return new Found(FILE + hash, committed, !hash.equals(content.fingerprint().whole()));
+        return new Found(
+                FILE + hash, committed, !hash.equals(content.fingerprint().whole()));
     }
 
     private static List<String> named(String prefix, Collection<String> hashes) {

@@ -56,7 +56,8 @@ public final class IngestCommand extends DataCommand {
         Remarks remarks = events.remarks(this::remark);
         try (Spool spool = new Spool(source);
                 Rereadable input = Rereadable.of(file, streamName == null)) {
-            EventFile.Content content = events.read(file, input.file(), streamName != null && !finished, spool, remarks);
+            EventFile.Content content =
+                    events.read(file, input.file(), streamName != null && !finished, spool, remarks);
             FileStreams.Found found = findStream(client, spool, input, content, remarks);
             String stream = found.stream();
             long before = found.committed();
@@ -71,11 +72,13 @@ public final class IngestCommand extends DataCommand {
         }
     }
 
-    private FileStreams.Found findStream(Tidetable client, Spool spool, Rereadable input, EventFile.Content content, Remarks remarks)
+    private FileStreams.Found findStream(
+            Tidetable client, Spool spool, Rereadable input, EventFile.Content content, Remarks remarks)
             throws IOException {
         Schema source = spool.source();
         if (streamName == null && !file.equals(Input.STANDARD))
-            return new FileStreams(new Registers(client, source), Path.of(input.file()), content).find(Likeness.of(spool, remarks.skipped()), spool.records(), applyWhole);
+            return new FileStreams(new Registers(client, source), Path.of(input.file()), content)
+                    .find(Likeness.of(spool, remarks.skipped()), spool.records(), applyWhole);
         String stream = streamName != null ? streamName : ProducerOptions.newStreamName("stdin");
         return new FileStreams.Found(stream, Futures.await(client.position(source.name(), stream)), false);
     }

@@ -44,7 +44,8 @@ record Likeness(List<String> left, List<String> sought) {
         }
         for (long length : lengths) {
             runs.mark(0, length, 0).ifPresent(sought::add);
-            for (int shift = -1; shift <= 1; shift++) runs.mark(length, length, shift).ifPresent(sought::add);
+            for (int shift = -1; shift <= 1; shift++)
+                runs.mark(length, length, shift).ifPresent(sought::add);
         }
         List<String> byLines = runs.firstEvents.stream()
                 .map(event -> SKIPPED + (spool.records() + skippedLines) + "-" + Long.toHexString(event))

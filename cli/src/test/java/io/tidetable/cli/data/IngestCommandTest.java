@@ -83,7 +83,8 @@ class IngestCommandTest extends LedgerCluster {
         String shared = payments("beside", 1, 101);
         run("ingest", file(shared + payments("other", 1, 9))).json();
         run("ingest", file(shared + payment("beside", 0)), "--apply-whole").json();
-        run("ingest", file(shared + payment("beside", 0) + payment("beside", 7))).json();
+        run("ingest", file(shared + payment("beside", 0) + payment("beside", 7)))
+                .json();
         assertThat(row("beside").get("sum").asInt()).isEqualTo(2 * 5050 + 7);
     }
 
@@ -94,11 +95,13 @@ class IngestCommandTest extends LedgerCluster {
         run("ingest", file(old), "--stream", "file-" + print.whole()).json();
         try (Tidetable client = cluster.connect()) {
             new Registers(client, source(client))
-                    .set("file-start-" + print.starts().lastEntry().getValue(), old.length).join();
+                    .set("file-start-" + print.starts().lastEntry().getValue(), old.length)
+                    .join();
         }
         run("ingest", file(old)).json();
         run("ingest", file(payments("old", 1, 202))).json();
-        assertThat(run("ingest", file(payments("old", 1, 200) + payment("old", 0))).error())
+        assertThat(run("ingest", file(payments("old", 1, 200) + payment("old", 0)))
+                        .error())
                 .contains("--apply-whole");
         assertThat(row("old").get("sum").asInt()).isEqualTo(201 * 202 / 2);
     }
@@ -111,7 +114,8 @@ class IngestCommandTest extends LedgerCluster {
                 Callable<String> shorter = unfinishedRun(client, log);
                 Files.writeString(log, payments("race" + shorterFirst, 1, 300));
                 Callable<String> longer = unfinishedRun(client, log);
-                assertThat((shorterFirst ? shorter : longer).call()).isEqualTo((shorterFirst ? longer : shorter).call());
+                assertThat((shorterFirst ? shorter : longer).call())
+                        .isEqualTo((shorterFirst ? longer : shorter).call());
             }
         }
     }
