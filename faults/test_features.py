@@ -72,7 +72,7 @@ class FeaturesTest(unittest.TestCase):
     def test_a_pool_that_misses_its_own_update(self):
         self.assertEqual(doctored("new", **read(2.6, 1, BEFORE_UPDATES, pool="p")), {"pools"})
         self.assertEqual(doctored("new", **read(2.6, None, BEFORE_UPDATES, pool="p")), {"pools"})
-        self.assertEqual(doctored("new", **read(2.6, 1, BEFORE_UPDATES, pool="p", stale=True)), set())
+        self.assertEqual(doctored("new", **read(2.6, 1, BEFORE_UPDATES, pool="p", stale=True)), {"pools"})
 
     def test_a_pool_whose_epochs_go_backward(self):
         self.assertEqual(doctored("new", **read(3.4, 3, rows(dropped=0)[:1], pool="p")), {"pools"})

@@ -56,14 +56,14 @@ class Pool(Updater):
 
 
 def pools(history):
-    """Through whichever connection, a read that is not marked stale shows the pool's updates, and no older epoch than the last such read."""
+    """Through whichever connection, a read, stale or not, shows the pool's updates, and no older epoch than the last read."""
     reached, stamps = collections.defaultdict(int), collections.defaultdict(int)
     calls = (call for call in history.reads + history.entries["update"] if "pool" in call and call["status"] == OK)
     for call in sorted(calls, key=lambda call: call["t0"]):
         name = call["pool"]
         if call["op"] == "update":
             stamps[name, call["key"]] = max(stamps[name, call["key"]], epoch_of(call))
-        elif not call["stale"]:
+        else:
             needed = max(reached[name], *(stamps[name, key] for key in call["keys"]))
             if is_behind(history, call, needed):
                 yield f"{describe(call)} is behind epoch {needed}, which {name} needs"
