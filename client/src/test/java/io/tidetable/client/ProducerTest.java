@@ -50,6 +50,17 @@ class ProducerTest {
         assertThat(producer.counters()).isEqualTo(new Producer.Counters(6, 0, 2, 0));
     }
 
+    /** By that, {@code ingest} knows that it must go on waiting. */
+    @Test
+    void aTimeoutSaysThatTheStreamRanAheadThoughAFailoverCameLast() throws Exception {
+        Producer producer = cluster.connect().producer(options.withTimeout(Duration.ofSeconds(3)));
+        var epoch = send(producer);
+        cluster.next().reply(id -> new Reply.Refused(id, Refusal.BUSY, Request.Produce.RUNS_AHEAD));
+        cluster.next().hangUp();
+
+        assertThatThrownBy(() -> await(epoch)).hasMessageContaining(Request.Produce.RUNS_AHEAD);
+    }
+
     @Test
     void aBusyNodeGetsTheRefusedBatchAndThoseAfterItAgain() throws Exception {
         Producer producer = cluster.connect().producer(options);

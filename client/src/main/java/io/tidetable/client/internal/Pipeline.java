@@ -60,6 +60,10 @@ final class Pipeline implements WatermarkSender.Stream {
     private boolean ticking;
     private int gapRetries;
     private String lastTrouble = "no node answered";
+
+    /** Whether the stream has been pushed back on since its last commit. A failover near the timeout must not hide that. */
+    private boolean ranAhead;
+
     private volatile @Nullable TidetableException failure;
     private volatile long committedOffset;
     private final LongAdder resends = new LongAdder();
@@ -178,9 +182,12 @@ final class Pipeline implements WatermarkSender.Stream {
         if (failure != null) return;
         long now = System.nanoTime();
         if (!pending.isEmpty() && now - progressNanos > options.timeout().toNanos()) {
+            String before = ranAhead && !lastTrouble.contains(Request.Produce.RUNS_AHEAD)
+                    ? "; before that, it was told that the stream " + Request.Produce.RUNS_AHEAD
+                    : "";
             stop(new RefusedException(
                     Refusal.UNAVAILABLE,
-                    "nothing was committed for " + options.timeout().toSeconds() + " s: " + lastTrouble));
+                    "nothing was committed for " + options.timeout().toSeconds() + " s: " + lastTrouble + before));
             return;
         }
         Slot awaited = pending.oldestSent();
@@ -221,6 +228,7 @@ final class Pipeline implements WatermarkSender.Stream {
 
     private void onRefused(Slot slot, RefusedException refusal) {
         lastTrouble = String.valueOf(refusal.getMessage());
+        ranAhead |= lastTrouble.contains(Request.Produce.RUNS_AHEAD);
         if (refusal.reason() == Refusal.BUSY) {
             goBackTo(slot);
             windowBytes = pending.sentBytes();
@@ -262,6 +270,7 @@ final class Pipeline implements WatermarkSender.Stream {
             if (oldest == null || oldest.epoch == null) break;
             long epoch = oldest.epoch;
             progressNanos = System.nanoTime();
+            ranAhead = false;
             if (oldest.current != null) hedge.onCommitted(progressNanos - oldest.sentNanos);
             pending.removeOldest();
             windowBytes = Math.min(windowBytes + oldest.batch.events().length / 2, options.pendingBytes());
