@@ -10,4 +10,4 @@ Found by a model testing the operator's tools.
 
 It is not fixed for an event that is the last of its read task. Up to there the stream is the same as one with a real gap, such as a night, or a last event that is sent to move the clock. To wait for the next event would keep the clock one event behind for good.
 
-**Test:** `EventTimeTest.theClockIgnoresALeapThatItsStreamComesBackFrom`. **Cost:** 8 bytes and four comparisons for each event of a source with event time, and a sort for a read task whose last event breaks the lateness.
+**Test:** `EventTimeTest.theClockIgnoresALeapThatItsStreamComesBackFrom`, and `expectedToFailALeapAtTheEndOfWhatWasReadMakesNothingLate` for what is left. **Cost:** 8 bytes and four comparisons for each event of a source with event time, and a sort for a read task whose last event breaks the lateness.

@@ -206,6 +206,32 @@ class EventTimeTest {
         }
     }
 
+    /** Up to that event, the stream is the same as one with a real gap. */
+    @Test
+    void expectedToFailALeapAtTheEndOfWhatWasReadMakesNothingLate() {
+        try (Rig rig = new Rig(diary(0), 1, 1)) {
+            rig.opened = 100;
+            sendTimes(rig, 100, 200, 50_000);
+            sendTimes(rig, 300);
+            assertThatThrownBy(() -> assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed)).isEmpty())
+                    .isInstanceOf(AssertionError.class);
+        }
+    }
+
+    @Test
+    void aBusyKeyIsNoReasonToPushBackOnTheOnlyStreamWhileInputStarts() {
+        try (Rig rig = new Rig(diary(300), 3, 2)) {
+            long[] times = new long[20_000];
+            Arrays.fill(times, 900);
+            sendTimes(rig, times);
+            assertThat(rig.results).noneMatch(result -> result.timers().waiting().keyCrowded());
+
+            rig.sendBatch("events", "slow", Packing.batch(List.of(Packing.pack("b", 100L))));
+            sendTimes(rig, 900);
+            assertThat(rig.results).anyMatch(result -> result.timers().waiting().keyCrowded());
+        }
+    }
+
     private static void sendTimes(Rig rig, long... times) {
         rig.send(
                         "events",

@@ -3,6 +3,7 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.core.port.Sources;
 import io.tidetable.simulator.job.Alarms;
@@ -108,6 +109,19 @@ class StreamAheadTest extends Script {
         world.servers.forEach(server -> server.handicaps.memoryPressure = 0);
         sendFast(20, () -> {});
         assertAllFolded();
+    }
+
+    /** Only that stream would move the clock, and so free the memory. */
+    @Test
+    void expectedToFailTheSlowStreamGetsInThoughWaitingRecordsHaveFilledMemory() {
+        batchEvents = SMALL;
+        sendFast(5, () -> {});
+        world.servers.forEach(server -> server.handicaps.memoryPressure = 1);
+        world.timeline.runFor(SECOND);
+        List<Reply> answers = ask(taker, new Request.Produce(0, 0, source, "slow", 1, 2, 1, event("slow1", ACCOUNT, END)));
+        world.timeline.runFor(10 * SECOND);
+        assertThatThrownBy(() -> assertThat(answers).singleElement().isInstanceOf(Reply.Committed.class))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

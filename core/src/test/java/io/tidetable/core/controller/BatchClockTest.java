@@ -1,6 +1,7 @@
 package io.tidetable.core.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Restoring;
@@ -66,6 +67,28 @@ class BatchClockTest {
         assertThat(offsetMillis()).isEqualTo(-2500);
         run(51, 0, 1000);
         assertThat(offsetMillis()).isZero();
+    }
+
+    @Test
+    void theStatusSaysWhileItIsAheadOfTheClocks() {
+        run(1, 30 * DAY, 0);
+        run(10, 0, 0);
+        assertThat(clock.problem().orElse("")).startsWith("note: batch time is 2591995 s ahead");
+    }
+
+    /** At a start, clocks that are ahead look the same as a stop of that length. */
+    @Test
+    void expectedToFailAStartWithWrongClocksLeavesNoTrace() {
+        run(1, 30 * DAY, 0);
+        run(10, 0, 0);
+        assertThatThrownBy(() -> assertThat(offsetMillis()).isLessThan(1000)).isInstanceOf(AssertionError.class);
+    }
+
+    /** For the same reason, a stop is not skipped if that could cost rows much of their life. */
+    @Test
+    void expectedToFailAStopLeavesNoLagThoughRowsHaveShortLives() {
+        run(1, 30_000, Duration.ofMinutes(30).toMillis());
+        assertThatThrownBy(() -> assertThat(offsetMillis()).isEqualTo(30_000)).isInstanceOf(AssertionError.class);
     }
 
     private void run(int seconds, long clocksAheadMillis, long expiryMillis) {

@@ -140,6 +140,12 @@ public final class EventClock implements EventTime {
                 && unpack(row).stream().noneMatch(stream -> stream.silentMillis == 0);
     }
 
+    /** Whether input has just started with one stream, and the clock waits only in case others follow. */
+    public boolean awaitsStart(RowView row) {
+        Collection<Stream> known = unpack(row);
+        return known.size() == 2 && known.stream().anyMatch(stream -> stream.id == UNHEARD.id);
+    }
+
     private boolean awaitsInput(RowView row) {
         return row.byteAt(streams, Long.BYTES) < 0;
     }

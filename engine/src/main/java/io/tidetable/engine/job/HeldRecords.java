@@ -28,7 +28,7 @@ public final class HeldRecords {
         long lateBefore(int number);
 
         /** A key has more records waiting than an epoch soon folds. This changes no row, so a replay need not say it. */
-        void keyCrowded();
+        void keyCrowded(int number);
     }
 
     /** A fold that may commit other rows than its record's, and so cannot be tried twice to no effect. */
@@ -76,7 +76,7 @@ public final class HeldRecords {
         ByteBuffer entry = ByteBuffer.allocate(HeldQueue.HEADER_BYTES + packed.size());
         entry.putLong(at).putInt(packed.size()).put(packed.toArray());
         int bytes = row.length(records) + entry.capacity();
-        if (bytes > CROWDED_BYTES) ((Lateness) context).keyCrowded();
+        if (bytes > CROWDED_BYTES) ((Lateness) context).keyCrowded(number);
         if (bytes > ROW_BYTES) makeRoom((RowEditor) row, entry.capacity());
         ((RowEditor) row).append(records, entry.array());
         if (row.timer(next) == 0 || at < row.timer(next)) row.setTimer(next, timerFor(at));

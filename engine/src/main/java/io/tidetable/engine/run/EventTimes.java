@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -18,7 +19,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * <pre>the number of the clock or the sequence: int | its time before the epoch: long | its time now: long</pre>
  */
 final class EventTimes {
-    private static final int CLOCKS = -1, DEBTS = -2;
+    private static final int CLOCKS = -1, DEBTS = -2, STARTS = -3;
     private static final int SEGMENT_BYTES = Outbox.HEADER_BYTES + Outbox.RUN_BYTES + Integer.BYTES + 2 * Long.BYTES;
 
     @FunctionalInterface
@@ -38,6 +39,8 @@ final class EventTimes {
 
     /** By {@link Timing.Waiting#number}. */
     private final long[] lateBefore;
+
+    private final BitSet awaitingStart = new BitSet();
 
     private final int version;
     private final List<Timing.Sequence> sequences;
@@ -61,6 +64,16 @@ final class EventTimes {
     /** On a worker. */
     void announce(int clock, long before, long now) {
         announce(CLOCKS, clock, before, now);
+    }
+
+    /** On a worker: that clock has one stream, and waits for others to start. */
+    void announceStart(int clock) {
+        announce(STARTS, clock, 0, 0);
+    }
+
+    /** Whether that is so for the clock of the stage with that number. Pushing back on the stream would then not hurry any other. */
+    boolean awaitsStart(int number) {
+        return awaitingStart.get(number);
     }
 
     /** On a worker: the earliest time that a partition had waiting for a sequence before the epoch, and that it has left. */
@@ -103,6 +116,10 @@ final class EventTimes {
             now[clock] = later;
         });
         hear(inbox, DEBTS, this::noteDebt);
+        hear(inbox, STARTS, (clock, _, _) -> sequences.stream()
+                .flatMap(sequence -> sequence.stages().stream())
+                .filter(stage -> stage.clock() == clock)
+                .forEach(stage -> awaitingStart.set(stage.number())));
         for (Timing.Sequence sequence : sequences) {
             long owed =
                     sequence.feeders().stream().mapToLong(owedBefore::get).min().orElse(Long.MAX_VALUE);

@@ -77,8 +77,8 @@ final class StageContext extends Pipe implements Context, HeldRecords.Lateness {
     }
 
     @Override
-    public void keyCrowded() {
-        if (timers != null) timers.epoch.keyCrowded = true;
+    public void keyCrowded(int number) {
+        if (timers != null && !timers.epoch.eventTimes.awaitsStart(number)) timers.epoch.keyCrowded = true;
     }
 
     @Override

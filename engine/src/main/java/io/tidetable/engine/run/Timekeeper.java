@@ -61,6 +61,7 @@ final class Timekeeper {
             Timing.Clock clock = timing.clocks().get(number);
             int source = sourceOf(clock);
             long time = clock.row().timeIn(rowOf(clock, task));
+            if (clock.row().awaitsStart(rowOf(clock, task))) timers.epoch.eventTimes.announceStart(number);
             streams.get(number).forEach((stream, newest) -> {
                 if (clock.row().isAhead(newest, time)) ahead.add(new EpochRun.StreamHash(source, stream));
             });
