@@ -213,7 +213,8 @@ class EventTimeTest {
             rig.opened = 100;
             sendTimes(rig, 100, 200, 50_000);
             sendTimes(rig, 300);
-            assertThatThrownBy(() -> assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed)).isEmpty())
+            assertThatThrownBy(() -> assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.committed))
+                            .isEmpty())
                     .isInstanceOf(AssertionError.class);
         }
     }
@@ -224,7 +225,8 @@ class EventTimeTest {
             long[] times = new long[20_000];
             Arrays.fill(times, 900);
             sendTimes(rig, times);
-            assertThat(rig.results).noneMatch(result -> result.timers().waiting().keyCrowded());
+            assertThat(rig.results)
+                    .noneMatch(result -> result.timers().waiting().keyCrowded());
 
             rig.sendBatch("events", "slow", Packing.batch(List.of(Packing.pack("b", 100L))));
             sendTimes(rig, 900);

@@ -118,7 +118,8 @@ class StreamAheadTest extends Script {
         sendFast(5, () -> {});
         world.servers.forEach(server -> server.handicaps.memoryPressure = 1);
         world.timeline.runFor(SECOND);
-        List<Reply> answers = ask(taker, new Request.Produce(0, 0, source, "slow", 1, 2, 1, event("slow1", ACCOUNT, END)));
+        List<Reply> answers =
+                ask(taker, new Request.Produce(0, 0, source, "slow", 1, 2, 1, event("slow1", ACCOUNT, END)));
         world.timeline.runFor(10 * SECOND);
         assertThatThrownBy(() -> assertThat(answers).singleElement().isInstanceOf(Reply.Committed.class))
                 .isInstanceOf(AssertionError.class);

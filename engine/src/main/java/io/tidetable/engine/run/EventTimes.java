@@ -116,10 +116,13 @@ final class EventTimes {
             now[clock] = later;
         });
         hear(inbox, DEBTS, this::noteDebt);
-        hear(inbox, STARTS, (clock, _, _) -> sequences.stream()
-                .flatMap(sequence -> sequence.stages().stream())
-                .filter(stage -> stage.clock() == clock)
-                .forEach(stage -> awaitingStart.set(stage.number())));
+        hear(
+                inbox,
+                STARTS,
+                (clock, _, _) -> sequences.stream()
+                        .flatMap(sequence -> sequence.stages().stream())
+                        .filter(stage -> stage.clock() == clock)
+                        .forEach(stage -> awaitingStart.set(stage.number())));
         for (Timing.Sequence sequence : sequences) {
             long owed =
                     sequence.feeders().stream().mapToLong(owedBefore::get).min().orElse(Long.MAX_VALUE);
