@@ -68,11 +68,11 @@ final class Brokers implements AutoCloseable {
      *
      * @throws IllegalArgumentException if the start names a place that the topic lacks
      */
-    Map<TopicPartition, Position> starts(Topic topic) throws ExecutionException, InterruptedException {
+    Map<TopicPartition, Position> starts(Topic topic, Start start) throws ExecutionException, InterruptedException {
         // Asked first, or a record that came between the two questions would be too new for a time and too old for the
         // end.
         Map<TopicPartition, Position> ends = offsets(topic.all(), OffsetSpec.latest());
-        Map<TopicPartition, Position> chosen = switch (settings.start()) {
+        Map<TopicPartition, Position> chosen = switch (start) {
             case Start.Latest _ -> Map.of();
             case Start.Time(Instant time) ->
                 offsets(topic.all(), OffsetSpec.forTimestamp(Math.max(0, time.toEpochMilli())));
@@ -81,7 +81,7 @@ final class Brokers implements AutoCloseable {
         Map<TopicPartition, Position> starts = new HashMap<>(ends);
         chosen.forEach((partition, at) -> starts.merge(
                 partition, at, (end, _) -> new Position(Math.max(end.leaderEpoch(), at.leaderEpoch()), at.offset())));
-        if (settings.start() instanceof Start.Offsets(var named)) {
+        if (start instanceof Start.Offsets(var named)) {
             named.forEach((number, offset) -> {
                 var partition = new TopicPartition(topic.name(), number);
                 Position end = ends.get(partition);

@@ -13,11 +13,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,7 @@ final class Feed implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
     private static final Duration PROBE = Duration.ofMillis(250);
     private static final Duration RETRY = Duration.ofSeconds(1);
+    private static final Duration SURVEY = Duration.ofMillis(200);
     private static final int MAX_PROBLEMS = 8;
 
     private final Task task;
@@ -64,6 +67,17 @@ final class Feed implements AutoCloseable {
     /** Null until the topic is known. */
     private volatile @Nullable Map<TopicPartition, Progress> partitions;
 
+    /** When Kafka was last asked for the topic's partitions, and answered. */
+    private volatile long describedNanos = createdNanos;
+
+    private @Nullable Brokers brokers;
+
+    /** The brokers that this feed's clients are kept away from, or null before the first survey. */
+    private @Nullable Set<Integer> avoided;
+
+    /** The settings that keep them away. */
+    private SourceSettings steered;
+
     /** A reading that a reader has found it cannot follow. */
     private volatile @Nullable Topic lost;
 
@@ -73,6 +87,7 @@ final class Feed implements AutoCloseable {
     Feed(Task task, ClientOptions clientOptions, FieldCensus fields, MeterRegistry registry) {
         this.task = task;
         this.settings = task.settings();
+        this.steered = settings;
         this.clientOptions = clientOptions;
         this.fields = fields;
         this.meters =
@@ -94,15 +109,14 @@ final class Feed implements AutoCloseable {
         if (known == null) return unknownAgeNanos(now);
         return known.values().stream()
                 .mapToLong(progress -> progress.backlogNanos(now))
-                .max()
-                .orElse(0);
+                .reduce(undescribedNanos(now), Math::max);
     }
 
     /** Adds what is uncommitted to the list, and returns the age of the oldest record that may not have been read. */
     synchronized long lag(List<Sources.Sent> sent) {
         long now = System.nanoTime();
         if (topic == null || partitions == null) return unknownAgeNanos(now);
-        long unsentNanos = 0;
+        long unsentNanos = undescribedNanos(now);
         for (Map.Entry<TopicPartition, Progress> own : partitions.entrySet()) {
             List<Sources.Step> steps = new ArrayList<>();
             unsentNanos = Math.max(unsentNanos, own.getValue().lag(now, steps));
@@ -116,14 +130,20 @@ final class Feed implements AutoCloseable {
     /** While the partitions are not known, one name stands for them all. */
     synchronized List<Sources.Behind> behind() {
         Topic known = topic;
-        if (known == null || partitions == null)
-            return List.of(new Sources.Behind(settings.sourceNumber(), Catalog.KAFKA_STREAM_PREFIX + settings.topic()));
         long now = System.nanoTime();
+        if (known == null || partitions == null || undescribedNanos(now) > task.patienceNanos())
+            return List.of(new Sources.Behind(settings.sourceNumber(), Catalog.KAFKA_STREAM_PREFIX + settings.topic()));
         return partitions.entrySet().stream()
                 .filter(own -> own.getValue().behind(now))
                 .map(own -> new Sources.Behind(
                         settings.sourceNumber(), known.stream(own.getKey().partition())))
                 .toList();
+    }
+
+    /** While Kafka is silent, the topic may have gained a partition that falls to this node, though its share is empty so far. */
+    private long undescribedNanos(long now) {
+        long ageNanos = now - describedNanos;
+        return ageNanos < Progress.SILENCE_NANOS ? 0 : ageNanos;
     }
 
     private long unknownAgeNanos(long now) {
@@ -161,8 +181,8 @@ final class Feed implements AutoCloseable {
         try {
             while (!closed) {
                 try (Tidetable cluster = Tidetable.connect(clientOptions);
-                        var brokers = new Brokers(settings)) {
-                    watch(cluster, brokers);
+                        var survey = new BrokerSurvey(settings.kafkaConfig())) {
+                    watch(cluster, survey);
                 } catch (RuntimeException e) {
                     report("cannot start", e);
                     Thread.sleep(RETRY);
@@ -174,25 +194,48 @@ final class Feed implements AutoCloseable {
     }
 
     /** Readers go on through a failed probe: Kafka's consumer finds its way back by itself. */
-    private void watch(Tidetable cluster, Brokers brokers) throws InterruptedException {
+    private void watch(Tidetable cluster, BrokerSurvey survey) throws InterruptedException {
         try {
             while (!closed) {
                 try {
-                    follow(cluster, brokers);
-                    probeEnds(brokers);
+                    Brokers connected = connect(survey);
+                    follow(cluster, connected);
+                    probeEnds(connected);
                     trouble = null;
                 } catch (ExecutionException | RuntimeException e) {
                     report("cannot follow topic " + settings.topic(), e);
+                    // Kafka's admin client would wait for minutes on a connection whose other end is gone.
+                    if (e.getCause() instanceof TimeoutException) disconnect();
                 }
                 meters.show(fields);
                 Thread.sleep(trouble == null ? PROBE : RETRY);
             }
         } finally {
             stopReading();
+            disconnect();
             // Whoever reads next goes on from the committed offsets, so nothing is worth waiting for.
             cluster.abort();
             var _ = Thread.interrupted();
         }
+    }
+
+    /** A client that knows a deposed broker stays with it, so all of them are made anew when the brokers' dispute changes. */
+    private Brokers connect(BrokerSurvey survey) throws InterruptedException {
+        BrokerSurvey.Verdict verdict = survey.ask(avoided == null ? BrokerSurvey.TIMEOUT : SURVEY);
+        if (!verdict.disputed().equals(avoided)) {
+            stopReading();
+            disconnect();
+            steered = settings.steeredBy(verdict);
+            avoided = verdict.disputed();
+            if (!avoided.isEmpty()) LOG.warn("{} avoids the brokers {}, which others do not list", settings, avoided);
+        }
+        if (brokers == null) brokers = new Brokers(steered);
+        return brokers;
+    }
+
+    private void disconnect() {
+        if (brokers != null) brokers.close();
+        brokers = null;
     }
 
     private void follow(Tidetable cluster, Brokers brokers) throws ExecutionException, InterruptedException {
@@ -203,6 +246,7 @@ final class Feed implements AutoCloseable {
             starter.end(ending);
             lost = null;
         }
+        long askedNanos = System.nanoTime();
         Topic now = starter.current(brokers.describe());
         if (!now.equals(topic)) {
             stopReading();
@@ -215,12 +259,13 @@ final class Feed implements AutoCloseable {
                 topic = now;
             }
         }
+        describedNanos = askedNanos;
         Map<TopicPartition, Progress> own = partitions;
         if (share != null || own == null) return;
         if (cluster.map().catalog().sources().size() <= settings.sourceNumber())
             cluster.refresh().get();
         if (own.isEmpty() || starter.start(now, own.containsKey(new TopicPartition(now.name(), 0)), brokers))
-            share = new Share(task, now, own, cluster, fields, () -> lost = now);
+            share = new Share(task, steered, now, own, cluster, fields, () -> lost = now);
     }
 
     private void probeEnds(Brokers brokers) throws ExecutionException, InterruptedException {

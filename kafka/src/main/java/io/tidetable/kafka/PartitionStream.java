@@ -32,15 +32,19 @@ final class PartitionStream {
 
     final TopicPartition partition;
     final Progress progress;
+    final LogCheck check = new LogCheck();
 
     private final Tidetable cluster;
     private final Function<String, CompletableFuture<Long>> positions;
+    private final MarkStream marks;
     private final ProducerOptions options;
 
     /** Whether the cluster may refuse this partition until another has caught up, which the same thread may have to read. */
     private final boolean inEventTime;
 
-    private @Nullable CompletableFuture<Long> position;
+    private record Stored(long position, long mark) {}
+
+    private @Nullable CompletableFuture<Stored> position;
     private @Nullable Producer producer;
     private long resumeNanos = System.nanoTime();
     private AtomicBoolean broken = new AtomicBoolean();
@@ -51,6 +55,7 @@ final class PartitionStream {
             Progress progress,
             Tidetable cluster,
             Function<String, CompletableFuture<Long>> positions,
+            MarkStream marks,
             ProducerOptions options,
             boolean inEventTime) {
         this.inEventTime = inEventTime;
@@ -58,17 +63,20 @@ final class PartitionStream {
         this.progress = progress;
         this.cluster = cluster;
         this.positions = positions;
+        this.marks = marks;
         this.options = options;
     }
 
     /** Takes the next step towards reading, without blocking. Whether the partition may be fetched now. */
     boolean prepare(Consumer<Position> seek) {
+        marks.store();
         if (producer != null && broken.get()) rewindAfter(RETRY);
         if (producer != null) return !(inEventTime && progress.stalled(System.nanoTime()));
         if (System.nanoTime() - resumeNanos < 0) return false;
-        if (position == null) position = positions.apply(options.stream());
+        if (position == null) position = positions.apply(options.stream()).thenCombine(marks.load(), Stored::new);
         if (!position.isDone()) return false;
-        long offset = position.resultNow();
+        Stored stored = position.resultNow();
+        long offset = stored.position();
         position = null;
         if (offset == Request.Produce.CLOSED) {
             stop("stream " + options.stream() + " has been closed for good", RETRY_CLOSED);
@@ -78,6 +86,7 @@ final class PartitionStream {
         broken = new AtomicBoolean();
         producer = cluster.producer(options.withStream(options.stream(), offset));
         progress.onRewound(offset);
+        check.startFrom(Mark.stored(stored.mark(), at));
         seek.accept(at);
         return true;
     }
@@ -100,15 +109,16 @@ final class PartitionStream {
         for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
             events.add(record);
             if (events.batch().sizeBytes() >= BATCH_BYTES
-                    && !handUnlessStalled(events, from.advance(record.offset() + 1, record.leaderEpoch())))
+                    && !handUnlessStalled(events, from.advance(record.offset() + 1, record.leaderEpoch()), record))
                 return false;
         }
-        return handUnlessStalled(events, from.advance(next.offset(), next.leaderEpoch()));
+        return handUnlessStalled(events, from.advance(next.offset(), next.leaderEpoch()), records.isEmpty() ? null : records.getLast());
     }
 
-    private boolean handUnlessStalled(RecordDecoder events, Position next) throws InterruptedException {
+    private boolean handUnlessStalled(RecordDecoder events, Position next, @Nullable ConsumerRecord<ByteBuffer, ByteBuffer> last) throws InterruptedException {
         Producer sender = Objects.requireNonNull(producer);
         boolean goesOn = !inEventTime || progress.awaitCommits(() -> sender.hasRoomFor(events.batch()));
+        if (goesOn && last != null) check.onRead(last);
         if (goesOn) hand(events, next);
         else events.clear();
         return goesOn;
@@ -118,6 +128,7 @@ final class PartitionStream {
     void jump(Position to, String why, RecordDecoder events) {
         LOG.warn("Kafka source '{}': {}", options.source(), why);
         events.addGap(why);
+        check.startFrom(null);
         hand(events, to);
     }
 
@@ -125,9 +136,11 @@ final class PartitionStream {
         long to = next.streamOffset();
         if (producer != null && to > producer.nextOffset()) {
             AtomicBoolean flag = broken;
+            Mark mark = check.mark();
             CompletableFuture<Long> committed = producer.send(events.batch(), to);
             progress.onHanded(to, System.nanoTime());
             var _ = committed.whenComplete((epoch, failure) -> {
+                if (failure == null && mark != null) marks.onCommitted(mark, next);
                 if (failure == null) progress.onCommitted(to, System.nanoTime());
                 else if (!flag.getAndSet(true))
                     LOG.debug("Stream {} rewinds: {}", options.stream(), failure.getMessage());

@@ -36,6 +36,7 @@ final class Progress {
     /** When the oldest uncommitted batch became the oldest. */
     private long awaitedNanos;
 
+    private long silences;
     private long end = -1;
     private long written = -1;
     private long handed = -1;
@@ -51,11 +52,17 @@ final class Progress {
     /** Kafka's answer to a question sent at that moment. */
     synchronized void onEnd(long offset, long askedNanos) {
         end = offset;
+        silences = silences(askedNanos);
         answeredNanos = askedNanos;
         // An end goes back if Kafka loses records, and reading would then not reach the higher ones.
         while (!ends.isEmpty() && (ends.size() == MAX_SAMPLES || ends.getLast().offset() >= offset)) ends.removeLast();
         ends.add(new Sample(offset, askedNanos));
         advance();
+    }
+
+    /** How often the broker has fallen silent, and so had the chance to come back with another log. */
+    synchronized long silences(long now) {
+        return now - answeredNanos < SILENCE_NANOS ? silences : silences + 1;
     }
 
     /** The end with the records of open transactions. Ask for it before the other end, and tell of it after. */

@@ -15,6 +15,7 @@ import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,12 +106,16 @@ final class Reader implements Runnable {
         List<PartitionStream> ready = new ArrayList<>();
         for (PartitionStream stream : streams.values()) {
             if (stream.prepare(at -> consumer.seek(stream.partition, at.forSeek()))) {
+                stream.check
+                        .begin(stream.progress.silences(System.nanoTime()))
+                        .ifPresent(mark -> consumer.seek(stream.partition, mark));
                 consumer.resume(List.of(stream.partition));
                 ready.add(stream);
             } else consumer.pause(List.of(stream.partition));
         }
         ConsumerRecords<ByteBuffer, ByteBuffer> records;
         try {
+            for (PartitionStream stream : ready) stopIfReplaced(consumer, watch, stream);
             records = consumer.poll(POLL);
         } catch (OffsetOutOfRangeException e) {
             watch.requireSameTopic();
@@ -122,12 +127,16 @@ final class Reader implements Runnable {
         for (Map.Entry<TopicPartition, OffsetAndMetadata> next :
                 records.nextOffsets().entrySet()) {
             PartitionStream stream = stream(next.getKey());
-            if (stream.send(records.records(stream.partition), next.getValue(), events)) continue;
-            consumer.seek(
-                    stream.partition, Objects.requireNonNull(stream.handed()).forSeek());
+            Position at = stream.handed();
+            if (at == null) continue;
+            var fetched = records.records(stream.partition);
+            if (stream.check.state() == LogCheck.State.DIFFERENT) onLostTrack(stream, at.offset());
+            else if (stream.check.admits(fetched) && stream.send(fetched, next.getValue(), events)) continue;
+            else seekToHanded(consumer, stream);
             ready.remove(stream);
         }
 
+        ready.removeIf(stream -> stream.check.state() != LogCheck.State.SAME);
         boolean allCaughtUp = true;
         for (PartitionStream stream : ready) {
             boolean caughtUp = consumer.currentLag(stream.partition).orElse(-1) == 0;
@@ -138,9 +147,35 @@ final class Reader implements Runnable {
         return allCaughtUp && !records.isEmpty();
     }
 
+    private static void seekToHanded(KafkaConsumer<?, ?> consumer, PartitionStream stream) {
+        consumer.seek(stream.partition, Objects.requireNonNull(stream.handed()).forSeek());
+    }
+
+    /** Where the last record read is gone, the leader is first asked where the logs part. If it can say, this throws that. */
+    private void stopIfReplaced(KafkaConsumer<?, ?> consumer, TopicWatch watch, PartitionStream stream) {
+        if (stream.check.state() != LogCheck.State.DIFFERENT) return;
+        try {
+            long accepted = consumer.position(stream.partition, Duration.ZERO);
+            watch.requireSameTopic();
+            onLostTrack(stream, accepted);
+        } catch (TimeoutException e) {
+            LOG.trace("The leader of {} has yet to answer", stream.partition);
+        }
+    }
+
+    private static long earliest(KafkaConsumer<?, ?> consumer, PartitionStream stream) {
+        return Objects.requireNonNull(consumer.beginningOffsets(List.of(stream.partition)).get(stream.partition));
+    }
+
     private void onMissing(
             KafkaConsumer<?, ?> consumer, PartitionStream stream, long offset, OffsetOutOfRangeException failure) {
         Position at = stream.handed();
+        if (at != null && stream.check.isFetching(offset)) {
+            if (offset < earliest(consumer, stream)) stream.check.startFrom(null);
+            else stream.check.onTooShort();
+            seekToHanded(consumer, stream);
+            return;
+        }
         // The consumer may report on a position that it has left since.
         if (at == null || at.offset() != offset) return;
         if (failure instanceof LogTruncationException truncation) {
@@ -153,8 +188,7 @@ final class Reader implements Runnable {
             }
             return;
         }
-        long earliest = Objects.requireNonNull(
-                consumer.beginningOffsets(List.of(stream.partition)).get(stream.partition));
+        long earliest = earliest(consumer, stream);
         String expired = offsets(stream, offset, earliest) + " expired before they were read";
         if (offset >= earliest) onLostTrack(stream, offset);
         else if (settings.skipExpired())
@@ -172,7 +206,7 @@ final class Reader implements Runnable {
     }
 
     /**
-     * Kafka lacks the offset, and its leader epochs do not say where the logs part, as after a restore from a snapshot. To wait
+     * Kafka lacks what was read, and its leader epochs do not say where the logs part, as after a restore from a snapshot. To wait
      * until the log has grown back would skip the records that it grows by.
      */
     private void onLostTrack(PartitionStream stream, long offset) {

@@ -75,24 +75,30 @@ public final class RecordDecoder {
 
     private void decode(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         ByteBuffer value = record.value();
-        if (value == null && !format.takesTombstones())
-            throw RefusedException.invalid(
-                    "the record has no value. To take such records, give the source a bool field," + " and deploy with "
-                            + format.parameter(RecordFormat.FIELD_PREFIX) + "NAME=tombstone");
+        if (value == null) requireTombstones("the record has no value");
         if (value != null && !format.ignoresValue()) {
             int from = value.arrayOffset() + value.position();
             if (rawField < 0) {
-                json.add(value.array(), from, from + value.remaining(), event -> fillParts(record, event));
+                json.add(value.array(), from, from + value.remaining(), (event, deleted) -> {
+                    if (deleted) requireTombstones("the record's envelope is null, as in Debezium's deletes");
+                    fillParts(record, deleted, event);
+                });
                 return;
             }
             batch.setBytes(rawField, value.array(), from, value.remaining());
         }
-        fillParts(record, batch);
+        fillParts(record, value == null, batch);
         batch.endEvent();
     }
 
-    private void fillParts(ConsumerRecord<ByteBuffer, ByteBuffer> record, EventBatch event) {
-        for (RecordPart part : format.parts()) part.fill(record, event);
+    private void requireTombstones(String what) {
+        if (!format.takesTombstones())
+            throw RefusedException.invalid(what + ". To take such records, give the source a bool field, and deploy with "
+                    + format.parameter(RecordFormat.FIELD_PREFIX) + "NAME=tombstone");
+    }
+
+    private void fillParts(ConsumerRecord<ByteBuffer, ByteBuffer> record, boolean deleted, EventBatch event) {
+        for (RecordPart part : format.parts()) part.fill(record, deleted, event);
     }
 
     private void reject(KeptRecord record, String cause) {

@@ -58,8 +58,12 @@ record RecordPart(int number, Kind kind, String header) {
         return new RecordPart(number, kind, words.length == 2 ? words[1] : "");
     }
 
-    /** A part that the record lacks is a field left out. */
-    void fill(ConsumerRecord<ByteBuffer, ByteBuffer> record, EventBatch event) {
+    /**
+     * A part that the record lacks is a field left out.
+     *
+     * @param deleted whether the record has no value, or null for its envelope
+     */
+    void fill(ConsumerRecord<ByteBuffer, ByteBuffer> record, boolean deleted, EventBatch event) {
         switch (kind) {
             case KEY -> setFrom(record.key(), event);
             case HEADER -> {
@@ -72,7 +76,7 @@ record RecordPart(int number, Kind kind, String header) {
             }
             case PARTITION -> event.setLong(number, record.partition());
             case OFFSET -> event.setLong(number, record.offset());
-            case TOMBSTONE -> event.setBoolean(number, record.value() == null);
+            case TOMBSTONE -> event.setBoolean(number, deleted);
         }
     }
 

@@ -4,6 +4,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the parameters that move a source to another place in its topics. Each names a new reading, and so acts once. */
@@ -40,9 +41,10 @@ public final class Rewind {
 
     private static Topic next(SourceSettings settings, List<Reply.StreamOffset> streams) {
         Topic named = new Topic(settings.topic(), "", 0);
+        Set<String> own = Set.copyOf(named.ofThisName(streams.stream().map(Reply.StreamOffset::stream).toList()));
         Topic next = streams.stream()
                 .filter(at -> at.source() == settings.sourceNumber()
-                        && at.stream().startsWith(named.namePrefix())
+                        && own.contains(at.stream())
                         && named.isStartStream(at.stream())
                         && at.nextOffset() == Starter.STARTED)
                 .findFirst()

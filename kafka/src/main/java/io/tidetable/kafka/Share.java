@@ -18,14 +18,15 @@ final class Share implements AutoCloseable {
     private final List<PartitionStream> streams = new ArrayList<>();
     private final Map<Reader, Thread> readers = new LinkedHashMap<>();
 
+    /** @param settings the task's, with the brokers to start from */
     Share(
             Feed.Task task,
+            SourceSettings settings,
             Topic topic,
             Map<TopicPartition, Progress> partitions,
             Tidetable cluster,
             FieldCensus fields,
             Runnable endReading) {
-        SourceSettings settings = task.settings();
         var options = ProducerOptions.of(settings.source().name())
                 .withPendingBytes(PENDING_BYTES / Math.max(1, partitions.size()));
         partitions.forEach((partition, progress) -> streams.add(new PartitionStream(
@@ -33,6 +34,7 @@ final class Share implements AutoCloseable {
                 progress,
                 cluster,
                 task::position,
+                new MarkStream(task, cluster, topic.markStream(partition.partition())),
                 options.withStream(topic.stream(partition.partition()), 0),
                 task.inEventTime())));
         int threads = Math.min(settings.readers(), streams.size());

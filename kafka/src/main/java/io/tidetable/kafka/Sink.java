@@ -32,13 +32,14 @@ final class Sink implements AutoCloseable {
 
         Read(Tidetable cluster, OutputCursor cursor) {
             this.cursor = cursor;
-            page = cluster.readOutputAsync(settings.output(), cursor, OutputPage.MOST_RECORDS, WAIT);
+            page = cluster.readOutputAsync(settings.output(), cursor, pageSize.records(), WAIT);
         }
     }
 
     private final SinkSettings settings;
     private final ClientOptions clientOptions;
     private final SinkBacklog backlog;
+    private final PageSize pageSize = new PageSize();
     private final Thread thread;
     private volatile @Nullable String trouble;
     private volatile boolean closed;
@@ -83,6 +84,7 @@ final class Sink implements AutoCloseable {
                 try (var writer = new SinkWriter(settings, cluster)) {
                     write(cluster, writer);
                 } catch (RuntimeException e) {
+                    pageSize.onFailed();
                     pause("cannot write to topic " + settings.topic(), e);
                 }
             }
@@ -101,7 +103,9 @@ final class Sink implements AutoCloseable {
             boolean due = askedNanos - writtenNanos >= RENEWAL.toNanos();
             if (due || !page.records().isEmpty() || page.missed().isPresent()) {
                 page.missed().ifPresent(gap -> LOG.error("{} has missed {}, which are no longer kept", settings, gap));
+                long beganNanos = System.nanoTime();
                 writer.write(page);
+                pageSize.onWritten(page.records().size(), page.backlog() > 0, Duration.ofNanos(System.nanoTime() - beganNanos));
                 writtenNanos = askedNanos;
             }
             backlog.moved(writer.progress());

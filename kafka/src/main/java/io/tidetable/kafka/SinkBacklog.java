@@ -25,7 +25,7 @@ final class SinkBacklog implements AutoCloseable {
     private final List<Meter> gauges;
 
     /** Null until the brokers have said where the sink stands. */
-    private volatile SinkWriter.@Nullable Progress progress;
+    private volatile @Nullable SinkProgress progress;
 
     private volatile long records = UNKNOWN;
 
@@ -40,11 +40,11 @@ final class SinkBacklog implements AutoCloseable {
                 gauge("backlog.seconds", "How old the first of them may be", () -> age().toMillis() / 1e3),
                 gauge(
                         "missed.records",
-                        "Records that the output dropped before they were written",
+                        "Records that the output dropped before they were written, or that the brokers refused",
                         () -> known(missed())));
     }
 
-    void moved(SinkWriter.Progress written) {
+    void moved(SinkProgress written) {
         progress = written;
     }
 
@@ -56,7 +56,7 @@ final class SinkBacklog implements AutoCloseable {
     void watch(Tidetable cluster) {
         try {
             while (true) {
-                SinkWriter.Progress written = progress;
+                SinkProgress written = progress;
                 if (written != null) records = count(cluster, written.cursor());
                 Thread.sleep(PROBE);
             }
@@ -74,10 +74,12 @@ final class SinkBacklog implements AutoCloseable {
     }
 
     Optional<String> note() {
-        return missed() > 0
-                ? Optional.of(String.format(
-                        Locale.ROOT, "%,d records were dropped by the output before they were written", missed()))
-                : Optional.empty();
+        SinkProgress written = progress;
+        if (written == null || missed() == 0) return Optional.empty();
+        String count = written.missedMore()
+                ? "an unknown number of"
+                : String.format(Locale.ROOT, "%,d", written.missedRecords());
+        return Optional.of(count + " records were dropped by the output before they were written, or refused by the brokers");
     }
 
     @Override
@@ -99,8 +101,8 @@ final class SinkBacklog implements AutoCloseable {
     }
 
     private long missed() {
-        SinkWriter.Progress written = progress;
-        return written == null ? UNKNOWN : written.missedRecords();
+        SinkProgress written = progress;
+        return written == null || written.missedMore() ? UNKNOWN : written.missedRecords();
     }
 
     private static double known(long count) {

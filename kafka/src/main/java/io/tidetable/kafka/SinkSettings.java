@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -85,6 +86,16 @@ record SinkSettings(String output, String topic, String start, Map<String, Strin
 
     private void require(boolean condition, String otherwise) {
         if (!condition) throw new IllegalArgumentException(this + ": " + otherwise);
+    }
+
+    /** For clients that keep away from any broker which has been deposed by now. Blocks. */
+    SinkSettings steered() throws InterruptedException {
+        return new SinkSettings(output, topic, start, BrokerSurvey.once(passedOn).steer(passedOn));
+    }
+
+    /** The partition whose committed offset holds the sink's cursor. */
+    TopicPartition bookmark() {
+        return new TopicPartition(topic, 0);
     }
 
     String startParameter() {

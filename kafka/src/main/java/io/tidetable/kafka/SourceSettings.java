@@ -109,7 +109,7 @@ record SourceSettings(
                     .split("@", 2);
             Start start = Start.parse(words[0]);
             require(
-                    own != null || topics.size() == 1 || !(start instanceof Start.Offsets),
+                    own != null || topics.size() == 1 || words.length > 1 || !(start instanceof Start.Offsets),
                     "offsets hold for one topic, so give them as start.TOPIC, and drop start");
             all.add(new SourceSettings(
                     format,
@@ -149,6 +149,10 @@ record SourceSettings(
                 && start.equals(other.start)
                 && Objects.equals(startFor, other.startFor)
                 && passedOn.equals(other.passedOn);
+    }
+
+    SourceSettings steeredBy(BrokerSurvey.Verdict verdict) {
+        return new SourceSettings(format, topic, ownStart, start, startFor, skipExpired, readers, verdict.steer(passedOn));
     }
 
     Catalog.Source source() {

@@ -3,8 +3,10 @@ package io.tidetable.kafka;
 import io.tidetable.client.ConflictException;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -49,12 +51,16 @@ record Starter(Feed.Task task, Tidetable cluster) {
             state = cluster.position(task.settings().source().name(), topic.startStream())
                     .get();
         if (state == Request.Produce.CLOSED) throw new IllegalStateException("its streams have been closed for good");
+        if (readsFirstPartition && topic.sharesPrefix() && task.position(topic.nameStream()).get() == NEW)
+            move(topic.nameStream(), NEW, STARTED).get();
         if (state != NEW || !readsFirstPartition) return state == STARTED;
 
         Map<String, Long> earlier = task.streams(topic.namePrefix()).get();
+        earlier.keySet().retainAll(new HashSet<>(topic.ofThisName(earlier.keySet())));
         earlier.keySet().removeIf(topic::owns);
-        requireConsent(topic, earlier);
-        Map<TopicPartition, Position> starts = brokers.starts(topic);
+        boolean startIsSpent = earlier.isEmpty() && namesAnotherTopicsReading(topic);
+        if (!startIsSpent) requireConsent(topic, earlier);
+        Map<TopicPartition, Position> starts = brokers.starts(topic, startIsSpent ? new Start.Earliest() : task.settings().start());
         // Going back to an earlier topic would apply again what this one has brought meanwhile.
         for (Map.Entry<String, Long> stream : earlier.entrySet()) {
             if (topic.isStartStream(stream.getKey()) && stream.getValue() == STARTED)
@@ -75,6 +81,16 @@ record Starter(Feed.Task task, Tidetable cluster) {
         });
         // If such a batch comes first, this fails, and the start is tried again.
         for (CompletableFuture<?> move : moves) move.get();
+    }
+
+    /** A rewind leaves such a start behind. It says nothing about a topic that is added later. */
+    private boolean namesAnotherTopicsReading(Topic topic) throws ExecutionException, InterruptedException {
+        String meantFor = task.settings().startFor();
+        if (meantFor == null) return false;
+        String id = meantFor.split("\\.", 2)[0];
+        return !id.equals(topic.id())
+                && task.streams(Catalog.KAFKA_STREAM_PREFIX).get().keySet().stream()
+                        .anyMatch(stream -> stream.endsWith(":" + id));
     }
 
     /** Parameters carry over, so a start that does not name this reading was meant for another. */

@@ -1,6 +1,9 @@
 package io.tidetable.kafka;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Partitioning;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -13,6 +16,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 record Topic(String name, String id, int partitions, int attempt) {
     private static final int NAME_CHARS_IN_STREAM = 200;
+    private static final String NAME_TAG = "#name:";
 
     Topic(String name, String id, int partitions) {
         this(name, id, partitions, 1);
@@ -40,6 +44,11 @@ record Topic(String name, String id, int partitions, int attempt) {
         return startStream() + ":" + partition;
     }
 
+    /** See {@link MarkStream}. */
+    String markStream(int partition) {
+        return startStream() + "#" + partition + ":mark";
+    }
+
     /** A stream with no events, whose offset is the reading's state. */
     String startStream() {
         return namePrefix() + reading();
@@ -50,13 +59,39 @@ record Topic(String name, String id, int partitions, int attempt) {
         return Catalog.KAFKA_STREAM_PREFIX + name.substring(0, Math.min(name.length(), NAME_CHARS_IN_STREAM)) + ":";
     }
 
+    /** Whether other topics may have the same {@link #namePrefix}. */
+    boolean sharesPrefix() {
+        return name.length() >= NAME_CHARS_IN_STREAM;
+    }
+
+    /** A stream with no events, which says whose id this is among the topics that {@link #sharesPrefix share a prefix}. */
+    String nameStream() {
+        return namePrefix() + id + NAME_TAG + nameHash();
+    }
+
+    /** Those of the streams that are of a topic with this whole name. */
+    List<String> ofThisName(Collection<String> streams) {
+        List<String> others = streams.stream()
+                .filter(stream -> stream.contains(NAME_TAG) && !stream.endsWith(NAME_TAG + nameHash()))
+                .map(stream -> stream.substring(0, stream.indexOf(NAME_TAG)))
+                .toList();
+        return streams.stream()
+                .filter(stream -> stream.startsWith(namePrefix()) && others.stream().noneMatch(stream::startsWith))
+                .toList();
+    }
+
+    private String nameHash() {
+        byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+        return Long.toHexString(Partitioning.hash(bytes, 0, bytes.length));
+    }
+
     /** For a stream under {@link #namePrefix}. */
     boolean isStartStream(String stream) {
         return stream.indexOf(':', namePrefix().length()) < 0;
     }
 
     boolean owns(String stream) {
-        return stream.equals(startStream()) || stream.startsWith(startStream() + ":");
+        return stream.equals(startStream()) || stream.startsWith(startStream() + ":") || stream.startsWith(startStream() + "#");
     }
 
     List<TopicPartition> all() {

@@ -48,7 +48,7 @@ final class TopicProbe {
             Topic topic = describe(brokers);
             String reading = source.startFor();
             if (source.start() instanceof Start.Offsets && (reading == null || reading.startsWith(topic.id())))
-                brokers.starts(topic);
+                brokers.starts(topic, source.start());
             return Optional.empty();
         } catch (ExecutionException e) {
             return switch (e.getCause()) {

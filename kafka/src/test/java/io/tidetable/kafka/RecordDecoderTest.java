@@ -122,6 +122,27 @@ class RecordDecoderTest {
         assertThat(show(only())).isEqualTo("[1, 12]");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"payload": {"before": {"x": 7}, "after": null}}           | NAME=tombstone
+            {"schema": null, "payload": null}                          | NAME=tombstone
+            {"after": {"x": 7}}                                        | lacks the object
+            {"payload": {"op": "t"}}                                   | lacks the object
+            [{"payload": {"after": {"x": 7}}}, {"payload": {}}]        | element 2 of the array: the value lacks
+            """)
+    void aRecordWithoutItsEnvelopeIsNoEventOfDefaults(String value, String cause) {
+        use(Map.of("envelope", "payload.after", "field.y", "key"), NUMBER, TEXT);
+        assertThat(letter(value).cause()).contains(cause);
+        assertThat(events("{\"payload\": {\"after\": {}}}")).isEqualTo("[0, ann]");
+    }
+
+    @Test
+    void aNullEnvelopeIsATombstone() {
+        use(Map.of("envelope", "payload.after", "field.gone", "tombstone"), NUMBER, field("gone", FieldType.BOOLEAN));
+        assertThat(events("{\"payload\": {\"after\": null}}")).isEqualTo("[0, true]");
+        assertThat(events("{\"payload\": {\"after\": {\"x\": null}}}")).isEqualTo("[0, false]");
+    }
+
     private static Catalog.Field field(String name, FieldType type) {
         return new Catalog.Field(name, type, 8, List.of(), Long.MIN_VALUE, false);
     }

@@ -53,6 +53,8 @@ public final class FollowCommand extends DataCommand {
         OutputCursor cursor = cursorFile != null && Files.exists(cursorFile)
                 ? OutputCursor.parse(Files.readString(cursorFile).strip())
                 : Futures.await(OutputCursor.from(from, client.session()));
+        // A run that is stopped before its first page would leave the next one to take a later "now".
+        if (from.equals("now")) save(cursor);
         // System.out would swallow a failed write, and the cursor would pass records that nobody got.
         OutputStream out = new FileOutputStream(FileDescriptor.out);
         boolean missed = false;
@@ -62,10 +64,14 @@ public final class FollowCommand extends DataCommand {
             page.missed().ifPresent(gap -> remark("missed " + gap + ", which the output no longer keeps"));
             missed |= page.missed().isPresent();
             cursor = page.next();
-            if (cursorFile != null)
-                BackupManifest.writeDurably(cursorFile, (cursor + "\n").getBytes(StandardCharsets.US_ASCII));
+            save(cursor);
         } while (cursor.completeEpoch() < last);
         if (missed) throw new IOException("some records were missed");
+    }
+
+    private void save(OutputCursor cursor) throws IOException {
+        if (cursorFile != null)
+            BackupManifest.writeDurably(cursorFile, (cursor + "\n").getBytes(StandardCharsets.US_ASCII));
     }
 
     /** A follower without an end outlasts an outage. Each try takes the client's whole timeout. */

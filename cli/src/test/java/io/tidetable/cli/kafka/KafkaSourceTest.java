@@ -255,6 +255,88 @@ class KafkaSourceTest extends KafkaFixture {
         awaitEvents(0, LongStream.rangeClosed(1, 40));
     }
 
+    /** The broker starts once after the snapshot and once after the restore, so both logs have the same leader epochs. */
+    @Test
+    void aRestoredLogThatHasCaughtUpUnseenWaitsForAStart() throws Exception {
+        broker.createTopic(topic, 1);
+        send(0, 1, 5);
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 5));
+        Path snapshot = folder.resolve("unseen");
+        whileBrokerIsDown(() -> {
+            // The nodes without a partition count too, since a new one might have fallen to them.
+            soon().untilAsserted(() -> assertThat(metrics())
+                    .filteredOn(line -> line.startsWith("tidetable_kafka_backlog_seconds"))
+                    .hasSizeGreaterThan(1)
+                    .noneMatch(line -> line.endsWith(" 0.0")));
+            stopReading();
+            return PathUtils.copyDirectory(broker.data(), snapshot);
+        });
+        send(0, 6, 10);
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 10));
+        String id = broker.topicId(topic);
+        soon().until(() -> client.position("events", "kafka:" + topic + ":" + id + "#0:mark").join() / 900_000 == 10);
+        stopReading();
+
+        whileBrokerIsDown(() -> {
+            PathUtils.deleteDirectory(broker.data());
+            return Files.move(snapshot, broker.data());
+        });
+        send(0, 11, 30);
+        deploy();
+        awaitProblem("start=WHERE@" + id + ".2");
+        deploy("start", "0:5@" + id + ".2");
+        awaitEvents(0, LongStream.rangeClosed(1, 30));
+    }
+
+    @Test
+    void aTopicThatIsAddedAfterARewindIsReadWhole() throws Exception {
+        String other = topic + "Too";
+        broker.createTopic(topic, 1);
+        broker.createTopic(other, 1);
+        send(0, 1, 3);
+        for (int number = 1; number <= 4; number++)
+            producer.send(new ProducerRecord<>(other, event(1, number).value())).get();
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 3));
+        Run.on(cluster, "rewind", "events", "--to", "0:2").json();
+        soon().until(() -> views(0) == 4);
+
+        client.admin().deploy(new JobSpec(jar, List.of(new JobSpec.Parameter("kafka.events.topic", topic + "," + other))));
+        awaitEvents(1, LongStream.rangeClosed(1, 4));
+        awaitEvents(0, LongStream.of(1, 2, 3, 3));
+    }
+
+    @Test
+    void topicsWhoseNamesDifferOnlyAtTheEndAreReadAndRewoundApart() throws Exception {
+        List<String> names = List.of("n".repeat(248) + 0, "n".repeat(248) + 1);
+        for (int i = 0; i < 2; i++) {
+            broker.createTopic(names.get(i), 1);
+            producer.send(new ProducerRecord<>(names.get(i), event(i, 1).value())).get();
+            deploy("topic", String.join(",", names.subList(0, i + 1)));
+            awaitEvents(i, LongStream.of(1));
+        }
+        for (int i = 0; i < 2; i++) {
+            Run.on(cluster, "rewind", "events", "--topic", names.get(i), "--to", "earliest").json();
+            awaitEvents(i, LongStream.of(1, 1));
+        }
+    }
+
+    @Test
+    void connectionsThatAreNeverAnsweredNorClosedAreGivenUp() throws Exception {
+        broker.createTopic(topic, 1);
+        send(0, 1, 3);
+        try (var front = new HungFront(broker.address())) {
+            deploy("bootstrap.servers", front.address());
+            awaitProblem("no broker answers");
+            front.recover();
+            awaitEvents(0, LongStream.rangeClosed(1, 3));
+            awaitStale(false);
+            stopReading();
+        }
+    }
+
     @Test
     void aMirrorWaitsForAStartThatNamesItAndSoDoesTheWayBack() throws Exception {
         broker.createTopic(topic, 1);

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.Main;
 import io.tidetable.cli.cluster.LocalNode;
+import io.tidetable.cli.data.Run;
 import io.tidetable.client.ClusterFile;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
@@ -123,6 +124,17 @@ abstract class OutputChecks {
         assertThat(get("bans?cursor=" + cursor.substring(1)).statusCode()).isEqualTo(400);
         assertThat(get("activity?cursor=" + cursor).body()).contains("this cursor is of another output");
         assertThat(get("bams").body()).contains("bans");
+    }
+
+    /** The misnamed output ends the run before its first page, as a signal could. */
+    @Test
+    void aFollowerKeepsItsNowThoughItGetsNoPage() throws Exception {
+        deployOutputs();
+        Path file = folder.resolve("cursor");
+        long before = client.session().sync();
+        assertThat(Run.on(cluster, "follow", "bams", "--from", "now", "--cursor-file", file.toString()).error())
+                .contains("bams");
+        assertThat(OutputCursor.parse(Files.readString(file).strip()).fromEpoch()).isGreaterThan(before);
     }
 
     private static HttpResponse<String> get(String target) throws Exception {

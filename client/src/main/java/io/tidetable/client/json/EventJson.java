@@ -16,20 +16,31 @@ import tools.jackson.core.JsonToken;
  * member b of the object a. Safe to share between threads.
  */
 public final class EventJson {
-    private final @Nullable Consumer<String> ignored;
+    /** Hears of each member that should be an object with fields in it. */
+    public interface NestingListener {
+        void onObject(String path, boolean isNull);
+    }
 
-    private EventJson(@Nullable Consumer<String> ignored) {
+    private final @Nullable Consumer<String> ignored;
+    private final NestingListener nesting;
+
+    private EventJson(@Nullable Consumer<String> ignored, NestingListener nesting) {
         this.ignored = ignored;
+        this.nesting = nesting;
     }
 
     /** Refuses an event with a field that the source lacks. */
     public static EventJson strict() {
-        return new EventJson(null);
+        return new EventJson(null, (path, isNull) -> {});
     }
 
     /** Leaves out fields that the source lacks, and names each to the listener. */
     public static EventJson ignoringUnknown(Consumer<String> listener) {
-        return new EventJson(listener);
+        return new EventJson(listener, (path, isNull) -> {});
+    }
+
+    public EventJson withNestingListener(NestingListener listener) {
+        return new EventJson(ignored, listener);
     }
 
     /**
@@ -129,7 +140,9 @@ public final class EventJson {
             in.skipValue();
             return;
         }
-        for (boolean more = in.firstMember(); more; more = in.nextMember()) {
+        boolean more = in.firstMember();
+        nesting.onObject(path, false);
+        for (; more; more = in.nextMember()) {
             String member = path + "." + in.name();
             int number = names.find(member);
             if (number >= 0) in.readValue(number + shift);
@@ -148,6 +161,7 @@ public final class EventJson {
             String path = prefix + name;
             boolean isField = names.find(path) >= 0;
             List<Integer> nested = isField ? List.of() : names.fieldsUnder(path);
+            if (!nested.isEmpty()) nesting.onObject(path, token == JsonToken.VALUE_NULL);
             if (!nested.isEmpty() && token == JsonToken.VALUE_NULL) {
                 for (int number : nested) batch.setNull(number + shift);
             } else if (!nested.isEmpty()) {

@@ -1,0 +1,181 @@
+package io.tidetable.kafka;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * Asks every broker which brokers there are. One that is cut off from Kafka's controller goes on answering as the leader and
+ * coordinator that it was, and Kafka's clients stay with it. Only the others know better, and they leave it out of their lists.
+ * No public client can put a question to a chosen broker, so this uses the layer beneath them. One thread.
+ */
+final class BrokerSurvey implements AutoCloseable {
+    /**
+     * @param disputed the ids of the brokers that some list and others do not
+     * @param agreed the addresses of those that all list
+     */
+    record Verdict(Set<Integer> disputed, Set<String> agreed) {
+        /** Settings for a client that learns of Kafka from the agreed brokers, and so never hears of a deposed one. */
+        Map<String, String> steer(Map<String, String> settings) {
+            if (disputed.isEmpty()) return settings;
+            if (agreed.isEmpty())
+                throw new IllegalStateException("the brokers " + disputed
+                        + " do not know of each other, so some are cut off from Kafka's controller");
+            Map<String, String> steered = new HashMap<>(settings);
+            steered.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, String.join(",", agreed));
+            return steered;
+        }
+    }
+
+    static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    private static final int POLL_MILLIS = 10;
+
+    /** For news of a broker that has come or gone to reach all the others. */
+    private static final Duration NEWS_DELAY = Duration.ofMillis(100);
+
+    private final List<String> bootstrap;
+    private final Metrics metrics = new Metrics();
+    private final NetworkClient client;
+
+    /** By address. The ids are made up, since a bootstrap address has none. */
+    private final Map<String, Node> nodes = new HashMap<>();
+
+    /** The last list that came on each open connection. */
+    private final Map<String, Collection<Node>> lists = new HashMap<>();
+
+    /** Connections that are not waited for until they answer again, so that a dead broker slows one round only. */
+    private final Set<String> silent = new HashSet<>();
+
+    private Verdict last = new Verdict(Set.of(), Set.of());
+
+    BrokerSurvey(Map<String, ?> settings) {
+        var config = new AdminClientConfig(settings);
+        bootstrap = config.getList(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG);
+        client = ClientUtils.createNetworkClient(
+                config,
+                bootstrap,
+                "tidetable-survey",
+                metrics,
+                "survey",
+                new LogContext(),
+                new ApiVersions(),
+                Time.SYSTEM,
+                1,
+                (int) TIMEOUT.toMillis(),
+                null,
+                new ManualMetadataUpdater(targets()),
+                new DefaultHostResolver(),
+                null,
+                null);
+    }
+
+    static Verdict once(Map<String, ?> settings) throws InterruptedException {
+        try (var survey = new BrokerSurvey(settings)) {
+            return survey.ask(TIMEOUT);
+        }
+    }
+
+    /** Waits so long for the brokers' answers. One that stays silent has no say. */
+    Verdict ask(Duration patience) throws InterruptedException {
+        Verdict verdict = round(patience);
+        if (!verdict.disputed().equals(last.disputed())) {
+            Thread.sleep(NEWS_DELAY);
+            verdict = round(patience);
+        }
+        last = verdict;
+        return verdict;
+    }
+
+    private Verdict round(Duration patience) throws InterruptedException {
+        long deadline = Time.SYSTEM.hiResClockMs() + patience.toMillis();
+        Set<String> asked = new HashSet<>();
+        Set<String> ended = new HashSet<>();
+        List<String> awaited;
+        do {
+            if (Thread.interrupted()) throw new InterruptedException();
+            for (Node node : targets()) if (!asked.contains(node.idString()) && send(node)) asked.add(node.idString());
+            for (ClientResponse response : client.poll(POLL_MILLIS, Time.SYSTEM.milliseconds())) {
+                if (!(response.responseBody() instanceof MetadataResponse answer)) continue;
+                // A broker that is starting lists none.
+                if (!answer.brokers().isEmpty()) lists.put(response.destination(), answer.brokers());
+                silent.remove(response.destination());
+                ended.add(response.destination());
+            }
+            for (Node node : nodes.values()) {
+                if (!client.connectionFailed(node)) continue;
+                lists.remove(node.idString());
+                silent.add(node.idString());
+            }
+            awaited = targets().stream()
+                    .map(Node::idString)
+                    .filter(id -> !ended.contains(id) && !silent.contains(id))
+                    .toList();
+        } while (!awaited.isEmpty() && Time.SYSTEM.hiResClockMs() < deadline);
+        silent.addAll(awaited);
+        lists.keySet().retainAll(targets().stream().map(Node::idString).toList());
+        return judge(lists.values());
+    }
+
+    private boolean send(Node node) {
+        long now = Time.SYSTEM.milliseconds();
+        if (!client.ready(node, now)) return false;
+        var question = new MetadataRequest.Builder(List.of(), true);
+        client.send(client.newClientRequest(node.idString(), question, now, true), now);
+        return true;
+    }
+
+    private List<Node> targets() {
+        return Stream.concat(
+                        bootstrap.stream().filter(address -> Utils.getPort(address) != null),
+                        lists.values().stream().flatMap(Collection::stream).map(BrokerSurvey::address))
+                .distinct()
+                .map(address -> nodes.computeIfAbsent(
+                        address, _ -> new Node(-1 - nodes.size(), Utils.getHost(address), Utils.getPort(address))))
+                .toList();
+    }
+
+    private static Verdict judge(Collection<Collection<Node>> lists) {
+        List<Set<Integer>> ids = lists.stream()
+                .map(list -> list.stream().map(Node::id).collect(Collectors.toSet()))
+                .toList();
+        var verdict = new Verdict(new TreeSet<>(), new TreeSet<>());
+        lists.stream().flatMap(Collection::stream).forEach(broker -> {
+            if (ids.stream().allMatch(list -> list.contains(broker.id())))
+                verdict.agreed().add(address(broker));
+            else verdict.disputed().add(broker.id());
+        });
+        return verdict;
+    }
+
+    private static String address(Node broker) {
+        return Utils.formatAddress(broker.host(), broker.port());
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        metrics.close();
+    }
+}

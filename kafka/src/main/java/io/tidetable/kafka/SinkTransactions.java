@@ -1,0 +1,107 @@
+package io.tidetable.kafka;
+
+import io.tidetable.client.OutputPage;
+import io.tidetable.client.OutputRecord;
+import io.tidetable.client.json.JsonText;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.function.LongSupplier;
+import org.apache.kafka.clients.producer.Producer;
+
+/**
+ * Writes each page as one transaction, which also commits the page's cursor as a consumer group's offset.
+ *
+ * @param keptMillis for how long the output keeps a record
+ */
+record SinkTransactions(SinkSettings settings, Producer<byte[], byte[]> producer, ConsumerGroupMetadata group, LongSupplier keptMillis) {
+    /** A record that failed, and its place among those of its transaction. */
+    private record Failure(int index, Exception cause) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(SinkTransactions.class);
+    private static final String EPOCH_HEADER = "tidetable-epoch";
+
+    /** @param page what follows the progress, or the empty pages after it */
+    SinkProgress write(SinkProgress progress, OutputPage page) {
+        List<OutputRecord> records = new ArrayList<>(page.records());
+        while (true) {
+            var failure = new AtomicReference<@Nullable Failure>();
+            try {
+                producer.beginTransaction();
+                send(records, failure);
+                return commit(progress.after(page, page.records().size() - records.size()));
+            } catch (KafkaException e) {
+                // The send that spoilt the transaction may not have called back yet.
+                if (isRefusal(Objects.requireNonNullElse(e.getCause(), e))) producer.flush();
+                Failure first = failure.get();
+                if (first == null || !isRefusal(first.cause())) throw e;
+                producer.abortTransaction();
+                giveUp(records.remove(first.index()), first.cause());
+            }
+        }
+    }
+
+    private static boolean isRefusal(Throwable failure) {
+        return failure instanceof RecordTooLargeException || failure instanceof InvalidRecordException;
+    }
+
+    /** A send that fails makes the commit fail. Only the first failure says which record is at fault. */
+    private void send(List<OutputRecord> records, AtomicReference<@Nullable Failure> failure) {
+        long epoch = 0;
+        List<Header> headers = List.of();
+        for (int i = 0; i < records.size(); i++) {
+            OutputRecord record = records.get(i);
+            if (record.epoch() != epoch) {
+                epoch = record.epoch();
+                headers = List.of(
+                        new RecordHeader(EPOCH_HEADER, Long.toString(epoch).getBytes(StandardCharsets.US_ASCII)));
+            }
+            byte[] value = new JsonText(256).row(record.fields()).toBytes();
+            int index = i;
+            var _ = producer.send(
+                    new ProducerRecord<>(settings.topic(), null, record.keyBytes(), value, headers), (_, cause) -> {
+                        if (cause != null) failure.compareAndSet(null, new Failure(index, cause));
+                    });
+        }
+    }
+
+    /**
+     * An operator has half of the output's time to make the brokers take a record. To wait until the output drops it would
+     * lose the records behind it too.
+     *
+     * @throws IllegalStateException until then
+     */
+    private void giveUp(OutputRecord refused, Exception cause) {
+        Instant due = Instant.ofEpochMilli(refused.timeMillis()).plusMillis(keptMillis.getAsLong() / 2);
+        String what = "a record of epoch %d is refused: %s".formatted(refused.epoch(), settings.explain(cause));
+        if (Instant.now().isBefore(due)) throw new IllegalStateException(what + " It is left out at " + due);
+        LOG.error("{} goes on, though {}", settings, what);
+    }
+
+    /** Saves a place without any records. */
+    SinkProgress save(SinkProgress place) {
+        producer.beginTransaction();
+        return commit(place);
+    }
+
+    private SinkProgress commit(SinkProgress next) {
+        producer.sendOffsetsToTransaction(Map.of(settings.bookmark(), next.toOffset()), group);
+        producer.commitTransaction();
+        return next;
+    }
+
+}

@@ -1,0 +1,124 @@
+package io.tidetable.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class BrokerSurveyTest {
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final Stub one = new Stub(1);
+    private final Stub two = new Stub(2);
+
+    BrokerSurveyTest() throws IOException {}
+
+    @AfterEach
+    void stop() throws IOException {
+        var _ = threads.shutdownNow();
+        one.server.close();
+        two.server.close();
+    }
+
+    @Test
+    void clientsAreSteeredPastADeposedBrokerThoughItIsTheOnlyOneNamed() throws Exception {
+        one.listed = two.listed = List.of(one, two);
+        Map<String, String> settings = Map.of("bootstrap.servers", one.address());
+        try (var survey = new BrokerSurvey(settings)) {
+            assertThat(survey.ask(BrokerSurvey.TIMEOUT).steer(settings)).isEqualTo(settings);
+            two.listed = List.of(two);
+            assertThat(survey.ask(BrokerSurvey.TIMEOUT).steer(settings))
+                    .containsEntry("bootstrap.servers", two.address());
+        }
+        assertThat(new SinkSettings("out", "out", "", settings).steered().consumerConfig("id"))
+                .containsEntry("bootstrap.servers", two.address());
+    }
+
+    @Test
+    void aDeadBrokerHasNoSay() throws Exception {
+        one.listed = List.of(one, two);
+        two.server.close();
+        assertThat(BrokerSurvey.once(Map.of("bootstrap.servers", two.address() + "," + one.address())).agreed())
+                .containsExactlyInAnyOrder(one.address(), two.address());
+    }
+
+    @Test
+    void brokersThatEachListOnlyThemselvesAreNotBelieved() throws Exception {
+        one.listed = List.of(one);
+        two.listed = List.of(two);
+        Map<String, String> settings = Map.of("bootstrap.servers", one.address() + "," + two.address());
+        BrokerSurvey.Verdict verdict = BrokerSurvey.once(settings);
+        assertThatIllegalStateException().isThrownBy(() -> verdict.steer(settings));
+    }
+
+    /** Speaks just enough of Kafka's protocol to list brokers. */
+    private final class Stub {
+        final int id;
+        final ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+        volatile List<Stub> listed = List.of();
+
+        Stub(int id) throws IOException {
+            this.id = id;
+            var _ = threads.submit(() -> {
+                while (true) {
+                    Socket socket = server.accept();
+                    var _ = threads.submit(() -> serve(socket));
+                }
+            });
+        }
+
+        String address() {
+            return "127.0.0.1:" + server.getLocalPort();
+        }
+
+        private Void serve(Socket socket) throws IOException {
+            try (socket) {
+                var in = new DataInputStream(socket.getInputStream());
+                var out = new DataOutputStream(socket.getOutputStream());
+                while (true) {
+                    RequestHeader asked = RequestHeader.parse(ByteBuffer.wrap(in.readNBytes(in.readInt())));
+                    ResponseHeader header = asked.toResponseHeader();
+                    ByteBuffer bytes = RequestUtils.serialize(
+                            header.data(), header.headerVersion(), answer(asked.apiKey()), asked.apiVersion());
+                    out.writeInt(bytes.remaining());
+                    out.write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
+                }
+            }
+        }
+
+        private ApiMessage answer(ApiKeys question) {
+            if (question == ApiKeys.API_VERSIONS) {
+                var versions = new ApiVersionsResponseData();
+                versions.apiKeys().add(ApiVersionsResponse.toApiVersion(ApiKeys.METADATA));
+                return versions;
+            }
+            var metadata = new MetadataResponseData();
+            for (Stub broker : listed)
+                metadata.brokers()
+                        .add(new MetadataResponseData.MetadataResponseBroker()
+                                .setNodeId(broker.id)
+                                .setHost("127.0.0.1")
+                                .setPort(broker.server.getLocalPort()));
+            return metadata;
+        }
+    }
+}

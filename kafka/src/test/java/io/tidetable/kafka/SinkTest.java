@@ -1,0 +1,111 @@
+package io.tidetable.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
+import io.tidetable.client.OutputRecord;
+import io.tidetable.client.Row;
+import io.tidetable.client.Schema;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+
+class SinkTest {
+    private static final SinkSettings SETTINGS = new SinkSettings("out", "out", "", Map.of("bootstrap.servers", "127.0.0.1:1"));
+    private static final SinkProgress START = new SinkProgress(OutputCursor.fromEpoch(7), 0, false);
+    private static final Duration KEPT = Duration.ofHours(1);
+
+    /** Refuses each record whose key is X. */
+    private final MockProducer<byte[], byte[]> producer =
+            new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer()) {
+                @Override
+                public synchronized Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record, Callback callback) {
+                    if (record.key()[0] != 'X') return super.send(record, callback);
+                    var refusal = new RecordTooLargeException("too large");
+                    callback.onCompletion(null, refusal);
+                    throw new KafkaException(refusal);
+                }
+            };
+
+    @Test
+    void aRefusedRecordIsWaitedForAndThenLeftOutAlone() {
+        producer.initTransactions();
+        var bytes = new ByteArrayDeserializer();
+        try (var consumer = new KafkaConsumer<>(SETTINGS.consumerConfig("id"), bytes, bytes)) {
+            var transactions = new SinkTransactions(SETTINGS, producer, consumer.groupMetadata(), KEPT::toMillis);
+            assertThatIllegalStateException()
+                    .isThrownBy(() -> transactions.write(START, page("aXbXc", KEPT.dividedBy(4))))
+                    .withMessageContaining("too large");
+            assertThat(producer.history()).isEmpty();
+
+            assertThat(transactions.write(START, page("aXbXc", KEPT.dividedBy(2))).missedRecords()).isEqualTo(2);
+            assertThat(producer.history()).map(record -> new String(record.key(), UTF_8)).containsExactly("a", "b", "c");
+        }
+    }
+
+    @Test
+    void aGapOfUnknownSizeIsReportedByEveryLaterWriter() {
+        var gap = new OutputPage.Missed(7, 9, OptionalLong.empty());
+        SinkProgress after = START.after(new OutputPage(List.of(), Optional.of(gap), START.cursor(), 0, false), 0);
+        var meters = new SimpleMeterRegistry();
+        try (var backlog = new SinkBacklog("out", meters)) {
+            backlog.moved(SinkProgress.parse(after.toOffset()).orElseThrow());
+            assertThat(backlog.note()).get().asString().startsWith("an unknown number of records were dropped");
+            assertThat(meters.get("tidetable.kafka.sink.missed.records").gauge().value()).isNaN();
+        }
+    }
+
+    @Test
+    void anOffsetThatKafkasToolsHaveSetIsNoCursorAndThatOfAnEarlierReleaseIs() {
+        assertThat(SinkProgress.parse(new OffsetAndMetadata(0))).isEmpty();
+        assertThat(SinkProgress.parse(new OffsetAndMetadata(6, START.cursor() + " 0"))).hasValue(START);
+    }
+
+    @Test
+    void pagesComeToFitBrokersOfAnySpeed() {
+        for (int perSecond : List.of(1, 200, 1_000_000)) {
+            var size = new PageSize();
+            int failures = 0;
+            for (int page = 0; page < 50; page++) {
+                Duration took = Duration.ofSeconds(size.records()).dividedBy(perSecond);
+                if (took.toSeconds() < 60) size.onWritten(size.records(), true, took);
+                else {
+                    size.onFailed();
+                    failures++;
+                }
+            }
+            assertThat(failures).isLessThanOrEqualTo(1);
+            assertThat(size.records()).isGreaterThanOrEqualTo(Math.min(perSecond, OutputPage.MOST_RECORDS));
+        }
+    }
+
+    /** A record for each letter, which is its key. */
+    private static OutputPage page(String keys, Duration age) {
+        var schema = new Schema("out", 0, List.of(new Catalog.Field("key", FieldType.STRING, 8, List.of(), 0, false)));
+        long time = System.currentTimeMillis() - age.toMillis();
+        List<OutputRecord> records = keys.chars()
+                .mapToObj(key -> new OutputRecord(7, time, new Row(schema, new byte[] {1, (byte) key})))
+                .toList();
+        return new OutputPage(records, Optional.empty(), START.cursor(), 0, false);
+    }
+}
