@@ -112,10 +112,13 @@ final class PartitionStream {
                     && !handUnlessStalled(events, from.advance(record.offset() + 1, record.leaderEpoch()), record))
                 return false;
         }
-        return handUnlessStalled(events, from.advance(next.offset(), next.leaderEpoch()), records.isEmpty() ? null : records.getLast());
+        return handUnlessStalled(
+                events, from.advance(next.offset(), next.leaderEpoch()), records.isEmpty() ? null : records.getLast());
     }
 
-    private boolean handUnlessStalled(RecordDecoder events, Position next, @Nullable ConsumerRecord<ByteBuffer, ByteBuffer> last) throws InterruptedException {
+    private boolean handUnlessStalled(
+            RecordDecoder events, Position next, @Nullable ConsumerRecord<ByteBuffer, ByteBuffer> last)
+            throws InterruptedException {
         Producer sender = Objects.requireNonNull(producer);
         boolean goesOn = !inEventTime || progress.awaitCommits(() -> sender.hasRoomFor(events.batch()));
         if (goesOn && last != null) check.onRead(last);

@@ -164,7 +164,8 @@ final class Reader implements Runnable {
     }
 
     private static long earliest(KafkaConsumer<?, ?> consumer, PartitionStream stream) {
-        return Objects.requireNonNull(consumer.beginningOffsets(List.of(stream.partition)).get(stream.partition));
+        return Objects.requireNonNull(
+                consumer.beginningOffsets(List.of(stream.partition)).get(stream.partition));
     }
 
     private void onMissing(

@@ -93,8 +93,9 @@ public final class RecordDecoder {
 
     private void requireTombstones(String what) {
         if (!format.takesTombstones())
-            throw RefusedException.invalid(what + ". To take such records, give the source a bool field, and deploy with "
-                    + format.parameter(RecordFormat.FIELD_PREFIX) + "NAME=tombstone");
+            throw RefusedException.invalid(
+                    what + ". To take such records, give the source a bool field, and deploy with "
+                            + format.parameter(RecordFormat.FIELD_PREFIX) + "NAME=tombstone");
     }
 
     private void fillParts(ConsumerRecord<ByteBuffer, ByteBuffer> record, boolean deleted, EventBatch event) {

@@ -41,7 +41,8 @@ public final class Rewind {
 
     private static Topic next(SourceSettings settings, List<Reply.StreamOffset> streams) {
         Topic named = new Topic(settings.topic(), "", 0);
-        Set<String> own = Set.copyOf(named.ofThisName(streams.stream().map(Reply.StreamOffset::stream).toList()));
+        Set<String> own = Set.copyOf(named.ofThisName(
+                streams.stream().map(Reply.StreamOffset::stream).toList()));
         Topic next = streams.stream()
                 .filter(at -> at.source() == settings.sourceNumber()
                         && own.contains(at.stream())

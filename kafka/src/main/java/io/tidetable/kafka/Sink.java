@@ -105,7 +105,8 @@ final class Sink implements AutoCloseable {
                 page.missed().ifPresent(gap -> LOG.error("{} has missed {}, which are no longer kept", settings, gap));
                 long beganNanos = System.nanoTime();
                 writer.write(page);
-                pageSize.onWritten(page.records().size(), page.backlog() > 0, Duration.ofNanos(System.nanoTime() - beganNanos));
+                pageSize.onWritten(
+                        page.records().size(), page.backlog() > 0, Duration.ofNanos(System.nanoTime() - beganNanos));
                 writtenNanos = askedNanos;
             }
             backlog.moved(writer.progress());

@@ -79,7 +79,8 @@ final class SinkBacklog implements AutoCloseable {
         String count = written.missedMore()
                 ? "an unknown number of"
                 : String.format(Locale.ROOT, "%,d", written.missedRecords());
-        return Optional.of(count + " records were dropped by the output before they were written, or refused by the brokers");
+        return Optional.of(
+                count + " records were dropped by the output before they were written, or refused by the brokers");
     }
 
     @Override

@@ -36,4 +36,3 @@ record SinkProgress(OutputCursor cursor, long missedRecords, boolean missedMore)
                 cursor.completeEpoch(), cursor + " " + missedRecords + (missedMore ? " more" : ""));
     }
 }
-

@@ -90,7 +90,8 @@ record SinkSettings(String output, String topic, String start, Map<String, Strin
 
     /** For clients that keep away from any broker which has been deposed by now. Blocks. */
     SinkSettings steered() throws InterruptedException {
-        return new SinkSettings(output, topic, start, BrokerSurvey.once(passedOn).steer(passedOn));
+        return new SinkSettings(
+                output, topic, start, BrokerSurvey.once(passedOn).steer(passedOn));
     }
 
     /** The partition whose committed offset holds the sink's cursor. */

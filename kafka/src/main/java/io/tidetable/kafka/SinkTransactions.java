@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
@@ -20,15 +22,17 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.function.LongSupplier;
-import org.apache.kafka.clients.producer.Producer;
 
 /**
  * Writes each page as one transaction, which also commits the page's cursor as a consumer group's offset.
  *
  * @param keptMillis for how long the output keeps a record
  */
-record SinkTransactions(SinkSettings settings, Producer<byte[], byte[]> producer, ConsumerGroupMetadata group, LongSupplier keptMillis) {
+record SinkTransactions(
+        SinkSettings settings,
+        Producer<byte[], byte[]> producer,
+        ConsumerGroupMetadata group,
+        LongSupplier keptMillis) {
     /** A record that failed, and its place among those of its transaction. */
     private record Failure(int index, Exception cause) {}
 
@@ -103,5 +107,4 @@ record SinkTransactions(SinkSettings settings, Producer<byte[], byte[]> producer
         producer.commitTransaction();
         return next;
     }
-
 }

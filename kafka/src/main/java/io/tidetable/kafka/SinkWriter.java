@@ -67,7 +67,8 @@ final class SinkWriter implements AutoCloseable {
     private SinkProgress resume(KafkaConsumer<?, ?> consumer) {
         var start = new SinkStart(settings, cluster);
         TopicPartition bookmark = settings.bookmark();
-        SinkProgress found = SinkProgress.parse(consumer.committed(Set.of(bookmark)).get(bookmark))
+        SinkProgress found = SinkProgress.parse(
+                        consumer.committed(Set.of(bookmark)).get(bookmark))
                 .orElseGet(() -> {
                     boolean isNew = consumer.endOffsets(partitions(consumer), PATIENCE).values().stream()
                             .allMatch(end -> end == 0);

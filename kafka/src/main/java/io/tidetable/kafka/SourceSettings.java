@@ -152,7 +152,8 @@ record SourceSettings(
     }
 
     SourceSettings steeredBy(BrokerSurvey.Verdict verdict) {
-        return new SourceSettings(format, topic, ownStart, start, startFor, skipExpired, readers, verdict.steer(passedOn));
+        return new SourceSettings(
+                format, topic, ownStart, start, startFor, skipExpired, readers, verdict.steer(passedOn));
     }
 
     Catalog.Source source() {

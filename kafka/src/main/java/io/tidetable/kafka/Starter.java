@@ -51,7 +51,9 @@ record Starter(Feed.Task task, Tidetable cluster) {
             state = cluster.position(task.settings().source().name(), topic.startStream())
                     .get();
         if (state == Request.Produce.CLOSED) throw new IllegalStateException("its streams have been closed for good");
-        if (readsFirstPartition && topic.sharesPrefix() && task.position(topic.nameStream()).get() == NEW)
+        if (readsFirstPartition
+                && topic.sharesPrefix()
+                && task.position(topic.nameStream()).get() == NEW)
             move(topic.nameStream(), NEW, STARTED).get();
         if (state != NEW || !readsFirstPartition) return state == STARTED;
 
@@ -60,7 +62,8 @@ record Starter(Feed.Task task, Tidetable cluster) {
         earlier.keySet().removeIf(topic::owns);
         boolean startIsSpent = earlier.isEmpty() && namesAnotherTopicsReading(topic);
         if (!startIsSpent) requireConsent(topic, earlier);
-        Map<TopicPartition, Position> starts = brokers.starts(topic, startIsSpent ? new Start.Earliest() : task.settings().start());
+        Map<TopicPartition, Position> starts = brokers.starts(
+                topic, startIsSpent ? new Start.Earliest() : task.settings().start());
         // Going back to an earlier topic would apply again what this one has brought meanwhile.
         for (Map.Entry<String, Long> stream : earlier.entrySet()) {
             if (topic.isStartStream(stream.getKey()) && stream.getValue() == STARTED)

@@ -76,7 +76,8 @@ record Topic(String name, String id, int partitions, int attempt) {
                 .map(stream -> stream.substring(0, stream.indexOf(NAME_TAG)))
                 .toList();
         return streams.stream()
-                .filter(stream -> stream.startsWith(namePrefix()) && others.stream().noneMatch(stream::startsWith))
+                .filter(stream ->
+                        stream.startsWith(namePrefix()) && others.stream().noneMatch(stream::startsWith))
                 .toList();
     }
 
@@ -91,7 +92,9 @@ record Topic(String name, String id, int partitions, int attempt) {
     }
 
     boolean owns(String stream) {
-        return stream.equals(startStream()) || stream.startsWith(startStream() + ":") || stream.startsWith(startStream() + "#");
+        return stream.equals(startStream())
+                || stream.startsWith(startStream() + ":")
+                || stream.startsWith(startStream() + "#");
     }
 
     List<TopicPartition> all() {

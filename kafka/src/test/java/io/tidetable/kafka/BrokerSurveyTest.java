@@ -57,7 +57,8 @@ class BrokerSurveyTest {
     void aDeadBrokerHasNoSay() throws Exception {
         one.listed = List.of(one, two);
         two.server.close();
-        assertThat(BrokerSurvey.once(Map.of("bootstrap.servers", two.address() + "," + one.address())).agreed())
+        assertThat(BrokerSurvey.once(Map.of("bootstrap.servers", two.address() + "," + one.address()))
+                        .agreed())
                 .containsExactlyInAnyOrder(one.address(), two.address());
     }
 

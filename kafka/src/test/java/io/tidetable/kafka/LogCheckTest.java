@@ -59,7 +59,17 @@ class LogCheckTest {
     }
 
     private static ConsumerRecord<ByteBuffer, ByteBuffer> record(int leaderEpoch, long offset, String value) {
-        return new ConsumerRecord<>("clicks", 0, offset, 1700, TimestampType.CREATE_TIME, 0, 0, null,
-                ByteBuffer.wrap(value.getBytes(UTF_8)), new RecordHeaders(), Optional.of(leaderEpoch));
+        return new ConsumerRecord<>(
+                "clicks",
+                0,
+                offset,
+                1700,
+                TimestampType.CREATE_TIME,
+                0,
+                0,
+                null,
+                ByteBuffer.wrap(value.getBytes(UTF_8)),
+                new RecordHeaders(),
+                Optional.of(leaderEpoch));
     }
 }

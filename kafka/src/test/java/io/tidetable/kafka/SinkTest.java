@@ -31,7 +31,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 
 class SinkTest {
-    private static final SinkSettings SETTINGS = new SinkSettings("out", "out", "", Map.of("bootstrap.servers", "127.0.0.1:1"));
+    private static final SinkSettings SETTINGS =
+            new SinkSettings("out", "out", "", Map.of("bootstrap.servers", "127.0.0.1:1"));
     private static final SinkProgress START = new SinkProgress(OutputCursor.fromEpoch(7), 0, false);
     private static final Duration KEPT = Duration.ofHours(1);
 
@@ -39,7 +40,8 @@ class SinkTest {
     private final MockProducer<byte[], byte[]> producer =
             new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer()) {
                 @Override
-                public synchronized Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record, Callback callback) {
+                public synchronized Future<RecordMetadata> send(
+                        ProducerRecord<byte[], byte[]> record, Callback callback) {
                     if (record.key()[0] != 'X') return super.send(record, callback);
                     var refusal = new RecordTooLargeException("too large");
                     callback.onCompletion(null, refusal);
@@ -58,8 +60,13 @@ class SinkTest {
                     .withMessageContaining("too large");
             assertThat(producer.history()).isEmpty();
 
-            assertThat(transactions.write(START, page("aXbXc", KEPT.dividedBy(2))).missedRecords()).isEqualTo(2);
-            assertThat(producer.history()).map(record -> new String(record.key(), UTF_8)).containsExactly("a", "b", "c");
+            assertThat(transactions
+                            .write(START, page("aXbXc", KEPT.dividedBy(2)))
+                            .missedRecords())
+                    .isEqualTo(2);
+            assertThat(producer.history())
+                    .map(record -> new String(record.key(), UTF_8))
+                    .containsExactly("a", "b", "c");
         }
     }
 
@@ -71,14 +78,16 @@ class SinkTest {
         try (var backlog = new SinkBacklog("out", meters)) {
             backlog.moved(SinkProgress.parse(after.toOffset()).orElseThrow());
             assertThat(backlog.note()).get().asString().startsWith("an unknown number of records were dropped");
-            assertThat(meters.get("tidetable.kafka.sink.missed.records").gauge().value()).isNaN();
+            assertThat(meters.get("tidetable.kafka.sink.missed.records").gauge().value())
+                    .isNaN();
         }
     }
 
     @Test
     void anOffsetThatKafkasToolsHaveSetIsNoCursorAndThatOfAnEarlierReleaseIs() {
         assertThat(SinkProgress.parse(new OffsetAndMetadata(0))).isEmpty();
-        assertThat(SinkProgress.parse(new OffsetAndMetadata(6, START.cursor() + " 0"))).hasValue(START);
+        assertThat(SinkProgress.parse(new OffsetAndMetadata(6, START.cursor() + " 0")))
+                .hasValue(START);
     }
 
     @Test

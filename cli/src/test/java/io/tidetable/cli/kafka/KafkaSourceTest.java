@@ -276,7 +276,10 @@ class KafkaSourceTest extends KafkaFixture {
         deploy();
         awaitEvents(0, LongStream.rangeClosed(1, 10));
         String id = broker.topicId(topic);
-        soon().until(() -> client.position("events", "kafka:" + topic + ":" + id + "#0:mark").join() / 900_000 == 10);
+        soon().until(() -> client.position("events", "kafka:" + topic + ":" + id + "#0:mark")
+                                .join()
+                        / 900_000
+                == 10);
         stopReading();
 
         whileBrokerIsDown(() -> {
@@ -303,7 +306,8 @@ class KafkaSourceTest extends KafkaFixture {
         Run.on(cluster, "rewind", "events", "--to", "0:2").json();
         soon().until(() -> views(0) == 4);
 
-        client.admin().deploy(new JobSpec(jar, List.of(new JobSpec.Parameter("kafka.events.topic", topic + "," + other))));
+        client.admin()
+                .deploy(new JobSpec(jar, List.of(new JobSpec.Parameter("kafka.events.topic", topic + "," + other))));
         awaitEvents(1, LongStream.rangeClosed(1, 4));
         awaitEvents(0, LongStream.of(1, 2, 3, 3));
     }
@@ -313,12 +317,14 @@ class KafkaSourceTest extends KafkaFixture {
         List<String> names = List.of("n".repeat(248) + 0, "n".repeat(248) + 1);
         for (int i = 0; i < 2; i++) {
             broker.createTopic(names.get(i), 1);
-            producer.send(new ProducerRecord<>(names.get(i), event(i, 1).value())).get();
+            producer.send(new ProducerRecord<>(names.get(i), event(i, 1).value()))
+                    .get();
             deploy("topic", String.join(",", names.subList(0, i + 1)));
             awaitEvents(i, LongStream.of(1));
         }
         for (int i = 0; i < 2; i++) {
-            Run.on(cluster, "rewind", "events", "--topic", names.get(i), "--to", "earliest").json();
+            Run.on(cluster, "rewind", "events", "--topic", names.get(i), "--to", "earliest")
+                    .json();
             awaitEvents(i, LongStream.of(1, 1));
         }
     }

@@ -132,9 +132,11 @@ abstract class OutputChecks {
         deployOutputs();
         Path file = folder.resolve("cursor");
         long before = client.session().sync();
-        assertThat(Run.on(cluster, "follow", "bams", "--from", "now", "--cursor-file", file.toString()).error())
+        assertThat(Run.on(cluster, "follow", "bams", "--from", "now", "--cursor-file", file.toString())
+                        .error())
                 .contains("bams");
-        assertThat(OutputCursor.parse(Files.readString(file).strip()).fromEpoch()).isGreaterThan(before);
+        assertThat(OutputCursor.parse(Files.readString(file).strip()).fromEpoch())
+                .isGreaterThan(before);
     }
 
     private static HttpResponse<String> get(String target) throws Exception {
