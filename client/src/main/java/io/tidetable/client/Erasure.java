@@ -10,8 +10,9 @@ import java.util.List;
  * @param keptIn the tables that still have a row with one of the keys, since it was not named, or a record that names one
  *     and waits for event time under another key; and as "output:NAME" each
  *     output, whose records may hold the keys until their time has passed
+ * @param keptLetters the keys of up to 1,000 dead letters that mention a key but may be someone else's, and so stay
  */
-public record Erasure(long number, int rows, int deadLetters, List<String> keptIn) {
+public record Erasure(long number, int rows, int deadLetters, List<String> keptIn, List<String> keptLetters) {
     /**
      * @param partitions how many have yet to write a new checkpoint
      * @param nodes those, up or down, whose files may still hold the keys

@@ -9,6 +9,9 @@ public final class Limits {
     public static final int KEY_BYTES = 1024;
     public static final int STREAM_NAME_BYTES = 256;
     public static final int EVENT_BYTES = 1 << 20;
+    /** A dead letter holds a whole event, and its key and cause as well, so the event that imports one may be larger. */
+    public static final int LETTER_BYTES = EVENT_BYTES + (16 << 10);
+
     public static final int BATCH_BYTES = 8 << 20;
     public static final int UPDATE_BYTES = 1 << 20;
     public static final int JAR_BYTES = 15 << 20;
@@ -27,4 +30,9 @@ public final class Limits {
     public static final int VOUCH_MILLIS = 700;
 
     private Limits() {}
+
+    /** The most that one event of that source takes. */
+    public static int eventBytes(String source) {
+        return source.equals(Catalog.LETTER_SOURCE) ? LETTER_BYTES : EVENT_BYTES;
+    }
 }

@@ -26,17 +26,22 @@ public final class Packed {
         return at + 1;
     }
 
+    /** The position after {@code count} records of a batch whose records are known not to be too large. */
+    public static int skipRecords(byte[] batch, int from, long count) {
+        return skipRecords(batch, from, count, Integer.MAX_VALUE);
+    }
+
     /**
      * The position after {@code count} records of a batch.
      *
-     * @throws MalformedException if they are not all there, or one is over {@link Limits#EVENT_BYTES}
+     * @throws MalformedException if they are not all there, or one is over {@code mostBytes}
      */
-    public static int skipRecords(byte[] batch, int from, long count) {
+    public static int skipRecords(byte[] batch, int from, long count, int mostBytes) {
         PackedReader in = new PackedReader(batch, from, batch.length);
         for (long i = 0; i < count; i++) {
             int length = in.length();
-            if (length > Limits.EVENT_BYTES)
-                throw new MalformedException("event " + i + " is over " + Limits.EVENT_BYTES + " bytes");
+            if (length > mostBytes)
+                throw new MalformedException("event " + i + " is over " + mostBytes + " bytes");
             in.skip(length);
         }
         return in.position();

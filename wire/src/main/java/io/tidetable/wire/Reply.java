@@ -157,6 +157,8 @@ public sealed interface Reply {
      */
     record PurgeProgress(long id, int partitions, List<String> nodes) implements Reply {}
 
+    record KeyFields(long id, List<KeyField> fields) implements Reply {}
+
     record UsageReport(long id, Usage usage) implements Reply {}
 
     record CurrentJob(long id, int version, JobSpec job) implements Reply {}

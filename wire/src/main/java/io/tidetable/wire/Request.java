@@ -263,6 +263,9 @@ public sealed interface Request {
     /** Requests that need the admin right. Answered by {@link Reply.Done}. */
     sealed interface Admin extends ForController {}
 
+    /** Answered by {@link Reply.KeyFields}, for the running job. */
+    record GetKeyFields(long id) implements Admin {}
+
     /** Switches to this job at an epoch boundary. The running job's parameters carry over, unless it gives them anew. */
     record Deploy(long id, JobSpec job) implements Admin {}
 

@@ -15,6 +15,9 @@ public record Restoring(String backup, long batchMillis, long calendarMillis) {
     /** Batch time that is behind gains at most this share of the time that passes. */
     public static final int GAIN_DIVISOR = 20;
 
+    /** Before the backup's id, in the names of the streams that bring its rows. */
+    public static final String STREAM_PREFIX = "restore-";
+
     private static final Pattern FORM = Pattern.compile("(.*) (\\d{1,15}) (\\d{1,15})");
 
     static Restoring parse(String value) {

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.Restoring;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Row;
 import io.tidetable.client.Snapshot;
@@ -25,8 +26,7 @@ import java.util.regex.Pattern;
  */
 record RestoreTarget(Tidetable client, BackupManifest manifest) {
     private static final String KAFKA_PARAMETERS = "kafka.";
-    private static final String STREAM_PREFIX = "restore-";
-    private static final Pattern LOADING_STREAM = Pattern.compile(STREAM_PREFIX + "[-0-9a-f]{36}-\\d+");
+    private static final Pattern LOADING_STREAM = Pattern.compile(Restoring.STREAM_PREFIX + "[-0-9a-f]{36}-\\d+");
     private static final int SCAN_THREADS = 8;
 
     enum State {
@@ -59,7 +59,7 @@ record RestoreTarget(Tidetable client, BackupManifest manifest) {
 
     /** What the names of the streams that load the rows start with. */
     String streamPrefix() {
-        return STREAM_PREFIX + manifest.id();
+        return Restoring.STREAM_PREFIX + manifest.id();
     }
 
     /** Whether a restore of any backup made that name up. */

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.client.Futures;
 import static java.nio.charset.StandardCharsets.*;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +33,8 @@ class BackupCommandTest extends LedgerCluster {
         run("ingest", events, "--stream", "backed-up").json();
         run("import", "totals", file("{\"key_base64\": \"/wA=\", \"row\": {\"sum\": 1}}"))
                 .json();
+        sendLargestLetterAndARow(cluster);
+        run("update", "totals", "loaded", "--set", "sum=2").json();
         Path backup = folder.resolve("backup");
         run("backup", backup).json();
         assertThat(run("restore", backup).error()).contains("only into an empty cluster");
@@ -41,6 +44,9 @@ class BackupCommandTest extends LedgerCluster {
                 LocalCluster.Options.DEFAULTS.withNodes(6).with("partitions", 23))) {
             Run.on(second, "restore", backup).json();
             Run.on(second, "restore", backup).json();
+            sendLargestLetterAndARow(second);
+            assertThat(Run.on(second, "dead-letters", "list").json().get("total").asInt())
+                    .isEqualTo(1);
             assertThat(Run.on(second, "ingest", events).json().get("applied").asInt())
                     .isZero();
             assertThat(Run.on(second, "ingest", events, "--stream", "backed-up")
@@ -55,6 +61,20 @@ class BackupCommandTest extends LedgerCluster {
             assertThat(Run.on(second, "ingest", part, "--stream", "backed-up").error())
                     .contains("offsets 1 to 2", "can no longer be compared");
             assertThat(rows(second)).hasSizeGreaterThan(500).isEqualTo(rows(cluster));
+
+            Run.on(second, "update", "totals", "kept-1", "--delete").json();
+            assertThat(Run.on(second, "restore", backup).error()).contains("'totals' has changed since");
+        }
+    }
+
+    private static void sendLargestLetterAndARow(LocalCluster to) throws IOException {
+        try (Tidetable client = to.connect()) {
+            var undecodable = new EventBatch(client.source("payments"));
+            undecodable.addPacked(new byte[Limits.EVENT_BYTES], 0, 1_000_000);
+            Futures.await(client.send("largest", 0, undecodable));
+            var row = new EventBatch(client.source("import:totals"));
+            row.setString(0, "loaded").endEvent();
+            Futures.await(client.send("loader", 0, row));
         }
     }
 
@@ -149,6 +169,9 @@ class BackupCommandTest extends LedgerCluster {
             assertThatThrownBy(() ->
                             service.session().withTimeout(Duration.ofSeconds(3)).update(like))
                     .isInstanceOf(TidetableException.class);
+            assertThat(Run.on(target, "job", "deploy", jar).error()).contains("a restore has not finished");
+            assertThatThrownBy(() -> service.session().withTimeout(Duration.ofSeconds(1)).update(Update.of("totals", "ann").add("sum", 1)))
+                    .hasMessageContaining("a restore of this cluster has not finished");
             assertThatThrownBy(() -> service.table("videos")).hasMessageContaining("unknown table");
             String replaced = restorer.map().catalog().tables().stream()
                     .map(Catalog.Table::name)

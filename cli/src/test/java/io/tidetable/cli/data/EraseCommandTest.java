@@ -44,7 +44,7 @@ class EraseCommandTest extends LedgerCluster {
     @Test
     void noFileHoldsTheKeyOnceItIsSaidToBeGoneThoughANodeWasKilledMeanwhile() throws Exception {
         String key = "~forget-me";
-        // The refunds fail, and become dead letters. Of the last two, only the first names the key.
+        // The refunds fail, and become dead letters. The last two are another user's, and one of them names the key.
         String payments =
                 "user,amount_cents,note\n%s,5,\n%s,-1,\nbob,-2,for %s\nbob,-3,for ann\n".formatted(key, key, key);
         run("ingest", file(payments)).json();
@@ -62,11 +62,14 @@ class EraseCommandTest extends LedgerCluster {
                 .orElseThrow();
 
         long sent = underLoad(() -> {
-            JsonNode begun = run("erase", "totals,viewers", key, "--no-wait").json();
+            JsonNode named = run("erase", "totals,viewers", key, "--no-wait").json();
+            assertThat(named.get("kept_in").toString()).isEqualTo("[\"dead_letters\"]");
+            assertThat(named.get("kept_letters")).hasSize(1);
+            JsonNode begun = run("erase", "dead_letters", named.at("/kept_letters/0").asString(), "--no-wait").json();
             victim.kill();
             cluster.launch(victim.id());
-            assertThat(begun.get("rows").asInt()).isEqualTo(2);
-            assertThat(begun.get("dead_letters").asInt()).isEqualTo(2);
+            assertThat(named.get("rows").asInt()).isEqualTo(2);
+            assertThat(named.get("dead_letters").asInt()).isEqualTo(1);
             JsonNode ended = run("erase", "--resume", begun.get("erasure")).json();
             assertThat(ended.get("gone").asBoolean()).isTrue();
             assertThat(filesWith("forget-me")).isEmpty();
@@ -79,6 +82,18 @@ class EraseCommandTest extends LedgerCluster {
         JsonNode rows = run("get", "totals", key, "steady", "--sync").json();
         assertThat(rows.at("/rows/0").isNull()).isTrue();
         assertThat(rows.at("/rows/1/sum").asLong()).isEqualTo(sent);
+    }
+
+    @Test
+    void rowsThatTheDeletesThemselvesMakeAreErasedOrNamed() throws IOException {
+        run("job", "deploy", "--param", "watched=1").json();
+        for (String key : List.of("#named", "#chained"))
+            run("import", "open", file("{\"key\": \"%s\", \"row\": {}}".formatted(key))).json();
+        assertThat(run("erase", "open", "#named", "--no-wait").json().get("kept_in").toString())
+                .isEqualTo("[\"closed\",\"archived\"]");
+        assertThat(run("erase", "open,closed,archived", "#chained").json().get("kept_in"))
+                .isEmpty();
+        assertThat(filesWith("chained")).isEmpty();
     }
 
     @Test

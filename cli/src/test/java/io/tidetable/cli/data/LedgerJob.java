@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import java.util.List;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import java.io.IOException;
@@ -30,6 +31,15 @@ public final class LedgerJob implements Job {
         }
         if (job.intParameter("expiring", 0) == 1)
             job.table("recent").expireAfter(Duration.ofSeconds(4)).string("note");
+        if (job.intParameter("watched", 0) == 1) {
+            var watched = job.table("open");
+            for (String name : List.of("closed", "archived")) {
+                var changes = watched.changes();
+                watched = job.table(name);
+                var count = watched.integer("changes");
+                changes.keyBy(changes.key()).fold(name, watched, (_, row, _) -> row.add(count, 1));
+            }
+        }
         payments.keyBy(user).fold("add_up", totals, (payment, row, context) -> {
             if (payment.get(amount) < 0 && !refunds) throw new IllegalArgumentException("no refunds");
             row.add(sum, payment.get(amount));

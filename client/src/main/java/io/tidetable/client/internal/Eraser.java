@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import io.tidetable.wire.KeyField;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
@@ -28,10 +29,9 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Deletes rows and the dead letters that name their keys, and then has the cluster purge its history. Each step may be repeated. */
+/** Deletes rows and their dead letters, and then has the cluster purge its history. Each step may be repeated. */
 final class Eraser {
     private static final int CALLS_AT_ONCE = 500;
-    private static final int SCAN_THREADS = 4;
 
     private final Tidetable client;
     private final Dispatcher dispatcher;
@@ -56,29 +56,31 @@ final class Eraser {
 
         Session session = client.session();
         session.sync();
-        List<RowKey> found = existing(session, inEveryTable(rows));
-        List<RowKey> kept = found.stream().filter(row -> !rows.contains(row)).toList();
-        Set<String> keptIn =
-                new LinkedHashSet<>(kept.stream().map(RowKey::table).toList());
+        int existed = existing(session, List.copyOf(rows)).size();
+        List<KeyField> keyFields = ask(Reply.KeyFields.class, Request.GetKeyFields::new).fields();
         try {
-            delete(session, List.copyOf(rows));
-            // Until that has committed, a timer or a waiting record can make a dead letter, or one of the other rows
-            // again.
-            session.sync();
-            var mentions = new KeyMentions(rows.stream().map(RowKey::key).toList());
-            List<RowKey> letters = client.withSnapshot(snapshot -> {
-                keptIn.addAll(waitingUnderOtherKeys(snapshot, mentions));
-                return deadLetters(snapshot, mentions);
-            });
+            // A delete is a change, from which the job may make another of the rows again, or a dead letter. So may a
+            // timer or a waiting record. Changes cannot lead in a circle, so each pass settles one more table.
+            int passesLeft = client.map().catalog().tables().size();
+            int letters = 0;
+            Traces traces = Traces.NONE;
+            do {
+                delete(session, traces.ownLetters());
+                letters += traces.ownLetters().size();
+                delete(session, List.copyOf(rows));
+                session.sync();
+                traces = client.withSnapshot(snapshot -> Traces.find(snapshot, rows, keyFields));
+            } while (passesLeft-- > 0
+                    && !(traces.ownLetters().isEmpty() && existing(session, List.copyOf(rows)).isEmpty()));
+
+            Set<String> keptIn = new LinkedHashSet<>();
+            existing(session, inEveryTable(rows)).forEach(row -> keptIn.add(row.table()));
+            keptIn.addAll(traces.tables());
             outputs().forEach(keptIn::add);
-            delete(
-                    session,
-                    Stream.of(letters, rows, touches())
-                            .flatMap(Collection::stream)
-                            .toList());
-            long epoch = session.sync();
-            ask(Reply.Done.class, id -> new Request.Purge(id, epoch));
-            return new Erasure(epoch, found.size() - kept.size(), letters.size(), List.copyOf(keptIn));
+            delete(session, touches());
+            long purged = session.sync();
+            ask(Reply.Done.class, id -> new Request.Purge(id, purged));
+            return new Erasure(purged, existed, letters, List.copyOf(keptIn), traces.namedLetters());
         } catch (RefusedException | OutcomeUnknownException e) {
             // A refusal would say that nothing has changed. That is sure only if the account may not update at all.
             if (e instanceof RefusedException refused && refused.reason() == Refusal.FORBIDDEN) throw e;
@@ -112,38 +114,11 @@ final class Eraser {
                 .toList();
     }
 
-    /** The tables in which records that name a key wait for event time under another. Once folded, they may make its row again. */
-    private static List<String> waitingUnderOtherKeys(Snapshot snapshot, KeyMentions mentions) {
-        Set<String> found = new ConcurrentSkipListSet<>();
-        for (Catalog.Table table : snapshot.catalog().tables()) {
-            if (!table.name().contains(Catalog.HELD_INFIX)) continue;
-            snapshot.scan(
-                    table.name(),
-                    SCAN_THREADS,
-                    page -> page.forEach((key, row) -> {
-                        if (mentions.inUnknownForm(row.getBytes("records"))) found.add(table.name());
-                    }));
-        }
-        return List.copyOf(found);
-    }
-
     private static List<RowKey> existing(Session session, List<RowKey> rows) {
         List<Boolean> exist = forEach(rows, row -> session.getAsync(row).thenApply(read -> read.row() != null));
         List<RowKey> found = new ArrayList<>();
         for (int i = 0; i < rows.size(); i++) if (exist.get(i)) found.add(rows.get(i));
         return found;
-    }
-
-    private static List<RowKey> deadLetters(Snapshot snapshot, KeyMentions mentions) {
-        Queue<RowKey> found = new ConcurrentLinkedQueue<>();
-        snapshot.scan(
-                Catalog.DEAD_LETTERS,
-                SCAN_THREADS,
-                page -> page.forEach((key, letter) -> {
-                    if (mentions.inDeadLetter(letter, snapshot.catalog()))
-                        found.add(new RowKey(Catalog.DEAD_LETTERS, key));
-                }));
-        return List.copyOf(found);
     }
 
     private static void delete(Session session, List<RowKey> rows) {

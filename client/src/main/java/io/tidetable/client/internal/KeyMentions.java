@@ -38,10 +38,10 @@ final class KeyMentions {
     private boolean inFields(List<Catalog.Field> fields, byte[] record) {
         PackedReader in = new PackedReader(record, 0, record.length);
         for (Catalog.Field field : fields) {
-            Object value = Values.read(field, record, in);
-            if (field.type() == FieldType.STRING && asWord(((String) value).getBytes(StandardCharsets.UTF_8)))
-                return true;
-            if (value instanceof byte[] bytes && inUnknownForm(bytes)) return true;
+            Object value = Values.readExact(field, record, in);
+            if (field.type() == FieldType.STRING && asWord((byte[]) value)) return true;
+            if (value instanceof Long whole && asWord(whole.toString().getBytes(StandardCharsets.UTF_8))) return true;
+            if (field.type() == FieldType.BYTES && inUnknownForm((byte[]) value)) return true;
         }
         // A record that breaks its schema may hold more than its fields show.
         return in.hasMore() && inUnknownForm(record);

@@ -30,6 +30,12 @@ class KeyMentionsTest {
     }
 
     @Test
+    void aNumberThatIsAKeyCounts() {
+        assertThat(found("pay", event("bob", 6, ""))).isTrue();
+        assertThat(found("pay", event("bob", -6, ""))).isFalse();
+    }
+
+    @Test
     void aNumberWhoseBytesSpellAKeyDoesNotCount() {
         // A string of one byte, and then 27, which is packed as '6'.
         assertThat(found("pay", event("\u0001", 27, ""))).isFalse();

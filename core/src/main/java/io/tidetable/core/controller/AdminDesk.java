@@ -113,6 +113,7 @@ final class AdminDesk {
                 done(asked);
                 context.after(0, wake);
             }
+            case Request.GetKeyFields _ -> findKeyFields(asked);
             case Request.AcceptReplay _ -> prepared = List.of(new Decision.AcceptReplay());
             case Request.Purge purge
             when purge.epoch() > state.committed() -> refuse(asked, "epoch " + purge.epoch() + " has not committed");
@@ -127,6 +128,24 @@ final class AdminDesk {
         }
     }
 
+    /** Loading the job runs its code, which may hang or fail, so other requests do not wait for it. */
+    private void findKeyFields(Asked asked) {
+        JobVersion job = context.state().job();
+        int partitions = context.state().partitions();
+        long id = asked.forward.request().id();
+        Supplier<Reply> work = () -> {
+            try {
+                return new Reply.KeyFields(
+                        id, context.ports().engine().load(job.spec(), job.catalog(), partitions).keyFields());
+            } catch (IllegalArgumentException e) {
+                return new Reply.Refused(id, Refusal.UNAVAILABLE, String.valueOf(e.getMessage()));
+            }
+        };
+        context.ports().workers().runApart(work, context.whileLeading(reply -> answer(asked, reply)));
+        current = null;
+        context.after(0, wake);
+    }
+
     private Reply progress(Request.GetPurge get) {
         ClusterState state = context.state();
         return get.epoch() <= state.purges().wanted()
@@ -139,6 +158,11 @@ final class AdminDesk {
         var change = new ParameterChange(running.spec().parameters(), given.parameters(), dropped);
         List<String> unknown = change.unknownDrops();
         if (given.jar().length > Limits.JAR_BYTES) refuse(asked, "a jar takes at most " + Limits.JAR_BYTES + " bytes");
+        else if (!(asked.forward.request() instanceof Request.RestoreJob)
+                && change.result().stream().anyMatch(parameter -> parameter.name().equals(JobSpec.RESTORING)))
+            refuse(
+                    asked,
+                    "a restore has not finished. Run it again, or give it up with --drop-param " + JobSpec.RESTORING);
         else if (!unknown.isEmpty()) refuse(asked, "the running job has no parameter " + unknown + " to drop");
         else {
             var job = new JobSpec(given.jar(), change.result());

@@ -1,5 +1,6 @@
 package io.tidetable.core.port;
 
+import io.tidetable.wire.KeyField;
 import io.tidetable.wire.RowUpdate;
 import java.util.List;
 
@@ -73,4 +74,7 @@ public interface Program {
 
     /** The names of the stages that write the table of that number. */
     List<String> stagesWriting(int table);
+
+    /** The fields of its sources and stages that hold the keys of its tables. */
+    List<KeyField> keyFields();
 }

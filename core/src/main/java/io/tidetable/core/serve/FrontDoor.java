@@ -1,5 +1,6 @@
 package io.tidetable.core.serve;
 
+import io.tidetable.wire.Restoring;
 import io.tidetable.core.epoch.Intake;
 import io.tidetable.core.history.RestoredKeys;
 import io.tidetable.core.log.Updates;
@@ -26,6 +27,11 @@ import java.util.Optional;
 public final class FrontDoor {
     /** A client that connected before a restore still has a table's old number, under which it would find no rows, and hide its own. */
     private static final class ReplacedTable extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    /** A restore is loading the tables. It would write over an update, and an event would meet rows that are yet to come. */
+    private static final class BeingRestored extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
 
@@ -108,6 +114,8 @@ public final class FrontDoor {
             } else {
                 context.host().execute(checked(request, view, caller));
             }
+        } catch (BeingRestored _) {
+            caller.reply(new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "a restore of this cluster has not finished"));
         } catch (ReplacedTable _) {
             // This refusal makes clients of every release fetch the map, and with it the new tables.
             caller.reply(new Reply.Refused(request.id(), Refusal.NOT_OWNER, "a restore has replaced this table"));
@@ -129,6 +137,7 @@ public final class FrontDoor {
             case Request.Produce produce -> {
                 check(produce, view.catalog());
                 checkLive(produce.source(), view.catalog());
+                if (view.beingRestored() && !produce.stream().startsWith(Restoring.STREAM_PREFIX)) throw new BeingRestored();
                 Optional<String> forbidden = caller.forbids(
                         produce, view.catalog().sources().get(produce.source()).name());
                 if (forbidden.isPresent())
@@ -209,6 +218,7 @@ public final class FrontDoor {
         RowUpdate change = RowUpdate.CODEC.decode(update.body());
         change.check(view.catalog());
         checkNotReplaced(change.table(), view);
+        if (view.beingRestored()) throw new BeingRestored();
         return new Updates.Checked(update, change, view.served().length, caller);
     }
 
@@ -235,7 +245,7 @@ public final class FrontDoor {
                 "a batch needs an offset for each event");
         require(!batch.closes() || batch.count() == 0, "a batch that closes a stream has no events");
         require(
-                Packed.skipRecords(batch.events(), 0, batch.count()) == batch.events().length,
+                Packed.skipRecords(batch.events(), 0, batch.count(), Limits.eventBytes(catalog.sources().get(batch.source()).name())) == batch.events().length,
                 "a batch has more events than it says");
     }
 

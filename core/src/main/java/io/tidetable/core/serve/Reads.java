@@ -110,7 +110,8 @@ public final class Reads {
                 layout.routing().nodeOfPartition(),
                 layout.owners().indexOf(context.self()),
                 // However long the interval is, epochs may go on without a node once it has stopped vouching.
-                Math.min(lease.freshUntilNanos(), lease.vouchesUntilNanos()));
+                Math.min(lease.freshUntilNanos(), lease.vouchesUntilNanos()),
+                state.job().spec().restoring().isPresent());
     }
 
     public long oldestReadable() {

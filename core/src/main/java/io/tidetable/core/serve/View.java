@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param served by partition; null where this node serves none
  * @param standbys by partition; null where this node has none that can be read
  * @param freshUntilNanos R11: after this, its reads are stale
+ * @param beingRestored whether a restore is loading the tables, which would write over whatever else came in
  */
 record View(
         long cluster,
@@ -26,7 +27,8 @@ record View(
         @Nullable Replica[] standbys,
         int[] ownerOf,
         int self,
-        long freshUntilNanos) {
+        long freshUntilNanos,
+        boolean beingRestored) {
     /** @param from the first epoch that these rows hold */
     record Served(Rows rows, long from) {}
 

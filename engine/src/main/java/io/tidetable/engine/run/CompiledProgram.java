@@ -1,5 +1,7 @@
 package io.tidetable.engine.run;
 
+import io.tidetable.engine.job.KeyFields;
+import io.tidetable.wire.KeyField;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
@@ -120,6 +122,11 @@ public final class CompiledProgram implements Program {
     /** As {@link IdleLanes#shrink}. */
     public boolean shrinkBuffers() {
         return idleLanes.shrink();
+    }
+
+    @Override
+    public List<KeyField> keyFields() {
+        return KeyFields.of(plan);
     }
 
     /** A lane whose work throws is in no known state, and is not used again. */

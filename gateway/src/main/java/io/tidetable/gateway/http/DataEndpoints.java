@@ -86,7 +86,7 @@ record DataEndpoints(HeavyWork work, PostedBatches posted) {
         out.name("epoch").number(page.epoch()).name("rows").raw("[");
         String comma = "";
         for (Listing.Entry entry : page.rows()) {
-            out.raw(comma + "{").name("key").string(new String(entry.key(), StandardCharsets.UTF_8));
+            out.raw(comma + "{").key(entry.key(), 0, entry.key().length);
             out.name("row").row(entry.row()).raw("}");
             comma = ",";
         }

@@ -20,6 +20,7 @@ final class ErasureEndpoints {
                         out.name("rows").number(erasure.rows());
                         out.name("dead_letters").number(erasure.deadLetters());
                         write(erasure.keptIn(), out.name("kept_in"));
+                        write(erasure.keptLetters(), out.name("kept_letters"));
                     });
                 },
                 Thread::startVirtualThread);

@@ -1,5 +1,6 @@
 package io.tidetable.simulator.world;
 
+import io.tidetable.wire.KeyField;
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.Engine;
@@ -120,6 +121,11 @@ final class SteadyEngine implements Engine {
         @Override
         public List<String> stagesWriting(int table) {
             return real.stagesWriting(table);
+        }
+
+        @Override
+        public List<KeyField> keyFields() {
+            return real.keyFields();
         }
     }
 

@@ -1,0 +1,67 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Snapshot;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.KeyField;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
+
+/**
+ * What holds the keys of some erased rows in places that a read of those keys does not reach.
+ *
+ * @param ownLetters the dead letters of those rows, which go with them
+ * @param namedLetters the keys of some of the letters that only mention a key. They may be anyone's, and so stay.
+ * @param tables those in which a key was found
+ */
+record Traces(List<RowKey> ownLetters, List<String> namedLetters, Set<String> tables) {
+    static final Traces NONE = new Traces(List.of(), List.of(), Set.of());
+
+    private static final int SCAN_THREADS = 4;
+    private static final int MOST_NAMED = 1000;
+
+    static Traces find(Snapshot snapshot, Set<RowKey> rows, List<KeyField> keyFields) {
+        Catalog catalog = snapshot.catalog();
+        var owners = new LetterOwners(rows, keyFields, catalog);
+        var mentions = new KeyMentions(rows.stream().map(RowKey::key).toList());
+        Set<ByteBuffer> keys =
+                rows.stream().map(row -> ByteBuffer.wrap(row.key())).collect(Collectors.toSet());
+        Queue<RowKey> own = new ConcurrentLinkedQueue<>();
+        Set<String> others = new ConcurrentSkipListSet<>();
+        Set<String> tables = new ConcurrentSkipListSet<>();
+        snapshot.scan(
+                Catalog.DEAD_LETTERS,
+                SCAN_THREADS,
+                page -> page.forEach((key, letter) -> {
+                    if (owners.own(letter)) own.add(new RowKey(Catalog.DEAD_LETTERS, key));
+                    else if (mentions.inDeadLetter(letter, catalog)) others.add(new String(key, StandardCharsets.UTF_8));
+                }));
+        if (!own.isEmpty() || !others.isEmpty()) tables.add(Catalog.DEAD_LETTERS);
+        for (int number = 0; number < catalog.tables().size(); number++) {
+            Catalog.Table table = catalog.tables().get(number);
+            // Records that wait for event time under another key may make the row again once they are folded.
+            if (table.name().contains(Catalog.HELD_INFIX))
+                snapshot.scan(
+                        table.name(),
+                        SCAN_THREADS,
+                        page -> page.forEach((key, row) -> {
+                            if (mentions.inUnknownForm(row.getBytes("records"))) tables.add(table.name());
+                        }));
+            // An expired row that is yet to be reported cannot be read, but is still stored.
+            if (table.expiryMillis() > 0 && catalog.isWatched(number))
+                snapshot.scanWithDeadlines(
+                        table.name(),
+                        SCAN_THREADS,
+                        page -> page.forEach((key, row) -> {
+                            if (keys.contains(ByteBuffer.wrap(key))) tables.add(table.name());
+                        }));
+        }
+        return new Traces(List.copyOf(own), others.stream().limit(MOST_NAMED).toList(), tables);
+    }
+}

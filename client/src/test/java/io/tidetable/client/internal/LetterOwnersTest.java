@@ -1,0 +1,88 @@
+package io.tidetable.client.internal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.client.Row;
+import io.tidetable.client.RowKey;
+import io.tidetable.client.Schema;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.KeyField;
+import io.tidetable.wire.RowUpdate;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class LetterOwnersTest {
+    private static final Schema COMMENT = schema("video", "viewer", "text");
+    private static final Catalog CATALOG = new Catalog(
+            1,
+            Stream.of("dead_letters", "viewers", "videos")
+                    .map(name -> new Catalog.Table(name, List.of(), 0))
+                    .toList(),
+            List.of(
+                    new Catalog.Source("comments", COMMENT.fields(), true),
+                    new Catalog.Source("retry:count", COMMENT.fields(), false)));
+
+    private final LetterOwners viewer = new LetterOwners(
+            Set.of(RowKey.of("viewers", "42")),
+            List.of(
+                    new KeyField("count", "comments", "viewer", "viewers"),
+                    new KeyField("count", "comments", "video", "videos")),
+            CATALOG);
+
+    @Test
+    void onlyTheFieldThatKeysTheTableSaysWhoseEventItIs() {
+        assertThat(owns("count", "comments", comment("900", "42", "hello"))).isTrue();
+        assertThat(owns("count", "retry:count", comment("900", "42", "hello"))).isTrue();
+        assertThat(owns("(read)", "comments", Arrays.copyOf(comment("900", "42", "cut short"), 10)))
+                .isTrue();
+        assertThat(owns("count", "comments", comment("42", "7", "42"))).isFalse();
+        assertThat(owns("count", "comments", comment("900", "421", "at 10:42"))).isFalse();
+    }
+
+    @Test
+    void soItIsInJsonThatCouldNotBeDecoded() {
+        for (String json : List.of("{\"viewer\": \"42\", \"text\": ", "{\"viewer\":42}"))
+            assertThat(owns("(decode)", "undecoded:comments", json.getBytes(UTF_8)))
+                    .isTrue();
+        for (String json : List.of("{\"viewer\":7,\"video\":42,\"ms\":42}", "{\"viewer\":42.5}", "{\"viewer\":42"))
+            assertThat(owns("(decode)", "undecoded:comments", json.getBytes(UTF_8)))
+                    .isFalse();
+    }
+
+    @Test
+    void updatesChangesAndImportsNameTheirTables() {
+        byte[] row = comment("42", "", "");
+        assertThat(owns("(update)", "", update(1))).isTrue();
+        assertThat(owns("(update)", "", update(2))).isFalse();
+        assertThat(owns("(changes of viewers)", "", row)).isTrue();
+        assertThat(owns("(changes of videos)", "", row)).isFalse();
+        assertThat(owns("(read)", "import:viewers", row)).isTrue();
+        assertThat(owns("(read)", "import:videos", row)).isFalse();
+    }
+
+    private boolean owns(String stage, String source, byte[] record) {
+        return viewer.own(Row.of(schema("stage", "source", "record"), List.of(stage, source, record)));
+    }
+
+    private static byte[] update(int table) {
+        return RowUpdate.CODEC.encode(new RowUpdate(table, "42".getBytes(UTF_8), true, List.of()));
+    }
+
+    private static byte[] comment(String video, String viewer, String text) {
+        return Row.of(COMMENT, List.of(video, viewer, text)).packed();
+    }
+
+    private static Schema schema(String... fields) {
+        return new Schema(
+                "",
+                0,
+                Stream.of(fields)
+                        .map(name -> new Catalog.Field(name, FieldType.STRING, 100, List.of(), Long.MIN_VALUE, false))
+                        .toList());
+    }
+}
