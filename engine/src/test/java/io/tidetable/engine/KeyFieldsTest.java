@@ -26,7 +26,8 @@ class KeyFieldsTest {
     void aFieldHoldsATablesKeysIfAStageIsKeyedByItThereOrFurtherUp() {
         try (Rig rig = new Rig(KeyFieldsTest::comments, 1, 1)) {
             assertThat(rig.program.keyFields())
-                    .filteredOn(key -> key.stage().equals("rank") || key.source().equals("comments"))
+                    .filteredOn(
+                            key -> key.stage().equals("rank") || key.source().equals("comments"))
                     .extracting(key -> key.source() + " " + key.field() + " " + key.table())
                     .containsExactlyInAnyOrder(
                             "comments id texts",

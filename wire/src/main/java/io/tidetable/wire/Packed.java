@@ -40,8 +40,7 @@ public final class Packed {
         PackedReader in = new PackedReader(batch, from, batch.length);
         for (long i = 0; i < count; i++) {
             int length = in.length();
-            if (length > mostBytes)
-                throw new MalformedException("event " + i + " is over " + mostBytes + " bytes");
+            if (length > mostBytes) throw new MalformedException("event " + i + " is over " + mostBytes + " bytes");
             in.skip(length);
         }
         return in.position();

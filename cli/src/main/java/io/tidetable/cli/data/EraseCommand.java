@@ -70,8 +70,10 @@ public final class EraseCommand extends DataCommand {
             remark("the keys stay in tables that were not named, and in outputs until their time has passed: "
                     + String.join(", ", erasure.keptIn()));
         if (!erasure.keptLetters().isEmpty())
-            remark("these dead letters mention a key but may be someone else's, so they stay. To erase them too, give them as"
-                    + " keys of the table dead_letters: " + printable(String.join(", ", erasure.keptLetters())));
+            remark(
+                    "these dead letters mention a key but may be someone else's, so they stay. To erase them too, give them as"
+                            + " keys of the table dead_letters: "
+                            + printable(String.join(", ", erasure.keptLetters())));
         json.put("rows", erasure.rows()).put("dead_letters", erasure.deadLetters());
         erasure.keptIn().forEach(json.putArray("kept_in")::add);
         erasure.keptLetters().forEach(json.putArray("kept_letters")::add);

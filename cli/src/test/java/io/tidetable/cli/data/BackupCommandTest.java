@@ -1,12 +1,12 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.client.Futures;
 import static java.nio.charset.StandardCharsets.*;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
 import io.tidetable.client.Update;
@@ -45,7 +45,10 @@ class BackupCommandTest extends LedgerCluster {
             Run.on(second, "restore", backup).json();
             Run.on(second, "restore", backup).json();
             sendLargestLetterAndARow(second);
-            assertThat(Run.on(second, "dead-letters", "list").json().get("total").asInt())
+            assertThat(Run.on(second, "dead-letters", "list")
+                            .json()
+                            .get("total")
+                            .asInt())
                     .isEqualTo(1);
             assertThat(Run.on(second, "ingest", events).json().get("applied").asInt())
                     .isZero();
@@ -170,7 +173,9 @@ class BackupCommandTest extends LedgerCluster {
                             service.session().withTimeout(Duration.ofSeconds(3)).update(like))
                     .isInstanceOf(TidetableException.class);
             assertThat(Run.on(target, "job", "deploy", jar).error()).contains("a restore has not finished");
-            assertThatThrownBy(() -> service.session().withTimeout(Duration.ofSeconds(1)).update(Update.of("totals", "ann").add("sum", 1)))
+            assertThatThrownBy(() -> service.session()
+                            .withTimeout(Duration.ofSeconds(1))
+                            .update(Update.of("totals", "ann").add("sum", 1)))
                     .hasMessageContaining("a restore of this cluster has not finished");
             assertThatThrownBy(() -> service.table("videos")).hasMessageContaining("unknown table");
             String replaced = restorer.map().catalog().tables().stream()

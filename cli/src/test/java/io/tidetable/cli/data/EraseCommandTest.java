@@ -65,7 +65,9 @@ class EraseCommandTest extends LedgerCluster {
             JsonNode named = run("erase", "totals,viewers", key, "--no-wait").json();
             assertThat(named.get("kept_in").toString()).isEqualTo("[\"dead_letters\"]");
             assertThat(named.get("kept_letters")).hasSize(1);
-            JsonNode begun = run("erase", "dead_letters", named.at("/kept_letters/0").asString(), "--no-wait").json();
+            JsonNode begun = run(
+                            "erase", "dead_letters", named.at("/kept_letters/0").asString(), "--no-wait")
+                    .json();
             victim.kill();
             cluster.launch(victim.id());
             assertThat(named.get("rows").asInt()).isEqualTo(2);
@@ -88,8 +90,12 @@ class EraseCommandTest extends LedgerCluster {
     void rowsThatTheDeletesThemselvesMakeAreErasedOrNamed() throws IOException {
         run("job", "deploy", "--param", "watched=1").json();
         for (String key : List.of("#named", "#chained"))
-            run("import", "open", file("{\"key\": \"%s\", \"row\": {}}".formatted(key))).json();
-        assertThat(run("erase", "open", "#named", "--no-wait").json().get("kept_in").toString())
+            run("import", "open", file("{\"key\": \"%s\", \"row\": {}}".formatted(key)))
+                    .json();
+        assertThat(run("erase", "open", "#named", "--no-wait")
+                        .json()
+                        .get("kept_in")
+                        .toString())
                 .isEqualTo("[\"closed\",\"archived\"]");
         assertThat(run("erase", "open,closed,archived", "#chained").json().get("kept_in"))
                 .isEmpty();

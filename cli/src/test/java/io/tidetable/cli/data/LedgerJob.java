@@ -1,6 +1,5 @@
 package io.tidetable.cli.data;
 
-import java.util.List;
 import io.tidetable.api.Job;
 import io.tidetable.api.JobBuilder;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 

@@ -1,29 +1,24 @@
 package io.tidetable.client.internal;
 
-import io.tidetable.wire.KeyField;
 import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Session;
-import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.KeyField;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -57,7 +52,8 @@ final class Eraser {
         Session session = client.session();
         session.sync();
         int existed = existing(session, List.copyOf(rows)).size();
-        List<KeyField> keyFields = ask(Reply.KeyFields.class, Request.GetKeyFields::new).fields();
+        List<KeyField> keyFields =
+                ask(Reply.KeyFields.class, Request.GetKeyFields::new).fields();
         try {
             // A delete is a change, from which the job may make another of the rows again, or a dead letter. So may a
             // timer or a waiting record. Changes cannot lead in a circle, so each pass settles one more table.
@@ -71,7 +67,8 @@ final class Eraser {
                 session.sync();
                 traces = client.withSnapshot(snapshot -> Traces.find(snapshot, rows, keyFields));
             } while (passesLeft-- > 0
-                    && !(traces.ownLetters().isEmpty() && existing(session, List.copyOf(rows)).isEmpty()));
+                    && !(traces.ownLetters().isEmpty()
+                            && existing(session, List.copyOf(rows)).isEmpty()));
 
             Set<String> keptIn = new LinkedHashSet<>();
             existing(session, inEveryTable(rows)).forEach(row -> keptIn.add(row.table()));

@@ -52,7 +52,8 @@ final class LetterOwners {
             if (source.startsWith(Catalog.UNDECODED_PREFIX))
                 return ownJson(fieldsOf(stage, source.substring(Catalog.UNDECODED_PREFIX.length())), record);
             int number = catalog.sourceIndex(source);
-            return number >= 0 && ownPacked(fieldsOf(stage, source), catalog.sources().get(number), record);
+            return number >= 0
+                    && ownPacked(fieldsOf(stage, source), catalog.sources().get(number), record);
         } catch (MalformedException e) {
             return false; // The record breaks off before any field that would tell.
         }
@@ -61,7 +62,8 @@ final class LetterOwners {
     /** By its stage too, since a deploy may have given that another source. */
     private List<KeyField> fieldsOf(String stage, String source) {
         return keyFields.stream()
-                .filter(key -> key.source().equals(source) || (!stage.isEmpty() && key.stage().equals(stage)))
+                .filter(key -> key.source().equals(source)
+                        || (!stage.isEmpty() && key.stage().equals(stage)))
                 .toList();
     }
 
@@ -78,7 +80,8 @@ final class LetterOwners {
             if (field.type() == FieldType.CHOICE) {
                 if (in.hasMore()) in.varint();
             } else if (Values.readExact(field, record, in) instanceof byte[] value) {
-                for (KeyField key : keys) if (key.field().equals(field.name()) && isRow(key.table(), value)) return true;
+                for (KeyField key : keys)
+                    if (key.field().equals(field.name()) && isRow(key.table(), value)) return true;
             }
         }
         return false;

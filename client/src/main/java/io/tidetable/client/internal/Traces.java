@@ -40,7 +40,8 @@ record Traces(List<RowKey> ownLetters, List<String> namedLetters, Set<String> ta
                 SCAN_THREADS,
                 page -> page.forEach((key, letter) -> {
                     if (owners.own(letter)) own.add(new RowKey(Catalog.DEAD_LETTERS, key));
-                    else if (mentions.inDeadLetter(letter, catalog)) others.add(new String(key, StandardCharsets.UTF_8));
+                    else if (mentions.inDeadLetter(letter, catalog))
+                        others.add(new String(key, StandardCharsets.UTF_8));
                 }));
         if (!own.isEmpty() || !others.isEmpty()) tables.add(Catalog.DEAD_LETTERS);
         for (int number = 0; number < catalog.tables().size(); number++) {

@@ -136,7 +136,11 @@ final class AdminDesk {
         Supplier<Reply> work = () -> {
             try {
                 return new Reply.KeyFields(
-                        id, context.ports().engine().load(job.spec(), job.catalog(), partitions).keyFields());
+                        id,
+                        context.ports()
+                                .engine()
+                                .load(job.spec(), job.catalog(), partitions)
+                                .keyFields());
             } catch (IllegalArgumentException e) {
                 return new Reply.Refused(id, Refusal.UNAVAILABLE, String.valueOf(e.getMessage()));
             }
@@ -159,7 +163,8 @@ final class AdminDesk {
         List<String> unknown = change.unknownDrops();
         if (given.jar().length > Limits.JAR_BYTES) refuse(asked, "a jar takes at most " + Limits.JAR_BYTES + " bytes");
         else if (!(asked.forward.request() instanceof Request.RestoreJob)
-                && change.result().stream().anyMatch(parameter -> parameter.name().equals(JobSpec.RESTORING)))
+                && change.result().stream()
+                        .anyMatch(parameter -> parameter.name().equals(JobSpec.RESTORING)))
             refuse(
                     asked,
                     "a restore has not finished. Run it again, or give it up with --drop-param " + JobSpec.RESTORING);

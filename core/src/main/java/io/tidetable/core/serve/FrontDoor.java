@@ -1,6 +1,5 @@
 package io.tidetable.core.serve;
 
-import io.tidetable.wire.Restoring;
 import io.tidetable.core.epoch.Intake;
 import io.tidetable.core.history.RestoredKeys;
 import io.tidetable.core.log.Updates;
@@ -18,6 +17,7 @@ import io.tidetable.wire.Packed;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.Restoring;
 import io.tidetable.wire.RowUpdate;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -115,7 +115,8 @@ public final class FrontDoor {
                 context.host().execute(checked(request, view, caller));
             }
         } catch (BeingRestored _) {
-            caller.reply(new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "a restore of this cluster has not finished"));
+            caller.reply(
+                    new Reply.Refused(request.id(), Refusal.UNAVAILABLE, "a restore of this cluster has not finished"));
         } catch (ReplacedTable _) {
             // This refusal makes clients of every release fetch the map, and with it the new tables.
             caller.reply(new Reply.Refused(request.id(), Refusal.NOT_OWNER, "a restore has replaced this table"));
@@ -137,7 +138,8 @@ public final class FrontDoor {
             case Request.Produce produce -> {
                 check(produce, view.catalog());
                 checkLive(produce.source(), view.catalog());
-                if (view.beingRestored() && !produce.stream().startsWith(Restoring.STREAM_PREFIX)) throw new BeingRestored();
+                if (view.beingRestored() && !produce.stream().startsWith(Restoring.STREAM_PREFIX))
+                    throw new BeingRestored();
                 Optional<String> forbidden = caller.forbids(
                         produce, view.catalog().sources().get(produce.source()).name());
                 if (forbidden.isPresent())
@@ -245,7 +247,13 @@ public final class FrontDoor {
                 "a batch needs an offset for each event");
         require(!batch.closes() || batch.count() == 0, "a batch that closes a stream has no events");
         require(
-                Packed.skipRecords(batch.events(), 0, batch.count(), Limits.eventBytes(catalog.sources().get(batch.source()).name())) == batch.events().length,
+                Packed.skipRecords(
+                                batch.events(),
+                                0,
+                                batch.count(),
+                                Limits.eventBytes(
+                                        catalog.sources().get(batch.source()).name()))
+                        == batch.events().length,
                 "a batch has more events than it says");
     }
 

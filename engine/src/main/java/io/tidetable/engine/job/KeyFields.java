@@ -30,7 +30,10 @@ public final class KeyFields {
         List<Plan.Stage> stages =
                 plan.stages().stream().filter(stage -> stage.fold() != null).toList();
         for (Plan.Stage stage : stages)
-            add(keyedBy, stage.input(), new Use(stage.input().fieldAt(stage.key()).name(), stage.table()));
+            add(
+                    keyedBy,
+                    stage.input(),
+                    new Use(stage.input().fieldAt(stage.key()).name(), stage.table()));
         for (Watch watch : plan.watches())
             add(keyedBy, watch.change(), new Use(watch.change().field(0).name(), watch.table()));
 
@@ -75,6 +78,7 @@ public final class KeyFields {
     }
 
     private static KeyField describe(Plan plan, String stage, String source, Use use) {
-        return new KeyField(stage, source, use.field, plan.tables().get(use.table).shape().name());
+        return new KeyField(
+                stage, source, use.field, plan.tables().get(use.table).shape().name());
     }
 }

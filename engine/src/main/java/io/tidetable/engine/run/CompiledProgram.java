@@ -1,15 +1,15 @@
 package io.tidetable.engine.run;
 
-import io.tidetable.engine.job.KeyFields;
-import io.tidetable.wire.KeyField;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.port.Workers;
+import io.tidetable.engine.job.KeyFields;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.table.Store;
+import io.tidetable.wire.KeyField;
 import io.tidetable.wire.RowUpdate;
 import java.util.Comparator;
 import java.util.List;

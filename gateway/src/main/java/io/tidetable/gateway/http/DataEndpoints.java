@@ -18,7 +18,6 @@ import io.tidetable.gateway.serve.Clients;
 import io.tidetable.gateway.serve.Failure;
 import io.tidetable.gateway.serve.HeavyWork;
 import io.tidetable.wire.Limits;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

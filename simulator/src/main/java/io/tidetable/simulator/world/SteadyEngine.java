@@ -1,6 +1,5 @@
 package io.tidetable.simulator.world;
 
-import io.tidetable.wire.KeyField;
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.Engine;
@@ -15,6 +14,7 @@ import io.tidetable.simulator.Outcome;
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.KeyField;
 import io.tidetable.wire.RowUpdate;
 import java.util.List;
 import java.util.Set;
