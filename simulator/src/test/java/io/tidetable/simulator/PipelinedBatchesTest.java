@@ -54,7 +54,31 @@ class PipelinedBatchesTest extends Script {
             assertThat(replies.stream().anyMatch(reply -> reply instanceof Reply.Conflict c && c.differs()))
                     .as("%s is told", each)
                     .isEqualTo(each.place >= 0);
+            // A producer stops only for the conflict of its oldest batch. For any other it goes back, and sends on.
+            replies.stream()
+                    .filter(Reply.Conflict.class::isInstance)
+                    .findFirst()
+                    .ifPresent(conflict -> assertThat(replies.subList(replies.indexOf(conflict), replies.size()))
+                            .as("%s: the batches before the first conflict are answered before it", each)
+                            .noneMatch(later -> later.id() < conflict.id()));
         }
+    }
+
+    /** Callers of one HTTP port share its connection. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefusedBatchIsNotHeldAgainstATrueResendBehindIt(boolean waitsForTheRefusal) {
+        send(0, "s", "a".repeat(OLD), OLD);
+        world.timeline.runFor(2 * SECOND);
+        List<Reply> replies = new ArrayList<>();
+        Caller shared = connection(replies);
+
+        handle(1, batch("s", 0, 20, "aX" + "a".repeat(18)), shared);
+        if (waitsForTheRefusal) within(5, () -> replies.size() == 1);
+        handle(1, batch("s", 20, OLD, "a".repeat(20)), shared);
+        within(5, () -> replies.size() == 2);
+
+        assertThat(replies).hasExactlyElementsOfTypes(Reply.Conflict.class, Reply.Committed.class);
     }
 
     @ParameterizedTest
@@ -89,7 +113,20 @@ class PipelinedBatchesTest extends Script {
     /** Sends a stream from its start over one connection, without waiting for an answer. */
     private List<Reply> send(int node, String stream, String letters, int batchSize) {
         List<Reply> replies = new ArrayList<>();
-        Caller connection = new Caller() {
+        Caller connection = connection(replies);
+        for (int from = 0; from < letters.length(); from += batchSize) {
+            int to = Math.min(letters.length(), from + batchSize);
+            handle(node, batch(stream, from, to, letters.substring(from, to)), connection);
+        }
+        return replies;
+    }
+
+    private void handle(int node, Request.Produce batch, Caller connection) {
+        Objects.requireNonNull(world.servers.get(node).incarnation()).node().handle(batch, connection);
+    }
+
+    private static Caller connection(List<Reply> replies) {
+        return new Caller() {
             @Override
             public void reply(Reply reply) {
                 replies.add(reply);
@@ -100,13 +137,6 @@ class PipelinedBatchesTest extends Script {
                 return "";
             }
         };
-        for (int from = 0; from < letters.length(); from += batchSize) {
-            int to = Math.min(letters.length(), from + batchSize);
-            Objects.requireNonNull(world.servers.get(node).incarnation())
-                    .node()
-                    .handle(batch(stream, from, to, letters.substring(from, to)), connection);
-        }
-        return replies;
     }
 
     private Request.Produce batch(String stream, long from, long to, String letters) {
@@ -114,7 +144,7 @@ class PipelinedBatchesTest extends Script {
         letters.chars()
                 .forEach(letter ->
                         events.writeBytes(Ledger.event("e", ACCOUNT, new Ledger.Key(Ledger.TARGETS, "t"), letter)));
-        return new Request.Produce(0, 0, move(0).source(), stream, from, to, letters.length(), events.toByteArray());
+        return new Request.Produce(from, 0, move(0).source(), stream, from, to, letters.length(), events.toByteArray());
     }
 
     private long next(String stream) {

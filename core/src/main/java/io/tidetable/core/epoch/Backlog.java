@@ -55,6 +55,7 @@ final class Backlog {
 
     void add(Submission submission) {
         waiting.add(submission);
+        submission.sequence.unanswered.add(submission.from());
         if (submission.request().count() > 0) bulk = submission.request().bulk();
         heldBytes += submission.request().events().length;
         furthest = Math.max(furthest, submission.to());
@@ -231,12 +232,15 @@ final class Backlog {
     private boolean answer(
             Submission submission, StreamPosition position, long epoch, boolean upToDate, boolean gapsAreFinal) {
         boolean asksPosition = submission.from() == submission.to();
+        if (submission.sequence.conflictsBefore(submission.from())) submission.overlap.earlierBatchDiffered();
         if (position.closed() && !submission.request().closes()) {
             submission.reply(
                     new Reply.Unknown(submission.request().id(), "its stream was closed while the batch waited"));
         } else if ((asksPosition && !upToDate) || submission.inDoubt(committed)) {
             return false;
         } else if (submission.differs()) {
+            // A producer stops only for its oldest batch's conflict. It would send this one again, and all behind it.
+            if (submission.behindUnanswered()) return false;
             submission.conflict(committed, submission.overlap.difference());
         } else if (submission.to() <= committed) {
             submission.covered(epoch, position);

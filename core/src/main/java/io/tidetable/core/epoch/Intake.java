@@ -81,7 +81,7 @@ public final class Intake {
         }
         sequence.to = request.to();
         stream.compare(submission, position);
-        if (submission.dense() && !submission.differs() && resends.differs(request, caller, position))
+        if (submission.dense() && !submission.differs() && resends.differs(request, caller, sequence, position))
             submission.overlap.differsWithEarlierBatches();
         boolean mayBeKnown = request.from() < position.next() || sequence.conflictsBefore(request.from());
         if (mayBeKnown && stream.answer(submission, position, state.wholeEpoch())) {

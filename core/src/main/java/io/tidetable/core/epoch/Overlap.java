@@ -46,6 +46,12 @@ final class Overlap {
         withEarlier = true;
     }
 
+    /** An earlier batch has been found to differ, which accounts for any such span. */
+    void earlierBatchDiffered() {
+        if (withEarlier) differs = false;
+        withEarlier = false;
+    }
+
     /** What to say of its offsets, if it differs. */
     String difference() {
         return (withEarlier ? "and those sent just before them " : "")

@@ -21,18 +21,19 @@ final class Resends {
     private record Sender(Caller caller, StreamId stream) {}
 
     /** @param sums for each committed span that reaches past {@code to}, by its start, the checksum of what was sent of it */
-    private record Run(long to, Map<Long, Span> sums) {}
+    private record Run(Sequence sequence, long to, Map<Long, Span> sums) {}
 
     private final SequencedMap<Sender, Run> runs = new LinkedHashMap<>();
 
     private final SequencedMap<Sender, Sequence> sequences = new LinkedHashMap<>();
 
     /** Takes a batch with an event at each offset. Returns whether it ends a span that differs from what was sent of it. */
-    boolean differs(Request.Produce batch, Caller caller, StreamPosition position) {
+    boolean differs(Request.Produce batch, Caller caller, Sequence sequence, StreamPosition position) {
         if (batch.from() >= position.next() || batch.count() == 0) return false;
         var sender = new Sender(caller, position.stream());
         Run run = runs.get(sender);
-        Map<Long, Span> earlier = run != null && run.to == batch.from() ? run.sums : Map.of();
+        boolean continues = run != null && run.to == batch.from() && !run.sequence.conflictsBefore(batch.from());
+        Map<Long, Span> earlier = continues ? run.sums : Map.of();
         var events = new Events(batch.from(), batch.to(), batch.events());
         Map<Long, Span> sums = new HashMap<>();
         for (Span span : position.spans()) {
@@ -46,7 +47,7 @@ final class Resends {
                 sums.computeIfAbsent(span.from(), from -> events.span(from, batch.to()));
         }
         if (sums.isEmpty()) runs.remove(sender);
-        else keep(runs, sender, new Run(batch.to(), sums));
+        else keep(runs, sender, new Run(sequence, batch.to(), sums));
         return false;
     }
 

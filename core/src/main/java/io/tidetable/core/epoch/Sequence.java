@@ -1,5 +1,8 @@
 package io.tidetable.core.epoch;
 
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
 /**
  * Batches of one stream that came over one connection, each starting where the last one ended. A producer sends such
  * batches without waiting for answers, so none of them may be applied unless all before it were the stream's events.
@@ -13,6 +16,9 @@ final class Sequence {
 
     /** The end of the batches that have been turned back since, for their sender to send again. */
     long turnedBackTo;
+
+    /** The offsets of its batches that wait for their answers. */
+    final NavigableSet<Long> unanswered = new TreeSet<>();
 
     private long conflictAt = Long.MAX_VALUE;
 

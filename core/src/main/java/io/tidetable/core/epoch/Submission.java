@@ -100,7 +100,13 @@ final class Submission {
         return caller.gone();
     }
 
+    /** Whether a batch that its sender sent before it is still to be answered. */
+    boolean behindUnanswered() {
+        return sequence.unanswered.lower(from()) != null;
+    }
+
     void reply(Reply reply) {
+        sequence.unanswered.remove(from());
         caller.reply(reply);
     }
 
