@@ -101,10 +101,20 @@ public final class EventBatch {
             } else given[i] = true;
             inOrder &= starts[i] == (i == 0 ? 0 : ends[i - 1]);
         }
-        beginRecord(values.size());
-        if (inOrder) events.raw(values.array(), 0, values.size());
-        else for (int i = 0; i < fields.length; i++) events.raw(values.array(), starts[i], ends[i] - starts[i]);
+        // A node reads missing fields as their defaults. Leaving them off keeps a resend's bytes the same across a deploy.
+        int width = fields.length;
+        int bytes = values.size();
+        for (; width > source.firstWidth() && isDefault(width - 1); width--) bytes -= ends[width - 1] - starts[width - 1];
+        beginRecord(bytes);
+        if (inOrder) events.raw(values.array(), 0, bytes);
+        else for (int i = 0; i < width; i++) events.raw(values.array(), starts[i], ends[i] - starts[i]);
         discardEvent();
+    }
+
+    /** Every type's default packs to zeros. */
+    private boolean isDefault(int field) {
+        for (int at = starts[field]; at < ends[field]; at++) if (values.array()[at] != 0) return false;
+        return true;
     }
 
     /** Adds an event that is already packed. One that the job cannot decode becomes a dead letter. */

@@ -16,7 +16,7 @@ import java.io.IOException;
 record Resumption(String stream, long committed, boolean named, boolean skipping) {
     private static final String ADVICE = ". Nothing was applied. If an earlier run skipped other lines or had other"
             + " options, use those, and send the skipped lines from a file of their own. If the events are the same,"
-            + " as when a deploy has only added a field, go on with --assume-same. To apply the whole input, give --stream a new name.";
+            + " go on with --assume-same. To apply the whole input, give --stream a new name.";
 
     /** Returns how many events are passed over without proof. Earlier releases kept no checksum of a whole stream. */
     long check(Tidetable client, Spool spool) throws IOException {
