@@ -101,10 +101,12 @@ public final class EventBatch {
             } else given[i] = true;
             inOrder &= starts[i] == (i == 0 ? 0 : ends[i - 1]);
         }
-        // A node reads missing fields as their defaults. Leaving them off keeps a resend's bytes the same across a deploy.
+        // A node reads missing fields as their defaults. Leaving them off keeps a resend's bytes the same across a
+        // deploy.
         int width = fields.length;
         int bytes = values.size();
-        for (; width > source.firstWidth() && isDefault(width - 1); width--) bytes -= ends[width - 1] - starts[width - 1];
+        for (; width > source.firstWidth() && isDefault(width - 1); width--)
+            bytes -= ends[width - 1] - starts[width - 1];
         beginRecord(bytes);
         if (inOrder) events.raw(values.array(), 0, bytes);
         else for (int i = 0; i < width; i++) events.raw(values.array(), starts[i], ends[i] - starts[i]);

@@ -32,17 +32,14 @@ class AddedFieldsTest {
                 .map(type -> field(type.name(), type))
                 .toList();
         for (Consumer<EventBatch> fill : List.<Consumer<EventBatch>>of(
-                batch -> batch.setString(0, "a"),
-                batch -> batch.setLong(1, 7).setString(0, "a"),
-                batch -> {}))
+                batch -> batch.setString(0, "a"), batch -> batch.setLong(1, 7).setString(0, "a"), batch -> {}))
             for (int count = 1; count <= added.size(); count++)
                 assertThat(pack(added.subList(0, count), fill)).isEqualTo(pack(List.of(), fill));
     }
 
     @Test
     void anAddedFieldThatHasAValueIsPackedWithAllBeforeIt() {
-        var added = List.of(
-                field("a", FieldType.INTEGER), field("b", FieldType.DOUBLE), field("c", FieldType.STRING));
+        var added = List.of(field("a", FieldType.INTEGER), field("b", FieldType.DOUBLE), field("c", FieldType.STRING));
 
         assertThat(pack(added, batch -> batch.setLong(2, 1))).containsExactly(3, 0, 0, 2);
         assertThat(pack(added, batch -> batch.setDouble(3, -0.0)))

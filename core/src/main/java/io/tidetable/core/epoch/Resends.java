@@ -32,7 +32,9 @@ final class Resends {
         if (batch.from() >= position.next() || batch.count() == 0) return false;
         var sender = new Sender(caller, position.stream());
         Run run = runs.get(sender);
-        Map<Long, Span> earlier = run != null && run.to == batch.from() && !run.sequence.conflictsBefore(batch.from()) ? run.sums : Map.of();
+        Map<Long, Span> earlier = run != null && run.to == batch.from() && !run.sequence.conflictsBefore(batch.from())
+                ? run.sums
+                : Map.of();
         var events = new Events(batch.from(), batch.to(), batch.events());
         Map<Long, Span> sums = new HashMap<>();
         for (Span span : position.spans()) {
