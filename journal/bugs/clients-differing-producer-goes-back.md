@@ -8,5 +8,6 @@ Found by a model attacking the fix of [the producer that went on](clients-differ
 The first fix's test had no client that goes back.
 
 **Fix:** a conflict is answered only after the sequence's earlier batches. That is on the node, so released clients have it too.
+A producer that changes nodes in mid-stream also starts a new sequence. So it now sends nothing beyond the offsets that it saw taken until the earlier batches are answered, and its own checksum of them agrees.
 
-**Test:** `PipelinedBatchesTest` checks the order of the answers. **Cost:** none.
+**Test:** `PipelinedBatchesTest` checks the order of the answers, and `ProducerTest` the wait. **Cost:** none.

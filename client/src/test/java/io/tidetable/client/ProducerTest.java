@@ -205,6 +205,32 @@ class ProducerTest {
         }
     }
 
+    /** The node that gets the last batch may never have seen the first ones, so it cannot be left to compare them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void newEventsAreNotSentBeforeTheResentOnesAreProved(boolean same) throws Exception {
+        Producer producer = cluster.connect().producer(options);
+        tellPosition(3);
+        byte[] events = batch(producer.newBatch()).toBytes();
+        CRC32C whole = new CRC32C();
+        whole.update(events);
+        whole.update(events, 0, events.length / 2);
+        var proof = List.of(new Reply.Checksum(0, 3, whole.getValue() ^ (same ? 0 : 1)));
+        var unused = send(producer);
+        var straddling = send(producer);
+
+        uncompared(cluster.next(), 3, proof);
+
+        if (same) {
+            cluster.next().reply(id -> new Reply.Uncompared(new Reply.Committed(id, 12, 4, List.of()), 2, 3, proof));
+            producer.flush();
+            assertThat(await(straddling)).isEqualTo(12);
+        } else {
+            assertThatThrownBy(() -> await(straddling)).as("it was never sent").isInstanceOf(RefusedException.class);
+            assertThatThrownBy(producer::flush).hasMessageContaining("differ");
+        }
+    }
+
     @Test
     void aRetryAfterALostAnswerSucceedsThoughItCannotBeCompared() throws Exception {
         Producer producer = cluster.connect().producer(options);

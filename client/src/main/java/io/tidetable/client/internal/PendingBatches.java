@@ -61,6 +61,11 @@ final class PendingBatches {
         return !unsent.isEmpty() && (sent.isEmpty() || sentBytes < windowBytes);
     }
 
+    /** Call only if {@link #maySend}. */
+    Slot next() {
+        return unsent.getFirst();
+    }
+
     /** Counts the first batch that waits as sent. */
     Slot sendNext(Function<Slot, Sending> sending, long now) {
         Slot slot = unsent.removeFirst();

@@ -164,11 +164,26 @@ final class Pipeline implements WatermarkSender.Stream {
             watermarks.turnTo(node);
         }
         while (queuedBytes < TURN_BYTES && pending.maySend(Math.min(windowBytes, allowedBytes))) {
+            if (!isClearToSend(pending.next().batch)) return;
             Slot slot = pending.sendNext(Try::new, now);
             if (slot.batch.to() <= sentTo) resends.increment();
             sentTo = Math.max(sentTo, slot.batch.to());
             dispatcher.send(node, Links.Lane.BULK, Objects.requireNonNull(slot.current), now);
         }
+    }
+
+    /** New events wait for the verdict on the resent ones. After a change of node, no node has seen all of those. */
+    private boolean isClearToSend(StreamBatch batch) {
+        if (!replayed.leadsOn(batch)) return true;
+        if (pending.oldestSent() != null) return false;
+        stopIfDiffers(replayed.sum(batch));
+        return failure == null;
+    }
+
+    private void stopIfDiffers(@Nullable OverlapException overlap) {
+        if (overlap == null || !overlap.differs()) return;
+        if (failure == null) failure = overlap;
+        stop(RefusedException.invalid(String.valueOf(overlap.getMessage())));
     }
 
     private void tickSoon() {
@@ -278,10 +293,7 @@ final class Pipeline implements WatermarkSender.Stream {
             OverlapException overlap = replayed.covered(oldest.batch, oldest.uncompared);
             if (overlap == null) oldest.committed.complete(epoch);
             else oldest.committed.completeExceptionally(overlap);
-            if (overlap != null && overlap.differs()) {
-                if (failure == null) failure = overlap;
-                stop(RefusedException.invalid(String.valueOf(overlap.getMessage())));
-            }
+            stopIfDiffers(overlap);
         }
         pump();
     }

@@ -24,6 +24,9 @@ final class Replayed {
     /** Offsets below this one may be another sender's: they were taken when the stream was first seen, or before this producer had sent them. */
     private long othersTo = UNSEEN;
 
+    /** Below this offset the stream is known to hold this producer's events. */
+    private long provedTo;
+
     private Reply.@Nullable Checksum proof;
     private Reply.Committed position = new Reply.Committed(0, 0, 0, List.of());
 
@@ -44,23 +47,41 @@ final class Replayed {
         return batch.from() >= othersTo;
     }
 
+    /** Whether it is the first batch with offsets beyond those that may be another sender's. */
+    boolean leadsOn(StreamBatch batch) {
+        return batch.from() <= othersTo && othersTo < batch.to();
+    }
+
     /** Call for each batch in order, once the stream covers it. Returns what its future is to fail with. */
     @Nullable
     OverlapException covered(StreamBatch batch, Reply.@Nullable Uncompared uncompared) {
-        OverlapException own = uncompared == null ? null : note(batch.stream(), uncompared);
+        OverlapException own =
+                uncompared == null || uncompared.to() <= provedTo ? null : note(batch.stream(), uncompared);
+        long provedBefore = provedTo;
+        OverlapException difference = sum(batch);
+        return difference != null || provedTo > provedBefore ? difference : own;
+    }
+
+    /**
+     * Adds a batch to the checksum, unless it is in it, and returns the difference if that completes a proof that fails.
+     * Call once all earlier batches are covered.
+     */
+    @Nullable
+    OverlapException sum(StreamBatch batch) {
         OverlapException open = unproved.get();
         boolean continues = batch.from() == summedTo && batch.to() - batch.from() == batch.count();
-        if (!continues || (open == null && batch.to() >= position.nextOffset())) return own;
+        if (!continues || (open == null && batch.to() >= position.nextOffset())) return null;
         summedTo = batch.to();
         byte[] events = batch.events();
         if (open == null || proof == null || proof.to() <= batch.from() || proof.to() > batch.to()) {
             sent.update(events);
-            return own;
+            return null;
         }
         int end = Packed.skipRecords(events, 0, proof.to() - batch.from());
         sent.update(events, 0, end);
         boolean differs = sent.getValue() != proof.crc32c();
         sent.update(events, end, events.length - end);
+        if (!differs) provedTo = proof.to();
         unproved.set(differs ? new OverlapException(batch.stream(), open.from(), open.to(), position, true) : null);
         return unproved.get();
     }
