@@ -3,6 +3,7 @@ package io.tidetable.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.api.Changes;
 import io.tidetable.api.ChoiceField;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
@@ -241,6 +242,47 @@ class DeadLetterTest {
             assertThat(rig.scan("dead_letters", rig.committed)).isEmpty();
             for (String table : List.of("first", "second"))
                 assertThat(rig.read(table, "a")).containsExactly(11L);
+        }
+    }
+
+    /** The third edition is mended. From the second on, changes have one more field, in front of the other. */
+    private static Job totalling(int edition) {
+        return job -> {
+            Source events = job.source("events");
+            StringField key = events.key("key");
+            IntegerField amount = events.integer("amount");
+            Table rows = job.table("rows");
+            IntegerField last = rows.integer("last");
+            events.keyBy(key).fold("keep", rows, (event, row, _) -> row.set(last, event.get(amount)));
+            Changes changes = rows.changes();
+            if (edition > 1) changes.before(last);
+            IntegerField after = changes.after(last);
+            Table totals = job.table("totals");
+            IntegerField sum = totals.integer("sum");
+            changes.filter(change -> {
+                        if (edition < 3 && change.get(after) == 13) throw new IllegalStateException("unlucky");
+                        return true;
+                    })
+                    .keyBy(changes.key())
+                    .fold("total", totals, (change, row, _) -> row.add(sum, change.get(after)));
+        };
+    }
+
+    @Test
+    void aChangeThatFailedIsTakenAgainByAJobThatAsksForOtherFields() {
+        try (Rig rig = new Rig(totalling(1), 4, 2)) {
+            rig.send("events", Packing.pack("a", 1L), Packing.pack("a", 13L), Packing.pack("a", 2L)).commit();
+            resend(rig).commit();
+            assertThat(rig.scan("dead_letters", rig.committed)).hasSize(1);
+            rig.deploy(totalling(2));
+            rig.send("events", Packing.pack("a", 13L)).commit();
+            assertThat(rig.read("totals", "a")).containsExactly(3L);
+
+            rig.deploy(totalling(3));
+            resend(rig).commit();
+            rig.recoverAll();
+            assertThat(rig.read("totals", "a")).containsExactly(29L);
+            assertThat(rig.scan("dead_letters", rig.committed)).isEmpty();
         }
     }
 

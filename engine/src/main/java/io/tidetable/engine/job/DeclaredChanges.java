@@ -130,7 +130,8 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
                 change.copies.keySet().stream()
                         .map(copy -> new Watch.Copy(copy.positionIn(row), copy.after))
                         .toList(),
-                planner.steps(this));
+                planner.steps(this),
+                ChangeLetters.source(change.table.name, change.placed(catalog), catalog));
     }
 
     @SuppressWarnings("unchecked") // A copy's handle is of its original's class.

@@ -31,7 +31,7 @@ public final class DeclaredOrder {
     /** The catalog for a deploy. Fields keep the places that they had, so that waiting records and dead letters still fit. */
     public static Catalog deploy(Definition job, @Nullable Catalog previous) {
         new DeclaredOrder(previous).arrangeFields(job);
-        Catalog catalog = Catalogs.extend(job, previous);
+        Catalog catalog = ChangeLetters.deploy(job, Catalogs.extend(job, previous));
         var order = new Catalog.Source(
                 SOURCE,
                 entries(job)

@@ -9,8 +9,12 @@ import java.util.List;
  * @param lastRound the last round that writes the table. Its changes are sent on at the end of that one.
  * @param expiryStage the stage that removes an expired row, given its key
  * @param change the row's key, the cause, whether the row existed, whether it exists, and then the copies
+ * @param letterSource see {@link ChangeLetters}
  */
-public record Watch(int table, int lastRound, int expiryStage, Shape change, List<Copy> copies, List<Step> then) {
+public record Watch(int table, int lastRound, int expiryStage, Shape change, List<Copy> copies, List<Step> then, String letterSource) {
+    /** Before the table's name, in that of the source of its changes' dead letters. */
+    public static final String LETTERS_PREFIX = "changes:";
+
     static final int OWN_FIELDS = 4;
 
     /** @param position of a field of the table */

@@ -1,6 +1,7 @@
 package io.tidetable.engine.run;
 
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.job.Watch;
 import io.tidetable.engine.tuple.Conversion;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Catalog;
@@ -68,8 +69,18 @@ final class ResentLetters {
         String name = retry.matches() ? retry.group(1) : origin.stage;
         return plan.stages().stream()
                 .filter(stage -> stage.fold() != null && stage.name().equals(name))
+                .map(Plan.Stage::retrySource)
                 .findFirst()
-                .map(stage -> converting(own, sources.indexOf(stage.retrySource())));
+                .or(() -> sourceOfChanges(name))
+                .map(source -> converting(own, sources.indexOf(source)));
+    }
+
+    private Optional<String> sourceOfChanges(String name) {
+        return plan.watches().stream()
+                .filter(watch -> name.equals(Watch.LETTERS_PREFIX + watch.change().name()))
+                .map(Watch::letterSource)
+                .filter(sources::contains)
+                .findFirst();
     }
 
     private Taker converting(int from, int to) {

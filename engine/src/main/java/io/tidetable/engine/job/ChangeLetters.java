@@ -1,0 +1,40 @@
+package io.tidetable.engine.job;
+
+import io.tidetable.wire.Catalog;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The sources that keep the fields of changes which became dead letters, so that a later job can take those again. A table
+ * gets a new one whenever a deploy alters the fields of its changes. None takes input, and a job that an earlier release
+ * deployed has none.
+ */
+final class ChangeLetters {
+    private ChangeLetters() {}
+
+    static Catalog deploy(Definition job, Catalog catalog) {
+        List<Catalog.Source> sources = new ArrayList<>(catalog.sources());
+        for (DeclaredTable table : job.all(DeclaredTable.class)) {
+            if (table.changes == null) continue;
+            List<Catalog.Field> fields = Planner.placed(table.changes.schema, catalog);
+            String name = name(table.name, fields, catalog);
+            if (catalog.sourceIndex(name) < 0) sources.add(new Catalog.Source(name, List.copyOf(fields), false));
+        }
+        return new Catalog(catalog.version(), catalog.tables(), List.copyOf(sources));
+    }
+
+    /** Empty if the catalog has none. */
+    static String source(String table, List<Catalog.Field> fields, Catalog catalog) {
+        String name = name(table, fields, catalog);
+        return catalog.sourceIndex(name) < 0 ? "" : name;
+    }
+
+    /** That of the table's source with these fields, or else the first that is free. */
+    private static String name(String table, List<Catalog.Field> fields, Catalog catalog) {
+        for (int attempt = 1; ; attempt++) {
+            String name = Catalog.RETRY_PREFIX + Watch.LETTERS_PREFIX + table + (attempt == 1 ? "" : ":" + attempt);
+            int index = catalog.sourceIndex(name);
+            if (index < 0 || catalog.sources().get(index).fields().equals(fields)) return name;
+        }
+    }
+}
