@@ -271,7 +271,8 @@ class DeadLetterTest {
     @Test
     void aChangeThatFailedIsTakenAgainByAJobThatAsksForOtherFields() {
         try (Rig rig = new Rig(totalling(1), 4, 2)) {
-            rig.send("events", Packing.pack("a", 1L), Packing.pack("a", 13L), Packing.pack("a", 2L)).commit();
+            rig.send("events", Packing.pack("a", 1L), Packing.pack("a", 13L), Packing.pack("a", 2L))
+                    .commit();
             resend(rig).commit();
             assertThat(rig.scan("dead_letters", rig.committed)).hasSize(1);
             rig.deploy(totalling(2));

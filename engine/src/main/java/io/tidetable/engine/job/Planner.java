@@ -111,7 +111,9 @@ public final class Planner {
             if (table.changes != null) watches.add(table.changes.resolve(this, catalog));
         for (Watch watch : watches)
             if (!watch.letterSource().isEmpty())
-                inlets.set(catalog.sourceIndex(watch.letterSource()), new Plan.Inlet(watch.letterSource(), watch.change(), watch.then()));
+                inlets.set(
+                        catalog.sourceIndex(watch.letterSource()),
+                        new Plan.Inlet(watch.letterSource(), watch.change(), watch.then()));
         int rounds = 1 + stages.stream().mapToInt(Plan.Stage::round).max().orElse(0);
         Timing timing = job.timing.plan(this, catalog, stages, watches);
         for (Timing.Sequence sequence : timing.sequences())

@@ -11,7 +11,14 @@ import java.util.List;
  * @param change the row's key, the cause, whether the row existed, whether it exists, and then the copies
  * @param letterSource see {@link ChangeLetters}
  */
-public record Watch(int table, int lastRound, int expiryStage, Shape change, List<Copy> copies, List<Step> then, String letterSource) {
+public record Watch(
+        int table,
+        int lastRound,
+        int expiryStage,
+        Shape change,
+        List<Copy> copies,
+        List<Step> then,
+        String letterSource) {
     /** Before the table's name, in that of the source of its changes' dead letters. */
     public static final String LETTERS_PREFIX = "changes:";
 

@@ -138,7 +138,13 @@ final class ChangeFeed {
             shuffle.outbox.addOrdered(
                     task.partition.partition(),
                     Plan.DEAD_LETTER_STAGE,
-                    letters.of(cause, "(changes of " + watch.change().name() + ")", watch.letterSource(), packed, 0, packed.length));
+                    letters.of(
+                            cause,
+                            "(changes of " + watch.change().name() + ")",
+                            watch.letterSource(),
+                            packed,
+                            0,
+                            packed.length));
         }
     }
 }

@@ -77,7 +77,8 @@ final class ResentLetters {
 
     private Optional<String> sourceOfChanges(String name) {
         return plan.watches().stream()
-                .filter(watch -> name.equals(Watch.LETTERS_PREFIX + watch.change().name()))
+                .filter(watch ->
+                        name.equals(Watch.LETTERS_PREFIX + watch.change().name()))
                 .map(Watch::letterSource)
                 .filter(sources::contains)
                 .findFirst();
