@@ -8,7 +8,10 @@ import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.World;
 import io.tidetable.wire.Status;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * An operator drains a node, and empties its disk as soon as status calls it drained. That is none of the two losses that
@@ -73,8 +76,19 @@ final class Removal {
         world.timeline.after(world.dice.spread(100 * MILLI, 3000 * MILLI), revive);
     }
 
+    /** It aims at the last whole copies of a partition that is moving, if there is one. */
     private void loseAnother() {
-        undoSoon(disks.wipeIfAllowed(world.dice.pick(
-                world.servers.stream().filter(other -> !other.equals(node)).toList())));
+        List<Server> holders = IntStream.range(0, state.partitions())
+                .mapToObj(state::placement)
+                .filter(placement -> !placement.complete())
+                .map(placement -> othersThatRun(placement.whole().stream().map(world::serverAt)))
+                .filter(whole -> !whole.isEmpty())
+                .min(Comparator.comparingInt(List::size))
+                .orElseGet(() -> othersThatRun(world.servers.stream()));
+        if (!holders.isEmpty()) undoSoon(disks.wipeIfAllowed(world.dice.pick(holders)));
+    }
+
+    private List<Server> othersThatRun(Stream<Server> servers) {
+        return servers.filter(other -> !other.equals(node) && other.running()).toList();
     }
 }
