@@ -1,5 +1,6 @@
 package io.tidetable.simulator;
 
+import io.tidetable.core.state.StreamId;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -144,6 +145,25 @@ class ShuffleLimitTest extends Script {
     }
 
     @Test
+void batchesThatFitAnEpochCommitWholeHoweverManyCompete() {
+    int events = 12;
+    List<String> streams = new ArrayList<>();
+    for (Server server : world.servers) {
+        for (int i = 0; i < 6; i++) {
+            streams.add(server.name + i);
+            ask(server, batch(streams.getLast(), events));
+        }
+    }
+
+    within(200, () -> {
+        List<Long> offsets = streams.stream().map(stream -> state.stream(new StreamId(move(0).source(), stream)).next()).toList();
+        assertThat(offsets).isSubsetOf(0L, (long) events);
+        return !offsets.contains(0L);
+    });
+    assertThat(countNow()).isEqualTo(1 + (long) events * streams.size());
+}
+
+@Test
     void theBacklogsOfAllNodesForOneKeyDoNotPileUpAtItsOwner() {
         Server owner = owner(partition(ACCOUNT));
         owner.handicaps.memoryPressure = 1;

@@ -1,5 +1,8 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.message.ToRunner;
+import java.util.function.Predicate;
+import java.util.Comparator;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.Allowance.Work;
@@ -20,9 +23,13 @@ final class Allowances {
     /** More than an epoch takes of its own accord. */
     private static final long USUAL_DUE_RECORDS = 1 << 18;
 
-    private final ClusterState state;
+    /** At this part of its usual quota, epochs take one range of input, and if that overflows, its batch is split. */
+private static final int LEAST_INPUT_DIVISOR = 4096;
+
+private final ClusterState state;
     private final long mostBytes;
     private final Quota input;
+private final Quota batch;
     private final Quota due = new Quota(USUAL_DUE_RECORDS);
     private final Quota changes;
 
@@ -34,14 +41,31 @@ final class Allowances {
     Allowances(ClusterState state, long mostBytes) {
         this.state = state;
         this.mostBytes = mostBytes;
-        input = new Quota(mostBytes);
+        var usual = ToRunner.InputQuota.usual(mostBytes);
+input = new Quota(usual.bytes());
+batch = new Quota(usual.batchBytes());
         changes = new Quota(mostBytes / 2);
     }
 
     /** For the nodes' read tasks. */
-    long inputBytes() {
-        return input.amount();
-    }
+    ToRunner.InputQuota inputQuota() {
+return new ToRunner.InputQuota(input.amount(), batch.amount());
+}
+
+/** Which of the offered ranges an epoch may admit. A batch gets an epoch to itself before it is taken to be too large for one. */
+Predicate<ToController.Range> admissible(Collection<ToController.Report> reports) {
+    if (!takesOneRange()) return _ -> true;
+    Optional<ToController.Range> oldest = reports.stream()
+            .flatMap(report -> report.ranges().stream())
+            .filter(range -> range.span().from() == state.stream(range.stream()).next())
+            .max(Comparator.comparingLong(ToController.Range::ageNanos));
+    // The manifest chooses among rival ranges at that offset.
+return range -> oldest.filter(first -> first.stream().equals(range.stream()) && first.span().from() == range.span().from()).isPresent();
+}
+
+private boolean takesOneRange() {
+    return input.amount() <= Math.ceilDiv(mostBytes, LEAST_INPUT_DIVISOR);
+}
 
     /** Whether a tick needs an epoch even if there is nothing new. Nodes refuse some updates until one with all work begins. */
     boolean needsEpoch() {
@@ -54,7 +78,7 @@ final class Allowances {
         else opened = next != Work.ALL && needsTime ? Work.DUE : Work.ALL;
         // Nothing may fall due ahead of an update that was acknowledged before its time.
         if (opened == Work.UPDATES) return new Allowance(opened, limit(changes.isUnbounded()), 0, changes.amount());
-        boolean unbounded = due.isUnbounded() || (opened == Work.ALL && input.isUnbounded());
+        boolean unbounded = due.isUnbounded() || (opened == Work.ALL && batch.isUnbounded());
         return new Allowance(opened, limit(unbounded), due.isReduced() ? due.amount() : Allowance.ANY, Allowance.ANY);
     }
 
@@ -66,7 +90,7 @@ final class Allowances {
         next = Work.UPDATES;
         if (opened == Work.UPDATES) changes.overflowed();
         else if (opened == Work.DUE) due.overflowed();
-        else if (hadInput) input.overflowed();
+        else if (hadInput) (takesOneRange() ? batch : input).overflowed();
     }
 
     void committed(Collection<ToController.Prepared> reports) {
@@ -78,7 +102,7 @@ final class Allowances {
         next = opened == Work.UPDATES ? Work.DUE : Work.ALL;
         if (opened == Work.UPDATES) changes.committed(fill);
         else due.committed(fill);
-        if (opened == Work.ALL) input.committed(fill);
+        if (opened == Work.ALL) (batch.isReduced() ? batch : input).committed(fill);
     }
 
     /** What goes before the commit of an epoch that has left updates behind. */

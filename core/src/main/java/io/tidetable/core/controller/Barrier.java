@@ -123,7 +123,7 @@ final class Barrier {
         tasks.ticked();
         freshness.ticked(now);
         var message = new ToRunner.Tick(
-                ++tick, state.version(), now, sizer.shares(), allowances.inputBytes(), alignment.pushedBack());
+                ++tick, state.version(), now, sizer.shares(), allowances.inputQuota(), alignment.pushedBack());
         state.participants().forEach(member -> context.send(member.peer(), message));
         context.after(dueNanos - now, wake);
     }
@@ -155,7 +155,7 @@ final class Barrier {
                 catalog.hasTimers() || catalog.tables().stream().anyMatch(table -> table.expiryMillis() != 0);
         Allowance allowance = allowances.open(reports.hasUpdates(), needsTime);
         admitsInput = full.isEmpty() && allowance.work() == Allowance.Work.ALL;
-        manifest = Manifest.of(reports.byMember(), state, admitsInput);
+        manifest = Manifest.admitting(reports.byMember(), state, admitsInput ? allowances.admissible(reports.byMember().values()) : _ -> false);
         // A late member may hold updates. Expiry and timers need batch time to pass, and accepted state a new epoch.
         // Only an epoch frees the memory of rows that were deleted.
         boolean onlyInput = admitsInput

@@ -102,7 +102,7 @@ final class Attempt {
     }
 
     /** How many events it took of that batch. */
-    private int countOf(int batch) {
+    int countOf(int batch) {
         Submission source = sources.get(batch);
         long start = batch == 0 ? from : sources.get(batch - 1).to();
         return source.request().count() - (int) (start - source.from());

@@ -1,5 +1,6 @@
 package io.tidetable.core.epoch;
 
+import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.port.Program;
@@ -22,7 +23,7 @@ final class ReadTasks {
     private final List<Attempt> started = new ArrayList<>();
     private final Set<Attempt> running = new LinkedHashSet<>();
     private @Nullable RoutingRoom room;
-    private long quotaBytes;
+    private ToRunner.InputQuota quota;
     private long nextNumber;
     private int jobVersion;
 
@@ -33,19 +34,19 @@ final class ReadTasks {
         this.ended = ended;
         state = context.state();
         blocks = new BlockSender(context);
-        quotaBytes = context.tuning().shuffleBytes();
+        quota = ToRunner.InputQuota.usual(context.tuning().shuffleBytes());
     }
 
     /** Starts the stream's attempts that can grow no more, or every one if {@code all}, as far as there is room for their blocks. */
     void start(Backlog stream, boolean all) {
         if (!state.layout().routable() || !programs.ready() || !stream.hasUnrouted()) return;
-        if (room == null) room = new RoutingRoom(state.layout().routing().nodes(), quotaBytes);
+        if (room == null) room = new RoutingRoom(state.layout().routing().nodes(), quota);
         RoutingTurn turn = stream.turn;
         turn.seen(nextNumber);
         turn.overdue |= all;
         boolean heavy = turn.isHeavy(state.committed());
         // A heavy stream's task is likely to be cut short, which would void those that ran beside it.
-        while (!room.isFull(heavy) && !(heavy && stream.isRouting())) {
+        while (room.takesTask(heavy) && !(heavy && stream.isRouting())) {
             Attempt attempt = stream.seal(turn.overdue);
             if (attempt == null) {
                 turn.overdue = false;
@@ -65,7 +66,10 @@ final class ReadTasks {
         Workers.Urgency urgency = attempt.bulk ? Workers.Urgency.BACKGROUND : Workers.Urgency.INPUT;
         context.workers().run(urgency, () -> attempt.route(program, layout.routing(), claim), routed -> {
             running.remove(attempt);
-            if (!attempt.over && routed.events() < attempt.events) cutShort(stream, attempt, routed.events());
+            if (!attempt.over && routed.events() < attempt.events) {
+cutShort(stream, attempt, claim.gaveUp ? 0 : routed.events());
+if (routed.events() > 0) stream.turn.filledRoom(state.committed());
+}
             if (attempt.over) {
                 claim.release();
             } else {
@@ -83,7 +87,7 @@ final class ReadTasks {
     private void cutShort(Backlog stream, Attempt attempt, int events) {
         stream.cutShort(attempt, events);
         stream.turn.overdue = true;
-        if (events > 0) stream.turn.filledRoom(state.committed());
+        
         forgetEnded();
     }
 
@@ -100,10 +104,10 @@ final class ReadTasks {
     }
 
     /** Takes the controller's quota, and returns whether that is less than what the attempts were routed under. */
-    boolean follow(long bytes) {
-        boolean less = bytes < quotaBytes;
-        quotaBytes = bytes;
-        if (room != null) room.setQuota(bytes);
+    boolean follow(ToRunner.InputQuota next) {
+boolean less = next.bytes() < quota.bytes() || next.batchBytes() < quota.batchBytes();
+quota = next;
+if (room != null) room.setQuota(next);
         return less;
     }
 

@@ -98,7 +98,7 @@ final class Reporter {
     void tick(ToRunner.Tick tick) {
         if (tick.version() > state.version()) return;
         // The last epoch was given up for its size, and this node has since routed as much again.
-        if (tasks.follow(tick.quotaBytes())) {
+        if (tasks.follow(tick.quota())) {
             streams.forEach(Backlog::startOver);
             tasks.startOver();
             tasks.reconcile();

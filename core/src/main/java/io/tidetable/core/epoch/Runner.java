@@ -48,7 +48,8 @@ public final class Runner {
         final EarlyLineage early;
         final List<Runnable> onCommit = new ArrayList<>();
         RoundInput input;
-        long waitedNanos;
+        long firstInputBytes;
+long waitedNanos;
         int round;
         boolean running;
         boolean overflowed;
@@ -195,6 +196,8 @@ public final class Runner {
         if (current.running || current.round == current.rounds) return;
         Optional<List<byte[]>> input = current.input.take(staging);
         if (input.isEmpty()) return;
+if (current.round == 0) current.firstInputBytes = input.get().stream().mapToLong(block -> block.length).sum();
+if (hasOverflowed(current)) return;
         current.waitedNanos = takeoverNanos + current.input.waitedNanos();
         current.running = true;
         current.work.round(input.get(), output -> ran(current, output));
@@ -210,7 +213,8 @@ public final class Runner {
     }
 
     private long peakBytes(Run current) {
-        return Math.max(current.work.peakBytes(), staging.peakBytes(current.epoch()));
+        // The first round may bring twice as much: the senders' quotas fill one round, and each may overdraw by a batch.
+return Math.max(current.firstInputBytes / 2, Math.max(current.work.peakBytes(), staging.peakBytes(current.epoch())));
     }
 
     private Run begin(ToRunner.Open open) {
