@@ -1,12 +1,12 @@
 package io.tidetable.simulator;
 
-import io.tidetable.core.state.StreamId;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.Tuning;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.state.StreamId;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
@@ -145,25 +145,28 @@ class ShuffleLimitTest extends Script {
     }
 
     @Test
-void batchesThatFitAnEpochCommitWholeHoweverManyCompete() {
-    int events = 12;
-    List<String> streams = new ArrayList<>();
-    for (Server server : world.servers) {
-        for (int i = 0; i < 6; i++) {
-            streams.add(server.name + i);
-            ask(server, batch(streams.getLast(), events));
+    void batchesThatFitAnEpochCommitWholeHoweverManyCompete() {
+        int events = 12;
+        List<String> streams = new ArrayList<>();
+        for (Server server : world.servers) {
+            for (int i = 0; i < 6; i++) {
+                streams.add(server.name + i);
+                ask(server, batch(streams.getLast(), events));
+            }
         }
+
+        within(200, () -> {
+            List<Long> offsets = streams.stream()
+                    .map(stream ->
+                            state.stream(new StreamId(move(0).source(), stream)).next())
+                    .toList();
+            assertThat(offsets).isSubsetOf(0L, (long) events);
+            return !offsets.contains(0L);
+        });
+        assertThat(countNow()).isEqualTo(1 + (long) events * streams.size());
     }
 
-    within(200, () -> {
-        List<Long> offsets = streams.stream().map(stream -> state.stream(new StreamId(move(0).source(), stream)).next()).toList();
-        assertThat(offsets).isSubsetOf(0L, (long) events);
-        return !offsets.contains(0L);
-    });
-    assertThat(countNow()).isEqualTo(1 + (long) events * streams.size());
-}
-
-@Test
+    @Test
     void theBacklogsOfAllNodesForOneKeyDoNotPileUpAtItsOwner() {
         Server owner = owner(partition(ACCOUNT));
         owner.handicaps.memoryPressure = 1;

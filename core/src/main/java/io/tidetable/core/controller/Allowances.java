@@ -1,15 +1,15 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.core.message.ToRunner;
-import java.util.function.Predicate;
-import java.util.Comparator;
 import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.Allowance.Work;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Keeps what epochs shuffle within the nodes' memory. An epoch that overflows is aborted. Its updates, what had fallen due
@@ -24,12 +24,12 @@ final class Allowances {
     private static final long USUAL_DUE_RECORDS = 1 << 18;
 
     /** At this part of its usual quota, epochs take one range of input, and if that overflows, its batch is split. */
-private static final int LEAST_INPUT_DIVISOR = 4096;
+    private static final int LEAST_INPUT_DIVISOR = 4096;
 
-private final ClusterState state;
+    private final ClusterState state;
     private final long mostBytes;
     private final Quota input;
-private final Quota batch;
+    private final Quota batch;
     private final Quota due = new Quota(USUAL_DUE_RECORDS);
     private final Quota changes;
 
@@ -42,30 +42,33 @@ private final Quota batch;
         this.state = state;
         this.mostBytes = mostBytes;
         var usual = ToRunner.InputQuota.usual(mostBytes);
-input = new Quota(usual.bytes());
-batch = new Quota(usual.batchBytes());
+        input = new Quota(usual.bytes());
+        batch = new Quota(usual.batchBytes());
         changes = new Quota(mostBytes / 2);
     }
 
     /** For the nodes' read tasks. */
     ToRunner.InputQuota inputQuota() {
-return new ToRunner.InputQuota(input.amount(), batch.amount());
-}
+        return new ToRunner.InputQuota(input.amount(), batch.amount());
+    }
 
-/** Which of the offered ranges an epoch may admit. A batch gets an epoch to itself before it is taken to be too large for one. */
-Predicate<ToController.Range> admissible(Collection<ToController.Report> reports) {
-    if (!takesOneRange()) return _ -> true;
-    Optional<ToController.Range> oldest = reports.stream()
-            .flatMap(report -> report.ranges().stream())
-            .filter(range -> range.span().from() == state.stream(range.stream()).next())
-            .max(Comparator.comparingLong(ToController.Range::ageNanos));
-    // The manifest chooses among rival ranges at that offset.
-return range -> oldest.filter(first -> first.stream().equals(range.stream()) && first.span().from() == range.span().from()).isPresent();
-}
+    /** Which of the offered ranges an epoch may admit. A batch gets an epoch to itself before it is taken to be too large for one. */
+    Predicate<ToController.Range> admissible(Collection<ToController.Report> reports) {
+        if (!takesOneRange()) return _ -> true;
+        Optional<ToController.Range> oldest = reports.stream()
+                .flatMap(report -> report.ranges().stream())
+                .filter(range ->
+                        range.span().from() == state.stream(range.stream()).next())
+                .max(Comparator.comparingLong(ToController.Range::ageNanos));
+        // The manifest chooses among rival ranges at that offset.
+        return range -> oldest.filter(first -> first.stream().equals(range.stream())
+                        && first.span().from() == range.span().from())
+                .isPresent();
+    }
 
-private boolean takesOneRange() {
-    return input.amount() <= Math.ceilDiv(mostBytes, LEAST_INPUT_DIVISOR);
-}
+    private boolean takesOneRange() {
+        return input.amount() <= Math.ceilDiv(mostBytes, LEAST_INPUT_DIVISOR);
+    }
 
     /** Whether a tick needs an epoch even if there is nothing new. Nodes refuse some updates until one with all work begins. */
     boolean needsEpoch() {

@@ -155,7 +155,10 @@ final class Barrier {
                 catalog.hasTimers() || catalog.tables().stream().anyMatch(table -> table.expiryMillis() != 0);
         Allowance allowance = allowances.open(reports.hasUpdates(), needsTime);
         admitsInput = full.isEmpty() && allowance.work() == Allowance.Work.ALL;
-        manifest = Manifest.admitting(reports.byMember(), state, admitsInput ? allowances.admissible(reports.byMember().values()) : _ -> false);
+        manifest = Manifest.admitting(
+                reports.byMember(),
+                state,
+                admitsInput ? allowances.admissible(reports.byMember().values()) : _ -> false);
         // A late member may hold updates. Expiry and timers need batch time to pass, and accepted state a new epoch.
         // Only an epoch frees the memory of rows that were deleted.
         boolean onlyInput = admitsInput

@@ -1,6 +1,5 @@
 package io.tidetable.core.controller;
 
-import java.util.function.Predicate;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Peer;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * R1: the attempts that an epoch admits. Each continues its stream from the committed offset, and no two overlap.
@@ -41,10 +41,11 @@ record Manifest(
 
     /** @param reports in order of arrival, so that of two attempts the first to report wins */
     static Manifest of(Map<Peer, ToController.Report> reports, ClusterState state, boolean admitInput) {
-return admitting(reports, state, _ -> admitInput);
-}
+        return admitting(reports, state, _ -> admitInput);
+    }
 
-static Manifest admitting(Map<Peer, ToController.Report> reports, ClusterState state, Predicate<ToController.Range> admissible) {
+    static Manifest admitting(
+            Map<Peer, ToController.Report> reports, ClusterState state, Predicate<ToController.Range> admissible) {
         Map<StreamId, List<Offer>> offers = new TreeMap<>();
         Map<Peer, Long> leftBehind = new HashMap<>();
         reports.forEach((reader, report) -> {
@@ -66,7 +67,8 @@ static Manifest admitting(Map<Peer, ToController.Report> reports, ClusterState s
             stream.getValue().sort(BY_OFFSET);
             Peer reader = furthestReader(stream.getValue(), next);
             for (Offer offer : stream.getValue()) {
-                if (admissible.test(offer.range) && offer.reader.equals(reader)
+                if (admissible.test(offer.range)
+                        && offer.reader.equals(reader)
                         && offer.range.span().from() == next) {
                     attempts.add(new ToRunner.AttemptId(offer.reader.incarnation(), offer.range.attempt()));
                     spans.addAll(offer.range.parts());

@@ -1,8 +1,8 @@
 package io.tidetable.core.epoch;
 
-import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
+import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.ClusterState;
@@ -67,9 +67,9 @@ final class ReadTasks {
         context.workers().run(urgency, () -> attempt.route(program, layout.routing(), claim), routed -> {
             running.remove(attempt);
             if (!attempt.over && routed.events() < attempt.events) {
-cutShort(stream, attempt, claim.gaveUp ? 0 : routed.events());
-if (routed.events() > 0) stream.turn.filledRoom(state.committed());
-}
+                cutShort(stream, attempt, claim.gaveUp ? 0 : routed.events());
+                if (routed.events() > 0) stream.turn.filledRoom(state.committed());
+            }
             if (attempt.over) {
                 claim.release();
             } else {
@@ -87,7 +87,7 @@ if (routed.events() > 0) stream.turn.filledRoom(state.committed());
     private void cutShort(Backlog stream, Attempt attempt, int events) {
         stream.cutShort(attempt, events);
         stream.turn.overdue = true;
-        
+
         forgetEnded();
     }
 
@@ -105,9 +105,9 @@ if (routed.events() > 0) stream.turn.filledRoom(state.committed());
 
     /** Takes the controller's quota, and returns whether that is less than what the attempts were routed under. */
     boolean follow(ToRunner.InputQuota next) {
-boolean less = next.bytes() < quota.bytes() || next.batchBytes() < quota.batchBytes();
-quota = next;
-if (room != null) room.setQuota(next);
+        boolean less = next.bytes() < quota.bytes() || next.batchBytes() < quota.batchBytes();
+        quota = next;
+        if (room != null) room.setQuota(next);
         return less;
     }
 

@@ -1,17 +1,17 @@
 package io.tidetable.core.epoch;
 
 import io.tidetable.core.message.ToRunner;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Arrays;
 import io.tidetable.core.port.Program;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the blocks that this node's read tasks have made and no epoch has consumed yet, for each owner that must keep them.
  * The size of the input says nothing of that: a job may make any number of records of an event, and send all to one owner.
-  * Each owner gets an equal part of the quota, so that it holds about one quota from all nodes together.
+ * Each owner gets an equal part of the quota, so that it holds about one quota from all nodes together.
  *
  * <p>A batch commits whole. So one task at a time may overdraw the room to finish its batch, and any other that finds it full
  * inside a batch gives up its work. A batch is split only if it alone makes more than an epoch can take.
@@ -26,14 +26,14 @@ final class RoutingRoom {
         private final boolean heavy;
         private long[] claimed = new long[held.length()];
 
-/** The batches that the task has begun, the count of events at their end, and what it had made before the last. */
-private int begun;
+        /** The batches that the task has begun, the count of events at their end, and what it had made before the last. */
+        private int begun;
 
-private int begunEvents;
-private long bytesBeforeBatch;
+        private int begunEvents;
+        private long bytesBeforeBatch;
 
-/** Whether the task has stopped where no range may end, so that its blocks are void. */
-boolean gaveUp;
+        /** Whether the task has stopped where no range may end, so that its blocks are void. */
+        boolean gaveUp;
 
         private Claim(Attempt attempt, boolean heavy) {
             this.attempt = attempt;
@@ -49,14 +49,14 @@ boolean gaveUp;
         public boolean allowsMore(int events, long[] bytesByNode) {
             set(bytesByNode);
             long made = Arrays.stream(bytesByNode).sum();
-while (begunEvents < events) begunEvents += attempt.countOf(begun++);
-if (begunEvents == events) {
-    bytesBeforeBatch = made;
-    return !isFull(heavy) || !attempt.canEndAfter(events);
-}
-if (made - bytesBeforeBatch >= batchBytes && attempt.canEndAfter(events)) return false;
-gaveUp = isFull(heavy) && !equals(overdrawn.updateAndGet(first -> first == null ? this : first));
-return !gaveUp;
+            while (begunEvents < events) begunEvents += attempt.countOf(begun++);
+            if (begunEvents == events) {
+                bytesBeforeBatch = made;
+                return !isFull(heavy) || !attempt.canEndAfter(events);
+            }
+            if (made - bytesBeforeBatch >= batchBytes && attempt.canEndAfter(events)) return false;
+            gaveUp = isFull(heavy) && !equals(overdrawn.updateAndGet(first -> first == null ? this : first));
+            return !gaveUp;
         }
 
         /** Replaces the task's estimates with the sizes of its blocks. */
@@ -65,7 +65,7 @@ return !gaveUp;
         }
 
         void release() {
-overdrawn.compareAndSet(this, null);
+            overdrawn.compareAndSet(this, null);
             set(new long[claimed.length]);
         }
 
@@ -77,8 +77,8 @@ overdrawn.compareAndSet(this, null);
 
     private final AtomicLongArray held;
     private final AtomicReference<@Nullable Claim> overdrawn = new AtomicReference<>();
-private volatile long bytesPerOwner;
-private volatile long batchBytes;
+    private volatile long bytesPerOwner;
+    private volatile long batchBytes;
 
     RoutingRoom(int owners, ToRunner.InputQuota quota) {
         held = new AtomicLongArray(owners);
@@ -86,8 +86,8 @@ private volatile long batchBytes;
     }
 
     void setQuota(ToRunner.InputQuota quota) {
-bytesPerOwner = Math.ceilDiv(quota.bytes(), held.length());
-batchBytes = quota.batchBytes();
+        bytesPerOwner = Math.ceilDiv(quota.bytes(), held.length());
+        batchBytes = quota.batchBytes();
     }
 
     /** @param heavy whether its stream has lately filled the room */
@@ -96,11 +96,11 @@ batchBytes = quota.batchBytes();
     }
 
     /** Whether a task is worth starting. A heavy stream's would probably have to give up if the room is overdrawn already. */
-boolean takesTask(boolean heavy) {
-    return !isFull(heavy) && !(heavy && overdrawn.get() != null);
-}
+    boolean takesTask(boolean heavy) {
+        return !isFull(heavy) && !(heavy && overdrawn.get() != null);
+    }
 
-/** A heavy stream gets only half of the room, or it would keep the others out of every epoch. Any thread. */
+    /** A heavy stream gets only half of the room, or it would keep the others out of every epoch. Any thread. */
     private boolean isFull(boolean heavy) {
         long most = heavy ? Math.ceilDiv(bytesPerOwner, 2) : bytesPerOwner;
         for (int owner = 0; owner < held.length(); owner++) if (held.get(owner) >= most) return true;

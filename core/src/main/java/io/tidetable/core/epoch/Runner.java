@@ -49,7 +49,7 @@ public final class Runner {
         final List<Runnable> onCommit = new ArrayList<>();
         RoundInput input;
         long firstInputBytes;
-long waitedNanos;
+        long waitedNanos;
         int round;
         boolean running;
         boolean overflowed;
@@ -196,8 +196,10 @@ long waitedNanos;
         if (current.running || current.round == current.rounds) return;
         Optional<List<byte[]>> input = current.input.take(staging);
         if (input.isEmpty()) return;
-if (current.round == 0) current.firstInputBytes = input.get().stream().mapToLong(block -> block.length).sum();
-if (hasOverflowed(current)) return;
+        if (current.round == 0)
+            current.firstInputBytes =
+                    input.get().stream().mapToLong(block -> block.length).sum();
+        if (hasOverflowed(current)) return;
         current.waitedNanos = takeoverNanos + current.input.waitedNanos();
         current.running = true;
         current.work.round(input.get(), output -> ran(current, output));
@@ -213,8 +215,10 @@ if (hasOverflowed(current)) return;
     }
 
     private long peakBytes(Run current) {
-        // The first round may bring twice as much: the senders' quotas fill one round, and each may overdraw by a batch.
-return Math.max(current.firstInputBytes / 2, Math.max(current.work.peakBytes(), staging.peakBytes(current.epoch())));
+        // The first round may bring twice as much: the senders' quotas fill one round, and each may overdraw by a
+        // batch.
+        return Math.max(
+                current.firstInputBytes / 2, Math.max(current.work.peakBytes(), staging.peakBytes(current.epoch())));
     }
 
     private Run begin(ToRunner.Open open) {

@@ -12,7 +12,7 @@ public sealed interface ToRunner extends Message {
     /**
      * Asks for a report, if the receiver knows the state of that version. The shares hold from that report on.
      *
-     
+     *
      * @param ahead the streams whose batches are to be refused until the next tick, so that event time can catch up with them
      */
     record Tick(
@@ -42,16 +42,16 @@ public sealed interface ToRunner extends Message {
     }
 
     /**
- * @param bytes how much a node's read tasks may have made that no epoch has consumed
- * @param batchBytes how much one batch may make before it is split
- */
-record InputQuota(long bytes, long batchBytes) {
-    public static InputQuota usual(long shuffleBytes) {
-        return new InputQuota(shuffleBytes, shuffleBytes / 2);
+     * @param bytes how much a node's read tasks may have made that no epoch has consumed
+     * @param batchBytes how much one batch may make before it is split
+     */
+    record InputQuota(long bytes, long batchBytes) {
+        public static InputQuota usual(long shuffleBytes) {
+            return new InputQuota(shuffleBytes, shuffleBytes / 2);
+        }
     }
-}
 
-record AttemptId(long reader, long attempt) {}
+    record AttemptId(long reader, long attempt) {}
 
     /** Carries blocks. A large one goes straight to its owner, and small ones go in a {@link Parcel} through a relay. */
     sealed interface Records extends ToRunner {}
