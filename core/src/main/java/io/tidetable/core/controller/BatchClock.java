@@ -94,10 +94,6 @@ final class BatchClock {
 
     /** It makes up a stop of minutes by itself, so the cluster must not need an operator to be healthy after one. */
     Optional<String> problem() {
-        if (-behindMillis >= WORTH_TELLING.toMillis())
-            return Optional.of(Status.NOTE
-                    + "batch time is %d s ahead of the nodes' clocks, and runs at half speed until they meet; if the clocks are right, timers that are set by them fire that much early"
-                            .formatted(TimeUnit.MILLISECONDS.toSeconds(-behindMillis)));
         if (behindMillis < WORTH_TELLING.toMillis()) return Optional.empty();
         String weight = behindMillis < PROBATION.toMillis() ? Status.NOTE : "";
         return Optional.of(weight

@@ -69,13 +69,6 @@ class BatchClockTest {
         assertThat(offsetMillis()).isZero();
     }
 
-    @Test
-    void theStatusSaysWhileItIsAheadOfTheClocks() {
-        run(1, 30 * DAY, 0);
-        run(10, 0, 0);
-        assertThat(clock.problem().orElse("")).startsWith("note: batch time is 2591995 s ahead");
-    }
-
     /** At a start, clocks that are ahead look the same as a stop of that length. */
     @Test
     void expectedToFailAStartWithWrongClocksLeavesNoTrace() {
