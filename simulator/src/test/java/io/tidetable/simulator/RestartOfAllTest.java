@@ -67,9 +67,9 @@ class RestartOfAllTest extends SettlingScript {
 
     @Test
     void oneWhoseJournalCannotBeWrittenGivesItsTailsAndIsSidelined() {
-        long epoch = state.committed();
         slow.drive().failWrites("journal-");
         admit();
+        long epoch = state.committed();
         within(10, () -> state.committed() > epoch);
         assertThat(state.sidelined()).containsExactly(slow.name);
         world.timeline.runFor(SECOND);
