@@ -11,4 +11,4 @@ Marking letters before sending them would have taken two updates for each, and a
 Imported letters that are no newer than the last resend are kept and named. So are those that an earlier release's resend left half way, since nothing shows which of them it applied.
 
 **Tests:** `DeadLetterTest`, `ResendCommandTest`. `RowCommandsTest` expected a second import of sent letters to be removed unsent, which was this bug; it now expects the refusal.
-**Cost:** a resend sends 4 MiB an epoch at most, and scans the letters twice.
+**Cost:** a resend sends 4 MiB or 16,384 letters an epoch at most, and scans the letters twice.

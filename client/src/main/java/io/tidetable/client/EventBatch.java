@@ -22,10 +22,12 @@ public final class EventBatch {
     private final int[] starts;
     private final int[] ends;
     private final boolean[] given;
+    private final int mostEventBytes;
     private int count;
 
     public EventBatch(Schema source) {
         this.source = source;
+        mostEventBytes = Limits.eventBytes(source.name());
         fields = source.fields().toArray(Catalog.Field[]::new);
         starts = new int[fields.length];
         ends = new int[fields.length];
@@ -168,8 +170,8 @@ public final class EventBatch {
     }
 
     private void beginRecord(int length) {
-        if (length > Limits.EVENT_BYTES)
-            throw RefusedException.invalid("an event takes at most " + Limits.EVENT_BYTES + " bytes, not " + length);
+        if (length > mostEventBytes)
+            throw RefusedException.invalid("an event takes at most " + mostEventBytes + " bytes, not " + length);
         events.varint(length);
         count++;
     }

@@ -42,6 +42,9 @@ final class ResendCommand extends DataCommand {
     private static final String STREAM = Catalog.RESEND_STREAM + "-again";
     private static final int BATCH_BYTES = Limits.BATCH_BYTES / 2;
 
+    /** A node must route a batch whole, however many records the job makes of each letter. */
+    private static final int BATCH_LETTERS = 16_384;
+
     /** More than a batch has events. A node cuts a batch to fit its stream only if each offset has an event. */
     private static final long OFFSETS_PER_BATCH = 1 << 24;
 
@@ -112,7 +115,8 @@ final class ResendCommand extends DataCommand {
             DeadLetter letter = letters.next();
             if (!pending.marks.mayHaveBeenSent(letter))
                 pack(client, letter).ifPresent(event -> batch.addPacked(event, 0, event.length));
-            if (batch.count() == 0 || (batch.sizeBytes() < BATCH_BYTES && letters.hasNext())) continue;
+            boolean full = batch.sizeBytes() >= BATCH_BYTES || batch.count() == BATCH_LETTERS;
+            if (batch.count() == 0 || (!full && letters.hasNext())) continue;
             try {
                 Futures.await(client.send(STREAM, offset, offset + OFFSETS_PER_BATCH, batch));
             } catch (ConflictException | OverlapException _) {

@@ -73,7 +73,7 @@ class BackupCommandTest extends LedgerCluster {
     private static void sendLargestLetterAndARow(LocalCluster to) throws IOException {
         try (Tidetable client = to.connect()) {
             var undecodable = new EventBatch(client.source("payments"));
-            undecodable.addPacked(new byte[Limits.EVENT_BYTES], 0, 1_000_000);
+            undecodable.addPacked(new byte[Limits.EVENT_BYTES], 0, Limits.EVENT_BYTES);
             Futures.await(client.send("largest", 0, undecodable));
             var row = new EventBatch(client.source("import:totals"));
             row.setString(0, "loaded").endEvent();
