@@ -6,6 +6,11 @@ Found by a model testing the core.
 
 **Cause:** `JarLoader` kept one class loader for each jar, so the controller ran `define` on the classes that were running.
 
-**Fix:** each instance of a job has its own loader, and only the unpacked files are shared. A loader for each jar and set of parameters would still have run `define` twice on one class.
+**First fix, undone:** a loader for every instance of a job. A model attacking it found two jobs that follow the manual and broke:
+[one with a native library](engine-native-library-loads-once.md), and [one with a large constant](engine-static-model-per-version.md).
 
-**Test:** `StaticFieldsTest`. **Cost:** the job's code starts cold after a change of parameters, a rollback or a node's restart in its process, as it always did after a new jar. Not measured.
+**Fix:** a jar's versions share its classes, unless its definition assigns a static field. `StaticWrites` finds that in the bytecode, by following the calls from the constructor and `define` within the job's package.
+
+Left, since no loader suits both kinds: a `define` that changes an object in a `static final` field, or assigns a field only in a lambda or another package, and a jar with native methods. The manual says that a fold may depend on no such field.
+
+**Test:** `StaticFieldsTest`. **Cost:** such a job's code starts cold after each deploy.

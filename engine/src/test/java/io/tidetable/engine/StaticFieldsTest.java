@@ -10,19 +10,55 @@ import io.tidetable.wire.JobSpec;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StaticFieldsTest {
     public static final class Fees implements Job {
         private static long fee;
 
+        private static void raise(long amount) {
+            fee += amount;
+        }
+
         @Override
         public void define(JobBuilder job) {
-            fee += job.intParameter("fee", 1);
+            raise(job.intParameter("fee", 1));
             var events = job.source("events");
             var accounts = job.table("accounts");
             var paid = accounts.integer("paid");
             events.keyBy(events.key("key")).fold("pay", accounts, (_, row, _) -> row.add(paid, fee));
         }
+    }
+
+    public static final class Scores implements Job {
+        private static final long[] MODEL = new long[1000];
+
+        @Override
+        public void define(JobBuilder job) {
+            job.intParameter("threshold", MODEL.length);
+        }
+    }
+
+    public static final class NativeScores implements Job {
+        private static int threshold;
+
+        static native int score(int threshold);
+
+        @Override
+        public void define(JobBuilder job) {
+            threshold = job.intParameter("threshold", threshold);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {Scores.class, NativeScores.class})
+    void theVersionsOfAJarShareItsConstantsAndItsNativeLibrary(Class<?> job) throws IOException {
+        byte[] jar = Jars.of(job, job.getName());
+        Job first = JarLoader.instantiate(new JobSpec(jar, List.of()));
+        Job second = JarLoader.instantiate(new JobSpec(jar, List.of(new JobSpec.Parameter("threshold", "2"))));
+
+        assertThat(second.getClass()).isSameAs(first.getClass()).isNotSameAs(job);
     }
 
     @Test

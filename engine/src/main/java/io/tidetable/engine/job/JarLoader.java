@@ -25,21 +25,23 @@ import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads a job's jar from memory. The jar's classes come before the node's, so a job may bring its own libraries. Each
- * instance of a job has classes of its own, so defining one cannot change the static fields of another that is running.
+ * Loads a job's jar from memory. The jar's classes come before the node's, so a job may bring its own libraries.
+ *
+ * <p>The versions of one jar share its classes, and so any large constant or native library that those load. A job whose
+ * definition assigns static fields gets classes of its own each time, or checking a deploy would change the running job.
  */
 public final class JarLoader extends ClassLoader {
     private static final int MOST_UNPACKED_BYTES = 256 << 20;
     private static final int CACHED_JARS = 8;
 
-    /** By the jar's content, so that the versions which differ only in their parameters share one unpacked copy. */
-    private static final LinkedHashMap<ByteBuffer, Map<String, byte[]>> UNPACKED = new LinkedHashMap<>(16, 0.75f, true);
+    /** By content, so that code compiled for a job outlives a restart or a rollback. */
+    private static final LinkedHashMap<ByteBuffer, JarLoader> CACHE = new LinkedHashMap<>(16, 0.75f, true);
 
     private final Map<String, byte[]> files;
 
-    private JarLoader(byte[] jar) {
+    private JarLoader(Map<String, byte[]> files) {
         super("job", Job.class.getClassLoader());
-        files = filesOf(jar);
+        this.files = files;
     }
 
     private static Map<String, byte[]> unpack(byte[] jar) {
@@ -62,18 +64,26 @@ public final class JarLoader extends ClassLoader {
 
     /** A new instance of the one job that the jar names as a service. */
     public static Job instantiate(JobSpec spec) {
-        List<ServiceLoader.Provider<Job>> jobs = ServiceLoader.load(Job.class, new JarLoader(spec.jar())).stream()
-                .toList();
+        JarLoader shared = of(spec.jar());
+        ServiceLoader.Provider<Job> job = shared.job();
+        // The JVM gives a native library to one class loader only.
+        boolean apart = StaticWrites.inDefinition(shared.files, job.type()) && !StaticWrites.hasNativeMethods(shared.files);
+        return (apart ? new JarLoader(shared.files).job() : job).get();
+    }
+
+    private ServiceLoader.Provider<Job> job() {
+        List<ServiceLoader.Provider<Job>> jobs =
+                ServiceLoader.load(Job.class, this).stream().toList();
         if (jobs.size() != 1)
             throw new IllegalArgumentException(
                     "the jar must name one class in META-INF/services/" + Job.class.getName() + ", not " + jobs.size());
-        return jobs.getFirst().get();
+        return jobs.getFirst();
     }
 
-    private static synchronized Map<String, byte[]> filesOf(byte[] jar) {
-        Map<String, byte[]> files = UNPACKED.computeIfAbsent(ByteBuffer.wrap(jar), _ -> unpack(jar));
-        if (UNPACKED.size() > CACHED_JARS) UNPACKED.pollFirstEntry();
-        return files;
+    private static synchronized JarLoader of(byte[] jar) {
+        JarLoader loader = CACHE.computeIfAbsent(ByteBuffer.wrap(jar), _ -> new JarLoader(unpack(jar)));
+        if (CACHE.size() > CACHED_JARS) CACHE.pollFirstEntry();
+        return loader;
     }
 
     @Override
