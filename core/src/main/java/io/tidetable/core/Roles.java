@@ -75,6 +75,7 @@ final class Roles {
 
     private ToController.Heartbeat heartbeat() {
         List<String> problems = Stream.of(
+                        rows.programs.problems(),
                         rows.replicas.problems(),
                         log.logs.problems(),
                         upkeep.scrub.problems(),
@@ -84,7 +85,7 @@ final class Roles {
                 .toList();
         return new ToController.Heartbeat(
                 context.now(),
-                health.vitals(Math.max(rows.keeper.diskWaitNanos(), log.copies.diskWaitNanos())),
+                health.vitals(Math.max(rows.keeper.diskWaitNanos(), log.copies.diskWaitNanos()), rows.programs.lacksOneThatRan()),
                 rows.replicas.warm(),
                 membership.knocking(),
                 membership.retiring(),

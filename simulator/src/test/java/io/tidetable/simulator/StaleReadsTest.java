@@ -342,7 +342,7 @@ class StaleReadsTest extends Script {
         var usual = Objects.requireNonNull(lastHeartbeat);
         var full = new ToController.Heartbeat(
                 usual.sentNanos(),
-                new ToController.Vitals(0, 0, 0, 0, true, List.of()),
+                new ToController.Vitals(0, 0, 0, 0, true, false, List.of()),
                 usual.warm(),
                 List.of(),
                 List.of(),

@@ -55,6 +55,31 @@ class UnloadableJobTest extends Script {
         assertThat(status().problems()).noneMatch(problem -> problem.contains(PROBLEM));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOthersGoOnWithoutANodeThatCannotLoadTheRunningJob(boolean allRestart) {
+        Server lacking = follower();
+        lacking.handicaps.unloadableJobs.add(1);
+        if (allRestart) {
+            restartUnserved();
+        } else {
+            lacking.cutPower();
+            world.timeline.runFor(5 * SECOND);
+            lacking.start();
+        }
+
+        for (int i = 0; i < 20; i++) {
+            world.timeline.runFor(4 * SECOND);
+            Server other = world.servers.get((world.servers.indexOf(lacking) + 1) % world.servers.size());
+            assertThat(answer(other, move(offset++))).isInstanceOf(Reply.Committed.class);
+        }
+        assertThat(owned(lacking)).isZero();
+
+        lacking.handicaps.unloadableJobs.clear();
+        within(60, () -> owned(lacking) > 0);
+        commitAnEvent();
+    }
+
     @Test
     void itsLineageWaitsUntilItLoadsAgain() {
         deploy(2);

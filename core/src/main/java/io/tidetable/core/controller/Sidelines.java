@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * only passed over: it keeps its history and still counts as a copy of it, so nothing is copied, and a mistake costs little.
  *
  * <pre>
- * fit         -> passed over   it is suspect
+ * fit         -> passed over   it is suspect, or cannot load the job
  * fit         -> replaced      its disk is full
  * fit         -> expelled      it has stopped, and cannot be passed over
  * passed over -> replaced      it has been out for long; its history is copied to the stand-ins
@@ -79,6 +79,11 @@ final class Sidelines {
 
     private Optional<Decision> judgeFit(Peer peer, Set<Peer> out) {
         if (diskFull(peer)) return Optional.of(diskFailed(peer.name()));
+        if (lacksJob(peer) && canDoWithout(peer, out)) {
+            begin(peer.name(), PROBATION_STALLS);
+            LOG.warn("passing over {}: it cannot load the job", peer.name());
+            return Optional.of(new Decision.PassOver(peer.name(), false));
+        }
         Detector.Score score = detector.score(peer);
         if (!score.suspect()) return Optional.empty();
         Sign sign = score.sign();
@@ -97,7 +102,7 @@ final class Sidelines {
         String node = member.name();
         long now = context.now();
         Detector.Score score = detector.score(peer);
-        if (score.value() == 0 && !diskFull(peer) && !probation.holds(node, now)) {
+        if (score.value() == 0 && !diskFull(peer) && !lacksJob(peer) && !probation.holds(node, now)) {
             LOG.info("{} may take partitions again", node);
             return Optional.of(new Decision.Sideline(node, false));
         }
@@ -142,9 +147,15 @@ final class Sidelines {
         return heard != null && heard.heartbeat().vitals().diskFull();
     }
 
+    private boolean lacksJob(Peer member) {
+        Roster.Heard heard = roster.latest(member);
+        return heard != null && heard.heartbeat().vitals().lacksJob();
+    }
+
     private boolean canDoWithout(Peer peer, Set<Peer> out) {
         return state.fitMembers().stream()
                         .filter(member -> !member.peer().equals(peer) && !out.contains(member.peer()))
+                        .filter(member -> !lacksJob(member.peer()))
                         .count()
                 >= Trio.SIZE;
     }

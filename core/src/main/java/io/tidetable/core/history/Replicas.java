@@ -235,6 +235,7 @@ public final class Replicas {
 
     /** The partitions that this node is the successor of, and follows closely enough to take over. */
     public List<Integer> warm() {
+        if (!programs.ready()) return List.of();
         long lately = state.recent(3).getFirst().epoch();
         return standbys.stream()
                 .filter(r -> r.duty(context) == Duty.SUCCESSOR && !r.spoiled && r.readableThrough() >= lately)
@@ -243,11 +244,10 @@ public final class Replicas {
     }
 
     public List<String> problems() {
-        Stream<String> ofReplicas = unserved.stream()
+        return unserved.stream()
                 .filter(replica -> !replica.problem.isEmpty())
                 .limit(8)
-                .map(Replicas::problem);
-        return Stream.concat(programs.problems().stream(), ofReplicas).toList();
+                .map(Replicas::problem).toList();
     }
 
     private static String problem(Replica replica) {

@@ -24,7 +24,7 @@ public final class Health {
     }
 
     /** @param diskWaitNanos the longest wait of a {@link DiskWatch} */
-    public ToController.Vitals vitals(long diskWaitNanos) {
+    public ToController.Vitals vitals(long diskWaitNanos, boolean lacksJob) {
         var now = new Reading(
                 context.now(), context.host().pausedNanos(), context.host().delayedNanos());
         Reading start = roundBefore(now);
@@ -34,6 +34,7 @@ public final class Health {
                 disk.syncNanos(),
                 Math.max(diskWaitNanos, disk.waitNanos()),
                 disk.full(),
+                lacksJob,
                 stalls());
     }
 

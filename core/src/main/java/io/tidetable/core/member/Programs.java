@@ -117,6 +117,12 @@ public final class Programs {
         return programs;
     }
 
+    /** Other nodes have run such a version, so they can do this one's work. */
+    public boolean lacksOneThatRan() {
+        return state.jobs().stream()
+                .anyMatch(job -> failures.containsKey(job.number()) && job.firstEpoch() <= state.committed());
+    }
+
     public List<String> problems() {
         return state.jobs().stream()
                 .filter(job -> failures.containsKey(job.number()))

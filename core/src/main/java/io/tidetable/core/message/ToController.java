@@ -54,6 +54,7 @@ public sealed interface ToController extends Message {
      * @param syncNanos the quickest of its last trial syncs; 0 until there have been enough of them
      * @param diskWaitNanos for how long its disk has had writes to do, and has finished none
      * @param diskFull whether a new file could not be written
+     * @param lacksJob whether it has failed to load a job version under which epochs have committed
      */
     record Vitals(
             long pausedNanos,
@@ -61,6 +62,7 @@ public sealed interface ToController extends Message {
             long syncNanos,
             long diskWaitNanos,
             boolean diskFull,
+            boolean lacksJob,
             List<Stall> stalls) {}
 
     /** Messages to that member have not got through for so long. */
