@@ -85,7 +85,9 @@ final class Roles {
                 .toList();
         return new ToController.Heartbeat(
                 context.now(),
-                health.vitals(Math.max(rows.keeper.diskWaitNanos(), log.copies.diskWaitNanos()), rows.programs.lacksOneThatRan()),
+                health.vitals(
+                        Math.max(rows.keeper.diskWaitNanos(), log.copies.diskWaitNanos()),
+                        rows.programs.lacksOneThatRan()),
                 rows.replicas.warm(),
                 membership.knocking(),
                 membership.retiring(),

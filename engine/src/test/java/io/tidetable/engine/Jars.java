@@ -17,7 +17,8 @@ final class Jars {
         try (ZipOutputStream jar = new ZipOutputStream(bytes)) {
             jar.putNextEntry(new ZipEntry("META-INF/services/" + Job.class.getName()));
             jar.write(Packing.utf8(service));
-            for (Class<?> member : Stream.concat(Stream.of(type), Stream.of(type.getDeclaredClasses())).toList()) {
+            for (Class<?> member : Stream.concat(Stream.of(type), Stream.of(type.getDeclaredClasses()))
+                    .toList()) {
                 String path = member.getName().replace('.', '/') + ".class";
                 jar.putNextEntry(new ZipEntry(path));
                 try (InputStream code = member.getResourceAsStream("/" + path)) {

@@ -247,7 +247,8 @@ public final class Replicas {
         return unserved.stream()
                 .filter(replica -> !replica.problem.isEmpty())
                 .limit(8)
-                .map(Replicas::problem).toList();
+                .map(Replicas::problem)
+                .toList();
     }
 
     private static String problem(Replica replica) {

@@ -67,7 +67,8 @@ public final class JarLoader extends ClassLoader {
         JarLoader shared = of(spec.jar());
         ServiceLoader.Provider<Job> job = shared.job();
         // The JVM gives a native library to one class loader only.
-        boolean apart = StaticWrites.inDefinition(shared.files, job.type()) && !StaticWrites.hasNativeMethods(shared.files);
+        boolean apart =
+                StaticWrites.inDefinition(shared.files, job.type()) && !StaticWrites.hasNativeMethods(shared.files);
         return (apart ? new JarLoader(shared.files).job() : job).get();
     }
 

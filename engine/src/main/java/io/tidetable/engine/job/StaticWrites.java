@@ -37,7 +37,8 @@ final class StaticWrites {
 
     static boolean hasNativeMethods(Map<String, byte[]> files) {
         return files.entrySet().stream()
-                .filter(file -> file.getKey().endsWith(".class") && !file.getKey().startsWith("META-INF/"))
+                .filter(file ->
+                        file.getKey().endsWith(".class") && !file.getKey().startsWith("META-INF/"))
                 .flatMap(file -> ClassFile.of().parse(file.getValue()).methods().stream())
                 .anyMatch(method -> method.flags().has(AccessFlag.NATIVE));
     }
