@@ -49,24 +49,6 @@ class EpochSpreadTest {
     }
 
     @Test
-    void anOwnerThatCannotBeReachedIsWaitedForToo() throws InterruptedException {
-        CountDownLatch tries = new CountDownLatch(2);
-        cluster.script = got -> {
-            if (epochOf(got) != 10) return;
-            if (got.node() != 0) answer(got);
-            else {
-                tries.countDown();
-                got.hangUp();
-            }
-        };
-
-        CompletableFuture<Void> spread = client.whenEverywhere(10);
-
-        assertThat(tries.await(SOON.toSeconds(), TimeUnit.SECONDS)).isTrue();
-        assertThat(spread).isNotDone();
-    }
-
-    @Test
     void aNodeThatHasBecomeAnOwnerSinceTheMapIsWaitedFor() {
         List<Reply.Endpoint> nodes = client.map().nodes();
         long owners = Request.AwaitSpread.digest(

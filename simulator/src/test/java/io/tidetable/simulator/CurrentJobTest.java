@@ -63,6 +63,26 @@ class CurrentJobTest extends Script {
     }
 
     @Test
+    void aTryThatArrivesLateNeitherRepeatsItsDeployNorUndoesTheRollback() {
+        Request deploy = ticketed(new Request.Deploy(0, NEW_JOB));
+        assertThat(answer(leader(), deploy)).isInstanceOf(Reply.Done.class);
+        assertThat(answer(follower(), deploy)).isInstanceOf(Reply.Done.class);
+        assertThat(state.job().number()).isEqualTo(2);
+        assertThat(answer(leader(), ticketed(new Request.Deploy(0, LedgerJob.version(1))))).isInstanceOf(Reply.Done.class);
+
+        assertRefused(answer(follower(), deploy), Refusal.INVALID);
+        restartAll();
+        assertRefused(answer(follower(), deploy), Refusal.EPOCH_GONE);
+
+        assertThat(state.job().number()).isEqualTo(3);
+    }
+
+    private Request ticketed(Request.Admin request) {
+        var ticket = (Reply.Ticket) answer(leader(), new Request.GetTicket(0));
+        return new Request.Ticketed(request, ticket.takeover(), ticket.number());
+    }
+
+    @Test
     void theNumberOfATableThatARestoreReplacedIsRefused() {
         Catalog own = state.job().catalog();
         var backup = new Catalog(1, List.of(own.tables().getFirst()), List.of());

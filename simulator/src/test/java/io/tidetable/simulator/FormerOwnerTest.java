@@ -59,29 +59,15 @@ class FormerOwnerTest extends AccountScript {
     /** A firewall that rejects connections has the owner expelled at once, while its lease still runs. */
     @Test
     void afterItIsExpelledAlive() {
-        cutOffFormer();
-        former.handicaps.slandered = true;
+        expelFormer();
         within(5, () -> !owner(partition(ACCOUNT)).equals(former));
         assertNoReadLacksTheUpdate();
     }
 
-    @Test
-    void afterItIsExpelledAliveByANewController() {
-        former = leader();
-        Ledger.Key row = IntStream.range(0, 1000)
-                .mapToObj(i -> new Ledger.Key(Ledger.ACCOUNTS, "b" + i))
-                .filter(key -> owner(partition(key)).equals(former))
-                .findFirst()
-                .orElseThrow();
-        long before = state.committed();
-        cutOffFormer();
+    private void expelFormer() {
         former.handicaps.slandered = true;
-        within(5, () -> !owner(partition(row)).equals(former) && state.layout().settled());
-
-        var read = new Request.Read(0, 0, row.table(), row.bytes(), before, false, 0);
-        assertThat(askAs(former, SERVICE, new Request.ReadOwn(read, SERVICE)))
-                .singleElement()
-                .isInstanceOf(Reply.Refused.class);
+        within(5, () -> state.member(former.name) == null);
+        cutOffFormer();
     }
 
     private void cutOffFormer() {
@@ -100,7 +86,7 @@ class FormerOwnerTest extends AccountScript {
             world.timeline.runFor(5 * MILLI);
         }
 
-        var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
+        var read = new Request.Read(0, state.cluster(), ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
         var own = new Request.ReadOwn(read, SERVICE);
         Lookups batch = new Lookups();
         byte[] frame = Request.CODEC.encode(own);

@@ -159,6 +159,9 @@ public sealed interface Reply {
 
     record KeyFields(long id, List<KeyField> fields) implements Reply {}
 
+    /** @param takeover tells the controller that gave it out from all others */
+    record Ticket(long id, long takeover, long number) implements Reply {}
+
     record UsageReport(long id, Usage usage) implements Reply {}
 
     record CurrentJob(long id, int version, JobSpec job) implements Reply {}

@@ -260,6 +260,20 @@ public sealed interface Request {
     /** Answered by {@link Reply.PurgeProgress}, for the {@link Purge} of that epoch. It needs the admin right. */
     record GetPurge(long id, long epoch) implements ForController {}
 
+    /** Answered by {@link Reply.Ticket}. It needs the admin right. */
+    record GetTicket(long id) implements ForController {}
+
+    /**
+     * An admin request that takes effect at most once, and not after one on the same subject with a later ticket. A ticket of an
+     * earlier controller is refused with {@link Refusal#EPOCH_GONE}.
+     */
+    record Ticketed(Admin request, long takeover, long number) implements ForController {
+        @Override
+        public long id() {
+            return request.id();
+        }
+    }
+
     /** Requests that need the admin right. Answered by {@link Reply.Done}. */
     sealed interface Admin extends ForController {}
 

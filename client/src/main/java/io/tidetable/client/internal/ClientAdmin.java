@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import io.tidetable.wire.Refusal;
 import io.tidetable.client.Admin;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Catalog;
@@ -18,6 +19,8 @@ import java.util.function.LongFunction;
 final class ClientAdmin implements Admin {
     /** Every node loads a jar before the switch, which takes longer than other calls. */
     private static final Duration DEPLOY_TIMEOUT = Duration.ofMinutes(1);
+
+    private static final int MOST_TICKETS = 3;
 
     private final Dispatcher dispatcher;
 
@@ -98,7 +101,8 @@ final class ClientAdmin implements Admin {
 
     @Override
     public void retire(String node) {
-        change(id -> new Request.Retire(id, node), dispatcher.options().timeout());
+        // A retirement needs no controller, and is the same however often and late it arrives.
+        send(id -> new Request.Retire(id, node), dispatcher.options().timeout());
     }
 
     @Override
@@ -111,7 +115,21 @@ final class ClientAdmin implements Admin {
         change(Request.AcceptClock::new, dispatcher.options().timeout());
     }
 
-    private void change(LongFunction<Request> request, Duration timeout) {
+    /** All tries share one ticket, so one that a link delivers late does nothing. */
+    private void change(LongFunction<Request.Admin> request, Duration timeout) {
+        for (int tickets = 1; ; tickets++) {
+            Reply.Ticket ticket = dispatcher.await(() -> dispatcher.submit(new NodeCall<>(dispatcher, Reply.Ticket.class, Request.GetTicket::new), timeout, false));
+            try {
+                send(id -> new Request.Ticketed(request.apply(id), ticket.takeover(), ticket.number()), timeout);
+                return;
+            } catch (RefusedException e) {
+                // Had any try been in doubt, this would be an unknown outcome, and no refusal.
+                if (e.reason() != Refusal.EPOCH_GONE || tickets == MOST_TICKETS) throw e;
+            }
+        }
+    }
+
+    private void send(LongFunction<Request> request, Duration timeout) {
         var call =
                 new NodeCall<>(dispatcher, Reply.Done.class, request).writing().taking(timeout.dividedBy(2));
         dispatcher.await(() -> dispatcher.submit(call, timeout, false));

@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import java.util.Optional;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
@@ -27,12 +28,17 @@ final class AdminDesk {
     private static final Logger LOG = LoggerFactory.getLogger(AdminDesk.class);
     private static final int MOST_WAITING = 8;
 
-    private record Asked(Peer from, ToController.Forward forward) {}
+    private record Asked(Peer from, ToController.Forward forward) {
+        Request.ForController request() {
+            return forward.request() instanceof Request.Ticketed ticketed ? ticketed.request() : forward.request();
+        }
+    }
 
     private record Described(@Nullable Catalog catalog, String problem) {}
 
     private final LeaderContext context;
     private final Leases leases;
+    private final Tickets tickets;
     private final Runnable acceptClock;
     private final Runnable wake;
     private final Deque<Asked> waiting = new ArrayDeque<>();
@@ -42,6 +48,7 @@ final class AdminDesk {
 
     AdminDesk(LeaderContext context, Leases leases, Runnable acceptClock, Runnable wake) {
         this.leases = leases;
+        tickets = new Tickets(context.state());
         this.acceptClock = acceptClock;
         this.context = context;
         this.wake = wake;
@@ -50,6 +57,7 @@ final class AdminDesk {
     void request(Peer from, ToController.Forward forward) {
         Asked asked = new Asked(from, forward);
         if (forward.request() instanceof Request.GetPurge get) answer(asked, progress(get));
+        else if (forward.request() instanceof Request.GetTicket get) answer(asked, tickets.issue(get.id()));
         else if (waiting.size() < MOST_WAITING) waiting.add(asked);
         else
             answer(
@@ -65,7 +73,7 @@ final class AdminDesk {
     List<Decision> next(boolean slack) {
         if (current == null && !waiting.isEmpty() && (slack || !movesProducers(waiting.getFirst()))) {
             current = waiting.removeFirst();
-            prepare(current);
+            begin(current);
         }
         List<Decision> decisions = prepared;
         prepared = List.of();
@@ -75,13 +83,24 @@ final class AdminDesk {
 
     /** A tick that finds a producer between two nodes makes no read fresh. */
     private static boolean movesProducers(Asked asked) {
-        Request request = asked.forward.request();
+        Request request = asked.request();
         return request instanceof Request.HandOver || (request instanceof Request.Drain drain && drain.draining());
+    }
+
+    private void begin(Asked asked) {
+        Optional<Reply> settled = asked.forward.request() instanceof Request.Ticketed call ? tickets.settled(call) : Optional.empty();
+        if (settled.isEmpty()) {
+            prepare(asked);
+            return;
+        }
+        leases.whenKnownToAll(() -> answer(asked, settled.get()));
+        current = null;
+        context.after(0, wake);
     }
 
     private void prepare(Asked asked) {
         ClusterState state = context.state();
-        switch (asked.forward.request()) {
+        switch (asked.request()) {
             case Request.Deploy(long _, JobSpec job) ->
                 deploy(asked, job, List.of(), state.job().catalog());
             case Request.DeployDropping(long _, JobSpec job, List<String> dropped) ->
@@ -123,7 +142,7 @@ final class AdminDesk {
                 context.after(0, wake);
             }
             case Request.Purge _ -> prepared = List.of(new Decision.Purge());
-            case Request.GetStatus _, Request.GetPurge _, Request.GetJob _, Request.Retire _ ->
+            case Request.GetStatus _, Request.GetPurge _, Request.GetTicket _, Request.Ticketed _, Request.GetJob _, Request.Retire _ ->
                 refuse(asked, "this is not for the controller");
         }
     }
@@ -132,7 +151,7 @@ final class AdminDesk {
     private void findKeyFields(Asked asked) {
         JobVersion job = context.state().job();
         int partitions = context.state().partitions();
-        long id = asked.forward.request().id();
+        long id = asked.request().id();
         Supplier<Reply> work = () -> {
             try {
                 return new Reply.KeyFields(
@@ -162,7 +181,7 @@ final class AdminDesk {
         var change = new ParameterChange(running.spec().parameters(), given.parameters(), dropped);
         List<String> unknown = change.unknownDrops();
         if (given.jar().length > Limits.JAR_BYTES) refuse(asked, "a jar takes at most " + Limits.JAR_BYTES + " bytes");
-        else if (!(asked.forward.request() instanceof Request.RestoreJob)
+        else if (!(asked.request() instanceof Request.RestoreJob)
                 && change.result().stream()
                         .anyMatch(parameter -> parameter.name().equals(JobSpec.RESTORING)))
             refuse(
@@ -196,20 +215,21 @@ final class AdminDesk {
     }
 
     private void done(Asked asked) {
+        if (asked.forward.request() instanceof Request.Ticketed call) tickets.used(call);
         LOG.info(
                 "account '{}' did {}",
                 asked.forward.account(),
-                asked.forward.request().getClass().getSimpleName());
+                asked.request().getClass().getSimpleName());
         // Whoever is told of a deploy must not then be given the earlier job or schemas as current.
         leases.whenKnownToAll(
-                () -> answer(asked, new Reply.Done(asked.forward.request().id())));
+                () -> answer(asked, new Reply.Done(asked.request().id())));
         proposed = false;
         current = null;
     }
 
     private void refuse(Asked asked, String problem) {
         if (!asked.equals(current)) return;
-        answer(asked, new Reply.Refused(asked.forward.request().id(), Refusal.INVALID, problem));
+        answer(asked, new Reply.Refused(asked.request().id(), Refusal.INVALID, problem));
         current = null;
     }
 
