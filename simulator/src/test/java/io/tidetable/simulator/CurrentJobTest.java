@@ -68,7 +68,8 @@ class CurrentJobTest extends Script {
         assertThat(answer(leader(), deploy)).isInstanceOf(Reply.Done.class);
         assertThat(answer(follower(), deploy)).isInstanceOf(Reply.Done.class);
         assertThat(state.job().number()).isEqualTo(2);
-        assertThat(answer(leader(), ticketed(new Request.Deploy(0, LedgerJob.version(1))))).isInstanceOf(Reply.Done.class);
+        assertThat(answer(leader(), ticketed(new Request.Deploy(0, LedgerJob.version(1)))))
+                .isInstanceOf(Reply.Done.class);
 
         assertRefused(answer(follower(), deploy), Refusal.INVALID);
         restartAll();

@@ -1,11 +1,11 @@
 package io.tidetable.client.internal;
 
-import io.tidetable.wire.Refusal;
 import io.tidetable.client.Admin;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.UsedKeys;
@@ -118,7 +118,8 @@ final class ClientAdmin implements Admin {
     /** All tries share one ticket, so one that a link delivers late does nothing. */
     private void change(LongFunction<Request.Admin> request, Duration timeout) {
         for (int tickets = 1; ; tickets++) {
-            Reply.Ticket ticket = dispatcher.await(() -> dispatcher.submit(new NodeCall<>(dispatcher, Reply.Ticket.class, Request.GetTicket::new), timeout, false));
+            Reply.Ticket ticket = dispatcher.await(() -> dispatcher.submit(
+                    new NodeCall<>(dispatcher, Reply.Ticket.class, Request.GetTicket::new), timeout, false));
             try {
                 send(id -> new Request.Ticketed(request.apply(id), ticket.takeover(), ticket.number()), timeout);
                 return;

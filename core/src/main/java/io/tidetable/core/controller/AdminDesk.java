@@ -1,6 +1,5 @@
 package io.tidetable.core.controller;
 
-import java.util.Optional;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
@@ -17,6 +16,7 @@ import io.tidetable.wire.Request;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +88,8 @@ final class AdminDesk {
     }
 
     private void begin(Asked asked) {
-        Optional<Reply> settled = asked.forward.request() instanceof Request.Ticketed call ? tickets.settled(call) : Optional.empty();
+        Optional<Reply> settled =
+                asked.forward.request() instanceof Request.Ticketed call ? tickets.settled(call) : Optional.empty();
         if (settled.isEmpty()) {
             prepare(asked);
             return;
@@ -142,8 +143,12 @@ final class AdminDesk {
                 context.after(0, wake);
             }
             case Request.Purge _ -> prepared = List.of(new Decision.Purge());
-            case Request.GetStatus _, Request.GetPurge _, Request.GetTicket _, Request.Ticketed _, Request.GetJob _, Request.Retire _ ->
-                refuse(asked, "this is not for the controller");
+            case Request.GetStatus _,
+                    Request.GetPurge _,
+                    Request.GetTicket _,
+                    Request.Ticketed _,
+                    Request.GetJob _,
+                    Request.Retire _ -> refuse(asked, "this is not for the controller");
         }
     }
 
@@ -221,8 +226,7 @@ final class AdminDesk {
                 asked.forward.account(),
                 asked.request().getClass().getSimpleName());
         // Whoever is told of a deploy must not then be given the earlier job or schemas as current.
-        leases.whenKnownToAll(
-                () -> answer(asked, new Reply.Done(asked.request().id())));
+        leases.whenKnownToAll(() -> answer(asked, new Reply.Done(asked.request().id())));
         proposed = false;
         current = null;
     }

@@ -29,9 +29,13 @@ final class Tickets {
     Optional<Reply> settled(Request.Ticketed call) {
         long last = lastUsedBySubject.getOrDefault(subject(call.request()), 0L);
         if (call.takeover() != state.takeovers() || call.number() > issued)
-            return Optional.of(new Reply.Refused(call.id(), Refusal.EPOCH_GONE, "the controller has changed since this call began"));
+            return Optional.of(new Reply.Refused(
+                    call.id(), Refusal.EPOCH_GONE, "the controller has changed since this call began"));
         if (call.number() < last)
-            return Optional.of(new Reply.Refused(call.id(), Refusal.INVALID, "a later command has overtaken this one: run it again if it is still wanted"));
+            return Optional.of(new Reply.Refused(
+                    call.id(),
+                    Refusal.INVALID,
+                    "a later command has overtaken this one: run it again if it is still wanted"));
         return call.number() == last ? Optional.of(new Reply.Done(call.id())) : Optional.empty();
     }
 

@@ -38,8 +38,8 @@ public enum Right {
             case Request.Update _ -> Optional.of(UPDATE);
             case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
             case Request.Admin _,
-Request.GetTicket _,
-Request.Ticketed _,
+                    Request.GetTicket _,
+                    Request.Ticketed _,
                     Request.GetPurge _,
                     Request.RestoreStream _,
                     Request.ScanKeys _,

@@ -254,7 +254,8 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private boolean isAllowed(Account caller, Request request) {
         Right right = Right.neededFor(request).orElse(null);
         boolean allowed = right == null || caller.may(right);
-        if ((request instanceof Request.Ticketed ticketed ? ticketed.request() : request) instanceof Request.Admin admin) {
+        if ((request instanceof Request.Ticketed ticketed ? ticketed.request() : request)
+                instanceof Request.Admin admin) {
             String action = AdminActions.describe(admin);
             if (allowed) AUDIT.info("account '{}' from {}: {}", caller.name(), channel.remoteAddress(), action);
             else LOG.warn("refused account '{}' from {}: {}", caller.name(), channel.remoteAddress(), action);
