@@ -3,6 +3,7 @@ package io.tidetable.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.api.Flow;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Program;
@@ -11,6 +12,7 @@ import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Planner;
 import io.tidetable.engine.job.Step;
 import io.tidetable.engine.job.Timing;
+import io.tidetable.wire.Catalog;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -89,6 +91,62 @@ class DeclaredOrderTest {
                     .as("no stage needs a new source for its dead letters")
                     .hasSize(sources);
         }
+    }
+
+    @Test
+    void fieldsFindTheirPlacesAgainAfterADeployThatLackedThem() {
+        try (Rig rig = new Rig(waiting("time"), 1, 1)) {
+            rig.deploy(waiting("seconds", "time"));
+            rig.deploy(writing("one"));
+
+            rig.deploy(waiting("seconds", "time"));
+
+            assertThat(rig.catalog.sources().get(rig.catalog.sourceIndex("retry:held:watch")).fields())
+                    .map(Catalog.Field::name)
+                    .containsExactly("who", "time", "seconds");
+        }
+    }
+
+    @Test
+    void anOutputsSendersMayBeDeclaredInAnotherOrder() {
+        try (Rig rig = new Rig(alerting(KINDS), 1, 1);
+                var other = new OffHeapEngine(_ -> alerting(KINDS.reversed()), 4096)) {
+            Plan here = plan(alerting(KINDS), rig);
+            Plan there = plan(alerting(KINDS.reversed()), rig);
+
+            assertThat(there.stages()).map(Plan.Stage::round).isEqualTo(here.stages().stream().map(Plan.Stage::round).toList());
+            assertThat(elsewhere(rig, other).rounds()).isEqualTo(rig.program.rounds());
+        }
+    }
+
+    private static Job waiting(String... integers) {
+        return job -> {
+            var events = job.source("events");
+            events.key("key");
+            var clock = events.eventTime(events.integer("at"), Duration.ZERO);
+            var plays = job.schema("plays");
+            var who = plays.string("who");
+            Map<String, IntegerField> fields = new HashMap<>();
+            for (String name : integers) fields.put(name, plays.integer(name));
+            events.map(plays, (_, _) -> {})
+                    .keyBy(who)
+                    .inEventTime(clock, fields.get("time"))
+                    .fold("watch", job.table("sessions"), (_, _, _) -> {});
+        };
+    }
+
+    /** Only the views pass a stage on their way to the output. */
+    private static Job alerting(List<String> kinds) {
+        return job -> {
+            var events = job.source("events");
+            var key = events.key("key");
+            var counts = job.table("counts");
+            var alerts = job.output("alerts", Duration.ofHours(1));
+            for (String kind : kinds) {
+                Flow flow = kind.equals("views") ? events.keyBy(key).fold(kind, counts, (_, _, _) -> {}) : events;
+                flow.sendTo(alerts, (event, alert) -> alert.set(alerts.key(), event, key));
+            }
+        };
     }
 
     @Test

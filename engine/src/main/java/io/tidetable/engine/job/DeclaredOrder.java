@@ -2,10 +2,13 @@ package io.tidetable.engine.job;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeclaredOrder {
     private static final String SOURCE = Catalog.DECLARED_ORDER;
+    private static final String FIELD = "field ";
 
-    private final Map<String, Integer> places = new HashMap<>();
+    private final Map<String, Integer> places = new LinkedHashMap<>();
 
     DeclaredOrder(@Nullable Catalog catalog) {
         int source = catalog == null ? -1 : catalog.sourceIndex(SOURCE);
@@ -30,11 +34,14 @@ public final class DeclaredOrder {
 
     /** The catalog for a deploy. Fields keep the places that they had, so that waiting records and dead letters still fit. */
     public static Catalog deploy(Definition job, @Nullable Catalog previous) {
-        new DeclaredOrder(previous).arrangeFields(job);
+        var before = new DeclaredOrder(previous);
+        before.arrangeFields(job);
+        // Those of fields that the job has dropped stay, for a rollback.
+        Stream<String> fields = Stream.concat(before.places.keySet().stream().filter(entry -> entry.startsWith(FIELD)), fieldEntries(job));
         Catalog catalog = ChangeLetters.deploy(job, Catalogs.extend(job, previous));
         var order = new Catalog.Source(
                 SOURCE,
-                entries(job)
+                Stream.concat(stageEntries(job).stream(), fields.distinct())
                         .map(entry -> DeclaredSchema.plain(entry, FieldType.BOOLEAN, 0))
                         .toList(),
                 false);
@@ -47,15 +54,20 @@ public final class DeclaredOrder {
             if (isBetweenStages(schema)) schema.arrange(Comparator.comparingInt(field -> place(entry(schema, field))));
     }
 
-    /** Whether the job declares the same stages and fields, in whichever order. */
+    /** Whether the job declares the same stages and no other fields, in whichever order. */
     boolean fits(Definition job) {
+        List<String> stages = stageEntries(job);
         return places.isEmpty()
-                || (entries(job).count() == places.size() && entries(job).allMatch(places::containsKey));
+                || (places.keySet().stream().filter(entry -> !entry.startsWith(FIELD)).count() == stages.size()
+                        && Stream.concat(stages.stream(), fieldEntries(job)).allMatch(places::containsKey));
     }
 
     List<DeclaredStage> stages(Definition job) {
-        return job.stages.stream()
-                .sorted(Comparator.comparingInt(stage -> place(entry(stage))))
+        List<String> entries = stageEntries(job);
+        return IntStream.range(0, entries.size())
+                .boxed()
+                .sorted(Comparator.comparingInt(stage -> place(entries.get(stage))))
+                .map(job.stages::get)
                 .toList();
     }
 
@@ -63,12 +75,24 @@ public final class DeclaredOrder {
         return places.getOrDefault(entry, Integer.MAX_VALUE);
     }
 
-    private static Stream<String> entries(Definition job) {
-        return Stream.concat(
-                job.stages.stream().map(DeclaredOrder::entry),
-                job.schemas.stream()
-                        .filter(DeclaredOrder::isBetweenStages)
-                        .flatMap(schema -> schema.fields.stream().map(field -> entry(schema, field.name()))));
+    /** An output's stages are named in the order of their declaring. Those of one round are all alike, so they go by a count. */
+    private static List<String> stageEntries(Definition job) {
+        Map<String, Integer> senders = new HashMap<>();
+        List<String> entries = new ArrayList<>();
+        for (DeclaredStage stage : job.stages) {
+            String where = " on " + stage.table() + " in round " + stage.round();
+            entries.add(
+                    stage.fold() instanceof OutputLog
+                            ? "sender " + senders.merge(where, 1, Integer::sum) + where
+                            : "stage '" + stage.name() + "'" + where);
+        }
+        return entries;
+    }
+
+    private static Stream<String> fieldEntries(Definition job) {
+        return job.schemas.stream()
+                .filter(DeclaredOrder::isBetweenStages)
+                .flatMap(schema -> schema.fields.stream().map(field -> entry(schema, field.name())));
     }
 
     /** The catalog places the fields of tables, sources and outputs, and the engine those of its own schemas. */
@@ -76,11 +100,7 @@ public final class DeclaredOrder {
         return schema instanceof DeclaredChanges.Fields || schema.job.declaredAsSchema.contains(schema);
     }
 
-    private static String entry(DeclaredStage stage) {
-        return "stage '" + stage.name() + "' on " + stage.table() + " in round " + stage.round();
-    }
-
     private static String entry(DeclaredSchema schema, String field) {
-        return "field '" + field + "' of " + schema;
+        return FIELD + "'" + field + "' of " + schema;
     }
 }
