@@ -101,7 +101,10 @@ class DeclaredOrderTest {
 
             rig.deploy(waiting("seconds", "time"));
 
-            assertThat(rig.catalog.sources().get(rig.catalog.sourceIndex("retry:held:watch")).fields())
+            assertThat(rig.catalog
+                            .sources()
+                            .get(rig.catalog.sourceIndex("retry:held:watch"))
+                            .fields())
                     .map(Catalog.Field::name)
                     .containsExactly("who", "time", "seconds");
         }
@@ -114,7 +117,9 @@ class DeclaredOrderTest {
             Plan here = plan(alerting(KINDS), rig);
             Plan there = plan(alerting(KINDS.reversed()), rig);
 
-            assertThat(there.stages()).map(Plan.Stage::round).isEqualTo(here.stages().stream().map(Plan.Stage::round).toList());
+            assertThat(there.stages())
+                    .map(Plan.Stage::round)
+                    .isEqualTo(here.stages().stream().map(Plan.Stage::round).toList());
             assertThat(elsewhere(rig, other).rounds()).isEqualTo(rig.program.rounds());
         }
     }

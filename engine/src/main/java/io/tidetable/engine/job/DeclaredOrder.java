@@ -37,7 +37,8 @@ public final class DeclaredOrder {
         var before = new DeclaredOrder(previous);
         before.arrangeFields(job);
         // Those of fields that the job has dropped stay, for a rollback.
-        Stream<String> fields = Stream.concat(before.places.keySet().stream().filter(entry -> entry.startsWith(FIELD)), fieldEntries(job));
+        Stream<String> fields = Stream.concat(
+                before.places.keySet().stream().filter(entry -> entry.startsWith(FIELD)), fieldEntries(job));
         Catalog catalog = ChangeLetters.deploy(job, Catalogs.extend(job, previous));
         var order = new Catalog.Source(
                 SOURCE,
@@ -58,7 +59,10 @@ public final class DeclaredOrder {
     boolean fits(Definition job) {
         List<String> stages = stageEntries(job);
         return places.isEmpty()
-                || (places.keySet().stream().filter(entry -> !entry.startsWith(FIELD)).count() == stages.size()
+                || (places.keySet().stream()
+                                        .filter(entry -> !entry.startsWith(FIELD))
+                                        .count()
+                                == stages.size()
                         && Stream.concat(stages.stream(), fieldEntries(job)).allMatch(places::containsKey));
     }
 
