@@ -80,6 +80,20 @@ class OutputsTest {
         }
     }
 
+    /** Each shard keeps its own records in order, and knows nothing of the others' deadlines. */
+    @Test
+    void expectedToFailRecordsOfOtherShardsAreDroppedInOrderToo() {
+        try (JobTester job = new JobTester(ECHO)) {
+            send(job, "a", "long");
+            job.deploy(ECHO, Map.of("keep", "1"));
+            for (int i = 0; i < 20; i++) send(job, "k" + i, "short");
+            List<String> kept =
+                    texts(job.runEpoch().advance(Duration.ofSeconds(50)).runEpoch());
+            assertThat(kept).contains("long");
+            assertThatThrownBy(() -> assertThat(kept).hasSize(21)).isInstanceOf(AssertionError.class);
+        }
+    }
+
     @Test
     void oldRecordsKeepTheirMeaningWhenADeployAddsAField() {
         try (JobTester job = new JobTester(ECHO)) {
