@@ -95,6 +95,6 @@ final class EventFile {
         for (String column : columns.values())
             if (names.indexOf(column) != names.lastIndexOf(column))
                 throw new IllegalArgumentException("--column: two fields would be read from '" + column + "'");
-        return new Schema(source.name(), source.number(), fields);
+        return new Schema(source.name(), source.number(), fields, source.firstWidth());
     }
 }

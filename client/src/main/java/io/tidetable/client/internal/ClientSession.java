@@ -97,11 +97,9 @@ final class ClientSession implements Session {
 
     @Override
     public CompletableFuture<Long> syncAsync() {
-        Duration wait = Duration.ofNanos(4 * dispatcher.view().topology().intervalNanos());
-        var call = new NodeCall<>(dispatcher, Reply.AtEpoch.class, id -> new Request.Sync(id, (int) wait.toMillis()));
-        return dispatcher.submit(call.taking(wait), timeout, false).thenApply(reply -> {
-            state.onRead(reply.epoch());
-            return reply.epoch();
+        return AcknowledgedEpoch.within(dispatcher, timeout).thenApply(epoch -> {
+            state.onRead(epoch);
+            return epoch;
         });
     }
 

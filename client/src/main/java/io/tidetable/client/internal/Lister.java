@@ -21,14 +21,16 @@ import java.util.function.Predicate;
 
 /**
  * Makes one page of a listing. Only the nodes' pin of its epoch is kept between pages, so any client can make the next.
- * The cursor fits the 64-bit number that Redis clients expect:
+ * The cursor has 53 bits, since some Redis clients hold it in a double, and a rounded one would leave rows out:
  *
  * <pre>
- * | 0 | the epoch's low bits: 15 | partition: 16 | {@link Partitioning#rank} of the next row: 32 |
+ * | the epoch's low bits: 15 | partition, and the high bits of the next row's {@link Partitioning#rank}: 38 |
  * </pre>
+ *
+ * So a page ends only at a multiple of {@link #step}.
  */
 final class Lister {
-    private static final int PLACE_BITS = 48;
+    private static final int PLACE_BITS = 38;
     private static final long EPOCH_MASK = (1 << 15) - 1;
     private static final Duration LEASE = Duration.ofSeconds(60);
     /** A filter that few rows pass must not keep its caller waiting, so a page ends after this time. */
@@ -43,10 +45,11 @@ final class Lister {
     private final Schema table;
     private final Predicate<Listing.Entry> keep;
     private final long epoch;
+    private final long step;
     private final List<Listing.Entry> rows = new ArrayList<>();
     /** The first slices of the partitions after the one at {@link #place}, so that a small table takes few round trips. */
     private final Deque<CompletableFuture<Reply.Slice>> ahead = new ArrayDeque<>();
-    /** The cursor without its epoch. A partition's last rank is followed by the next one's first. */
+    /** The partition and rank of the next row. A partition's last rank is followed by the next one's first. */
     private long place;
 
     private int partitionsDone;
@@ -58,6 +61,7 @@ final class Lister {
         this.keep = keep;
         this.epoch = epoch;
         this.place = place;
+        step = step(dispatcher);
     }
 
     static Listing page(
@@ -69,9 +73,10 @@ final class Lister {
             long cursor) {
         if (limit < 1 || limit > Listing.MOST_ROWS)
             throw RefusedException.invalid("a page has 1 to " + Listing.MOST_ROWS + " rows, not " + limit);
-        long place = cursor & (1L << PLACE_BITS) - 1;
+        long place = (cursor & (1L << PLACE_BITS) - 1) * step(dispatcher);
         if (cursor < 0 || place >>> Integer.SIZE >= dispatcher.view().topology().partitions())
             throw RefusedException.invalid("that is no cursor of this cluster");
+        if (cursor >>> PLACE_BITS > EPOCH_MASK) throw gone();
         long epoch = cursor == Listing.NO_CURSOR
                 ? PinnedSnapshot.atNewestEpoch(client, dispatcher, newest -> {
                     pin(dispatcher, newest).forEach(Futures::await);
@@ -81,6 +86,12 @@ final class Lister {
         // Only now is the map sure to have the table's number and fields at that epoch.
         Schema schema = dispatcher.view().topology().table(table);
         return new Lister(dispatcher, schema, keep, epoch, place).fill(limit);
+    }
+
+    /** How many ranks one value of the cursor covers: 1 up to 64 partitions, and 64 with 4,096. */
+    private static long step(Dispatcher dispatcher) {
+        int partitionBits = Integer.SIZE - Integer.numberOfLeadingZeros(dispatcher.view().topology().partitions() - 1);
+        return 1L << Math.max(0, partitionBits + Integer.SIZE - PLACE_BITS);
     }
 
     /** A node that has joined since has no pin to renew, which matters only if it is asked for rows. */
@@ -110,7 +121,7 @@ final class Lister {
         boolean room;
         do room = addSlice(limit);
         while (room && place < end && System.nanoTime() - deadline < 0);
-        return new Listing(epoch, rows, place == end ? Listing.NO_CURSOR : (epoch & EPOCH_MASK) << PLACE_BITS | place);
+        return new Listing(epoch, rows, place == end ? Listing.NO_CURSOR : (epoch & EPOCH_MASK) << PLACE_BITS | place / step);
     }
 
     /** Returns whether the page has room for more. */
@@ -119,19 +130,36 @@ final class Lister {
         long start = (long) partition << Integer.SIZE;
         var asked = place == start && !ahead.isEmpty() ? ahead.remove() : ask(partition, place - start);
         askAhead(partition);
-        Reply.Slice slice = await(asked);
         List<Listing.Entry> found = new ArrayList<>();
-        new RowPage(table, slice.rows()).forEach((key, row) -> {
-            var entry = new Listing.Entry(key, row);
-            if (keep.test(entry)) found.add(entry);
-        });
+        long read = collect(await(asked), found);
+        while (floor(read) == place - start) read = collect(await(ask(partition, read)), found);
+        // The rows of a step that has been read only in part are read again with its rest.
+        long next = floor(read);
+        found.removeIf(entry -> stepOf(entry) >= next);
         found.sort(Comparator.comparingLong(entry -> Partitioning.rank(entry.key())));
         int taken = fitting(found, Math.min(limit - rows.size(), withinBytes(found)));
         rows.addAll(found.subList(0, taken));
         place = start
-                + (taken < found.size() ? Partitioning.rank(found.get(taken).key()) : slice.next());
+                + (taken < found.size() ? stepOf(found.get(taken)) : next);
         if (place >>> Integer.SIZE > partition) partitionsDone++;
         return taken == found.size() && rows.size() < limit;
+    }
+
+    /** Adds the rows that pass the filter, and returns the rank at which the slice ends. */
+    private long collect(Reply.Slice slice, List<Listing.Entry> found) {
+        new RowPage(table, slice.rows()).forEach((key, row) -> {
+            var entry = new Listing.Entry(key, row);
+            if (keep.test(entry)) found.add(entry);
+        });
+        return slice.next();
+    }
+
+    private long stepOf(Listing.Entry entry) {
+        return floor(Partitioning.rank(entry.key()));
+    }
+
+    private long floor(long rank) {
+        return rank - rank % step;
     }
 
     /** Counts the rows in, and returns how many of the first the page has bytes for. An empty page takes any one. */
@@ -143,16 +171,16 @@ final class Lister {
         return found.size();
     }
 
-    /** A cursor cannot part keys of one rank. They wait for the next page, unless they would then be too many for that. */
+    /** A cursor cannot part keys of one step. They wait for the next page, unless they would then be too many for that. */
     private int fitting(List<Listing.Entry> found, int room) {
         if (found.size() <= room) return found.size();
-        long parted = Partitioning.rank(found.get(room).key());
+        long parted = stepOf(found.get(room));
         int before = (int) found.stream()
-                .filter(entry -> Partitioning.rank(entry.key()) < parted)
+                .filter(entry -> stepOf(entry) < parted)
                 .count();
         if (before > 0 || !rows.isEmpty()) return before;
         return (int) found.stream()
-                .filter(entry -> Partitioning.rank(entry.key()) == parted)
+                .filter(entry -> stepOf(entry) == parted)
                 .count();
     }
 
@@ -176,8 +204,12 @@ final class Lister {
             return Futures.await(asked);
         } catch (RefusedException e) {
             if (e.reason() != Refusal.EPOCH_GONE) throw e;
-            throw new RefusedException(
-                    Refusal.EPOCH_GONE, "this listing's epoch is no longer kept: start again without a cursor");
+            throw gone();
         }
+    }
+
+    private static RefusedException gone() {
+        return new RefusedException(
+                Refusal.EPOCH_GONE, "this listing's epoch is no longer kept: start again without a cursor");
     }
 }

@@ -1,0 +1,80 @@
+package io.tidetable.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class CursorTest {
+    private static final long EPOCH = 32_000;
+    private static final int PARTITIONS = 65_536;
+    /** Keys whose ranks are so close to another's that a cursor cannot part them. */
+    private static final List<String> KEYS = IntStream.range(0, 20_000)
+            .mapToObj(i -> "k" + i)
+            // As a node does, this test's slices must not part keys of the very same rank.
+            .collect(Collectors.toMap(CursorTest::rank, key -> key, (first, second) -> first))
+            .values()
+            .stream()
+            .collect(Collectors.groupingBy(key -> rank(key) >> 10))
+            .values()
+            .stream()
+            .filter(close -> close.size() > 1)
+            .flatMap(List::stream)
+            .sorted(Comparator.comparingLong(CursorTest::rank))
+            .toList();
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aCursorSurvivesBeingHeldInADouble() throws IOException {
+        try (FakeCluster cluster = new FakeCluster()) {
+            cluster.epoch.set(EPOCH);
+            cluster.move(Collections.nCopies(PARTITIONS, 0).toArray(Integer[]::new));
+            cluster.script = got -> {
+                if (got.request() instanceof Request.ScanFrom scan) got.reply(id -> slice(scan));
+                else if (got.request() instanceof Request.Pin) got.reply(Reply.Done::new);
+                else got.reply(id -> new Reply.AtEpoch(id, EPOCH));
+            };
+            Tidetable client = cluster.connect();
+            List<String> listed = new ArrayList<>();
+            long cursor = Listing.NO_CURSOR;
+            do {
+                Listing page = client.list("t", row -> true, 3, cursor);
+                page.rows().forEach(row -> listed.add(new String(row.key(), UTF_8)));
+                cursor = (long) (double) page.cursor();
+            } while (cursor != Listing.NO_CURSOR && listed.size() < KEYS.size());
+
+            assertThat(listed).isNotEmpty().isEqualTo(KEYS);
+        }
+    }
+
+    /** The first partition has all keys, and gives one to four at a time. */
+    private static Reply slice(Request.ScanFrom scan) {
+        List<String> left = KEYS.stream()
+                .filter(key -> scan.partition() == 0 && rank(key) >= scan.rank())
+                .toList();
+        int count = Math.min(left.size(), 1 + (int) (scan.rank() / 1024 % 4));
+        var rows = new ByteArrayOutputStream();
+        for (String key : left.subList(0, count)) {
+            rows.write(key.length());
+            rows.writeBytes(key.getBytes(UTF_8));
+            rows.writeBytes(new byte[] {1, 6});
+        }
+        return new Reply.Slice(scan.id(), rows.toByteArray(), left.size() > count ? rank(left.get(count)) : 1L << Integer.SIZE);
+    }
+
+    private static long rank(String key) {
+        return Partitioning.rank(key.getBytes(UTF_8));
+    }
+}
