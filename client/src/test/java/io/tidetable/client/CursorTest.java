@@ -71,7 +71,8 @@ class CursorTest {
             rows.writeBytes(key.getBytes(UTF_8));
             rows.writeBytes(new byte[] {1, 6});
         }
-        return new Reply.Slice(scan.id(), rows.toByteArray(), left.size() > count ? rank(left.get(count)) : 1L << Integer.SIZE);
+        return new Reply.Slice(
+                scan.id(), rows.toByteArray(), left.size() > count ? rank(left.get(count)) : 1L << Integer.SIZE);
     }
 
     private static long rank(String key) {

@@ -23,7 +23,8 @@ final class AcknowledgedEpoch {
     static CompletableFuture<Long> within(Dispatcher dispatcher, Duration timeout) {
         Duration wait = patience(dispatcher);
         var call = new NodeCall<>(dispatcher, Reply.AtEpoch.class, id -> new Request.Sync(id, (int) wait.toMillis()));
-        CompletableFuture<Long> found = dispatcher.submit(call.taking(wait), timeout, false).thenApply(Reply.AtEpoch::epoch);
+        CompletableFuture<Long> found =
+                dispatcher.submit(call.taking(wait), timeout, false).thenApply(Reply.AtEpoch::epoch);
         countLater(dispatcher, found);
         return found;
     }

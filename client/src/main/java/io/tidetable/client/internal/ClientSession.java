@@ -10,8 +10,6 @@ import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.Update;
 import io.tidetable.wire.Refusal;
-import io.tidetable.wire.Reply;
-import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import java.time.Duration;
 import java.util.ArrayList;

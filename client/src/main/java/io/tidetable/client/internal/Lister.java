@@ -90,7 +90,8 @@ final class Lister {
 
     /** How many ranks one value of the cursor covers: 1 up to 64 partitions, and 64 with 4,096. */
     private static long step(Dispatcher dispatcher) {
-        int partitionBits = Integer.SIZE - Integer.numberOfLeadingZeros(dispatcher.view().topology().partitions() - 1);
+        int partitionBits = Integer.SIZE
+                - Integer.numberOfLeadingZeros(dispatcher.view().topology().partitions() - 1);
         return 1L << Math.max(0, partitionBits + Integer.SIZE - PLACE_BITS);
     }
 
@@ -121,7 +122,8 @@ final class Lister {
         boolean room;
         do room = addSlice(limit);
         while (room && place < end && System.nanoTime() - deadline < 0);
-        return new Listing(epoch, rows, place == end ? Listing.NO_CURSOR : (epoch & EPOCH_MASK) << PLACE_BITS | place / step);
+        return new Listing(
+                epoch, rows, place == end ? Listing.NO_CURSOR : (epoch & EPOCH_MASK) << PLACE_BITS | place / step);
     }
 
     /** Returns whether the page has room for more. */
@@ -139,8 +141,7 @@ final class Lister {
         found.sort(Comparator.comparingLong(entry -> Partitioning.rank(entry.key())));
         int taken = fitting(found, Math.min(limit - rows.size(), withinBytes(found)));
         rows.addAll(found.subList(0, taken));
-        place = start
-                + (taken < found.size() ? stepOf(found.get(taken)) : next);
+        place = start + (taken < found.size() ? stepOf(found.get(taken)) : next);
         if (place >>> Integer.SIZE > partition) partitionsDone++;
         return taken == found.size() && rows.size() < limit;
     }
@@ -175,13 +176,10 @@ final class Lister {
     private int fitting(List<Listing.Entry> found, int room) {
         if (found.size() <= room) return found.size();
         long parted = stepOf(found.get(room));
-        int before = (int) found.stream()
-                .filter(entry -> stepOf(entry) < parted)
-                .count();
+        int before =
+                (int) found.stream().filter(entry -> stepOf(entry) < parted).count();
         if (before > 0 || !rows.isEmpty()) return before;
-        return (int) found.stream()
-                .filter(entry -> stepOf(entry) == parted)
-                .count();
+        return (int) found.stream().filter(entry -> stepOf(entry) == parted).count();
     }
 
     /** No more than this page has already gone through, so that at most half of its reading is wasted when it ends. */
