@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
  * A cluster that is restored from a backup ends with the same rows as the one that went on. {@code -Drestore.seed=N} tries
  * other values.
  */
-@Timeout(240)
+@Timeout(480)
 class RestorePropertyTest {
     private static final long SEED = Long.getLong("restore.seed", 1);
     private static final int FEW = 300;
@@ -57,7 +58,7 @@ class RestorePropertyTest {
         try (var first = BriefCluster.start(
                         folder.resolve("first"), options.with("partitions", 2).with("job", jar));
                 var second = BriefCluster.start(folder.resolve("second"), options.with("partitions", 7));
-                Tidetable original = first.connect()) {
+                Tidetable original = connect(first)) {
             // At the backup the first events' expiries are partly reported, and all of the second's is yet to come.
             EventBatch expired = generate(original.source("things"), MANY);
             EventBatch pending = generate(original.source("things"), FEW);
@@ -69,7 +70,7 @@ class RestorePropertyTest {
             await(() -> rows(original, "sessions").isEmpty());
             Run.on(second, "restore", backup).json();
 
-            try (Tidetable restored = second.connect()) {
+            try (Tidetable restored = connect(second)) {
                 assertSame(restored, original, Catalog.DEAD_LETTERS);
                 assertThat(rows(restored, Catalog.DEAD_LETTERS)).isNotEmpty();
                 send(restored, MANY, pending);
@@ -86,6 +87,11 @@ class RestorePropertyTest {
                 assertThat(sum(restored, "kept", "rung")).isEqualTo(sent);
             }
         }
+    }
+
+    /** Nodes that have just started on a busy machine can take longer over the first events than a client waits by default. */
+    private static Tidetable connect(LocalCluster cluster) throws IOException {
+        return Tidetable.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(2)));
     }
 
     /** Each event has a key of its own, so no row depends on how long a step of the test takes. */
