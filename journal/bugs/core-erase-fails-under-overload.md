@@ -12,4 +12,4 @@ Found by a model testing the core; the journal admitted it.
 
 **Cost:** a slow sync asks every node for its epoch.
 
-**Still open:** the one run of the original case after this change failed again for both commands. The machine was overloaded, and epochs took 4 to 26 s, so two of them did not fit into the timeout of 10 s. An export outlasts that, since each of its steps has its own timeout. The message still blames a node.
+**Still open:** the one run of the original case after this change failed again for both commands. The machine was overloaded, and epochs took 4 to 26 s, so two of them did not fit into the timeout of 10 s. An export outlasts that, since each of its steps has its own timeout. The message still blames a node. The script is [bugs/core-erase-fails-under-overload](../../bugs/core-erase-fails-under-overload/run).

@@ -10,4 +10,4 @@ Found by a model testing the Kafka connectors.
 The new sink would fence the old transactional id, read the old group's cursor, and go on from its numbers. The loaded chunks' epochs must first be mapped below the new cluster's, since readers merge shards by epoch.
 That would not end the repeats. Input that is sent again is cut into other epochs, so the new records cannot in general be matched with those that the old sink wrote.
 
-**Test:** none yet.
+**Test:** [bugs/kafka-restore-loses-unwritten-records](../../bugs/kafka-restore-loses-unwritten-records/run), which is expected to fail. With `--ahead` it shows the repeats.
