@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,24 @@ class EpochSpreadTest {
         cluster.move(2, 1);
 
         assertThat(spread).succeedsWithin(SOON);
+    }
+
+    @Test
+    void anOwnerThatCannotBeReachedIsWaitedForToo() throws InterruptedException {
+        CountDownLatch tries = new CountDownLatch(2);
+        cluster.script = got -> {
+            if (epochOf(got) != 10) return;
+            if (got.node() != 0) answer(got);
+            else {
+                tries.countDown();
+                got.hangUp();
+            }
+        };
+
+        CompletableFuture<Void> spread = client.whenEverywhere(10);
+
+        assertThat(tries.await(SOON.toSeconds(), TimeUnit.SECONDS)).isTrue();
+        assertThat(spread).isNotDone();
     }
 
     @Test

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.tidetable.core.port.Lookups;
+import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +62,25 @@ class FormerOwnerTest extends AccountScript {
         expelFormer();
         within(5, () -> !owner(partition(ACCOUNT)).equals(former));
         assertNoReadLacksTheUpdate();
+    }
+
+    @Test
+    void afterItIsExpelledAliveByANewController() {
+        former = leader();
+        Ledger.Key row = IntStream.range(0, 1000)
+                .mapToObj(i -> new Ledger.Key(Ledger.ACCOUNTS, "b" + i))
+                .filter(key -> owner(partition(key)).equals(former))
+                .findFirst()
+                .orElseThrow();
+        long before = state.committed();
+        cutOffFormer();
+        former.handicaps.slandered = true;
+        within(5, () -> !owner(partition(row)).equals(former) && state.layout().settled());
+
+        var read = new Request.Read(0, state.cluster(), row.table(), row.bytes(), before, false, 0);
+        assertThat(askAs(former, SERVICE, new Request.ReadOwn(read, SERVICE)))
+                .singleElement()
+                .isInstanceOf(Reply.Refused.class);
     }
 
     private void expelFormer() {
