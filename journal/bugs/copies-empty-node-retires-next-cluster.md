@@ -1,11 +1,12 @@
-# A spare node retires live nodes of a new cluster (open)
+# An empty spare retired three live nodes of the next cluster
 
-Found by a model attacking the fixes to copies and restarts.
+Found by a model attacking the fix that keeps retirements on disk. No release had it.
 
-**Shows:** three lost nodes were retired through a spare that had never joined. A new cluster was founded with the same ids. When the spare started again, those three exited as retired, and writes got 503.
+**Showed:** after a disaster, three nodes were retired through a spare that had never joined. A new cluster was founded with the same ids, the spare was started, and three live nodes ended as retired.
 
-**Cause:** `SeatKeeper` stores a retired name with no cluster on such a node, and every cluster then believes it.
+**Cause:** the spare's disk kept the names without a cluster, and every cluster believed a node of none.
 
-**Fix:** not attempted.
+**Fix:** a disk that belongs to no cluster keeps no name. Its node passes a retirement on to the nodes that answer, and forgets it once one has saved it.
+Refusing `retire` on such a node was tried first. `RegroupTest` rightly failed, since the manual offers it on any node.
 
-**Test:** [bugs/copies-empty-node-retires-next-cluster](../../bugs/copies-empty-node-retires-next-cluster/run), which is expected to fail.
+**Test:** `RegroupTest`. **Cost:** none.

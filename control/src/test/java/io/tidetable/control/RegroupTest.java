@@ -125,6 +125,23 @@ final class RegroupTest {
     }
 
     @Test
+    void aNodeOfNoClusterPassesARetirementOnAndKeepsNone() throws IOException {
+        try (TestCluster cluster = TestCluster.formed(root, 6)) {
+            cluster.kill(0, 1, 2, 3, 4, 5);
+            cluster.wipe(5);
+            cluster.start(0, 1, 5);
+
+            cluster.retire(5, "n4");
+
+            TestCluster.await().until(() -> cluster.node(0).log.retired().contains("n4"));
+            assertThat(cluster.node(5).log.retired()).isEmpty();
+            cluster.kill(0, 1, 5);
+            cluster.start(5);
+            assertThat(cluster.node(5).log.retired()).isEmpty();
+        }
+    }
+
+    @Test
     void votersThatAreNoSeedsFindEachOtherAtNewAddresses() throws IOException {
         try (TestCluster cluster = TestCluster.formed(root, 7)) {
             cluster.candidates(2, 3, 4, 5, 6);

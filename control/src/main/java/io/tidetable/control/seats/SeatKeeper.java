@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -38,6 +39,9 @@ public final class SeatKeeper {
     private final Tenure tenure;
     private final Reseating reseating;
     private final Contacts contacts = new Contacts();
+
+    /** Retirements that were asked of this node while it belonged to no cluster. It only passes them on, and then forgets them. */
+    private final Set<String> passingOn = new TreeSet<>();
 
     /** What held when a round's calls went out. The answers say nothing of seats that were made later. */
     private record Round(Seat self, Phase phase, SeatHost.Standing standing, Set<String> called) {}
@@ -77,9 +81,10 @@ public final class SeatKeeper {
         if (tenure.phase() == Phase.FREE && !shelf.fault().isEmpty()) shelf.reload();
         SeatHost.Standing standing = checkServer();
         Map<String, Call> calls = new TreeMap<>();
+        List<String> names = shelf.ledger().withRetired(passingOn).retired();
         requests(standing)
                 .forEach((address, request) ->
-                        calls.put(address, new Call(tenure.self(), tenure.cluster(), retired(), request)));
+                        calls.put(address, new Call(tenure.self(), tenure.cluster(), names, request)));
         retirementUntold = false;
         round = new Round(tenure.self(), tenure.phase(), standing, Set.copyOf(calls.keySet()));
         return calls;
@@ -92,6 +97,7 @@ public final class SeatKeeper {
      */
     public long conclude(Map<String, Report> answers) {
         Census everyone = new Census(new TreeMap<>(answers));
+        passingOn.removeIf(node -> retirementSaved(node, answers.values()));
         long seedsCluster = everyone.clusterOf(founders());
         if (seedsCluster != 0 && tenure.cluster() != 0 && seedsCluster != tenure.cluster())
             throw new ForeignFolderException(tenure.self().node(), tenure.cluster(), seedsCluster);
@@ -117,7 +123,6 @@ public final class SeatKeeper {
                 hurried = true;
                 if (host.standing().leading() && problem.isEmpty()) noteUnfilled(List.of(call.from()));
             }
-            // Names are kept for good, so an empty node takes none from a cluster that it may never join.
             if (call.cluster() == 0 || call.cluster() == tenure.cluster()) shelf.retire(call.retired());
             switch (call.request()) {
                 case Call.Probe _ -> {}
@@ -181,6 +186,7 @@ public final class SeatKeeper {
     }
 
     public void retire(String node) {
+        if (shelf.cluster() == 0) passingOn.add(node);
         shelf.retire(List.of(node));
         retirementUntold = true;
         leaderAddress = null;

@@ -51,8 +51,9 @@ final class Shelf {
         if (committed.newerThan(known())) save(new Ledger(committed, ledger.retired()));
     }
 
+    /** Names are kept for good. A disk of no cluster keeps none, since it would bring them to whichever cluster it joins. */
     void retire(List<String> nodes) {
-        if (!ledger.retired().containsAll(nodes)) save(ledger.withRetired(nodes));
+        if (cluster() != 0 && !ledger.retired().containsAll(nodes)) save(ledger.withRetired(nodes));
     }
 
     boolean promise(long seatId, View under) {
