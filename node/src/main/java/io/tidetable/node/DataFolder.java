@@ -30,6 +30,11 @@ public record DataFolder(Path root, boolean mayBeInMemory) {
                         + "), so all that is saved there is lost when the machine stops");
     }
 
+    /** Whether a node has run on it before. */
+    public boolean isUsed() {
+        return Files.isDirectory(store());
+    }
+
     Path store() {
         return root.resolve("store");
     }

@@ -28,15 +28,15 @@ final class ClusterPlan {
 
     private ClusterPlan() {}
 
-    /** The checks that need no folder. */
-    static void check(LocalCluster.Options options) throws IOException {
+    /** The checks to make before the folder is touched. */
+    static void check(LocalCluster.Options options, boolean isNew) throws IOException {
         int count = options.nodes().orElse(NodeCommand.MIN_NODES);
         NodeCommand.checkClusterSize(count, "--nodes");
         if (count > MAX_NODES) throw new IllegalArgumentException("one machine runs at most " + MAX_NODES + " nodes");
         options.basePort().ifPresent(base -> List.of(0, count).forEach(node -> PortBlocks.address(base, node)));
         options.settings()
                 .applyTo(new SharedSettings(), "the cluster's settings")
-                .check();
+                .check(isNew);
     }
 
     static void found(ClusterFolder folder, LocalCluster.Options options) throws IOException {

@@ -41,7 +41,11 @@ final class FoundingSettings {
     @Option(names = "--param", paramLabel = "K=V", description = "A parameter of that job. May be repeated.")
     Map<String, String> parameters = new LinkedHashMap<>();
 
-    NodeConfig.Founding founding() throws IOException {
+    /**
+     * @param mayBeNew whether the cluster may still have to be founded. Only then is the job checked: an earlier release may
+     *     have founded it with a job that this one refuses, and only a running cluster can deploy another.
+     */
+    NodeConfig.Founding founding(boolean mayBeNew) throws IOException {
         if (partitions > MAX_PARTITIONS)
             throw new IllegalArgumentException("partitions must be at most " + MAX_PARTITIONS);
         if (interval.toMillis() < 10 || interval.toSeconds() > 60)
@@ -50,13 +54,17 @@ final class FoundingSettings {
                 .map(entry -> new JobSpec.Parameter(entry.getKey(), entry.getValue()))
                 .toList();
         JobSpec spec = new JobSpec(jar(), given);
+        if (mayBeNew) check(spec);
+        return new NodeConfig.Founding(partitions, (int) interval.toMillis(), spec);
+    }
+
+    private void check(JobSpec spec) {
         try {
             Server.check(spec);
         } catch (IllegalArgumentException e) {
             String name = job.map(Path::toString).orElse("Tidewater");
             throw new IllegalArgumentException("cannot run the job " + name + ": " + e.getMessage(), e);
         }
-        return new NodeConfig.Founding(partitions, (int) interval.toMillis(), spec);
     }
 
     private byte[] jar() throws IOException {

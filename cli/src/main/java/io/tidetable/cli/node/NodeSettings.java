@@ -82,9 +82,10 @@ final class NodeSettings {
         String name = name("id", required("id", id));
         Address bound = Address.parse(bind);
         if (!(weight >= 0.01 && weight <= 1000)) throw new IllegalArgumentException("weight must be from 0.01 to 1000");
+        DataFolder folder = new DataFolder(required("data", data), dataInMemory);
         return new ServerConfig(
                 name,
-                new DataFolder(required("data", data), dataInMemory),
+                folder,
                 shared.diskIo,
                 bound.host(),
                 advertised(bound),
@@ -97,7 +98,7 @@ final class NodeSettings {
                         weight,
                         name("domain", domain.orElse(name)),
                         shared.memoryLimits(),
-                        shared.founding.founding(),
+                        shared.founding.founding(!folder.isUsed()),
                         shared.tuning.tuning(shared.memoryLimits())));
     }
 

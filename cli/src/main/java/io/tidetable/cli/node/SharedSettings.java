@@ -112,8 +112,8 @@ public final class SharedSettings {
     final TuningSettings tuning = new TuningSettings();
 
     /** @throws IllegalArgumentException with the cause, if a node would not start with these */
-    public void check() throws IOException {
-        founding.founding();
+    public void check(boolean isNewCluster) throws IOException {
+        founding.founding(isNewCluster);
         tuning.tuning(memoryLimits());
     }
 

@@ -87,6 +87,16 @@ class SettingsTest {
                 .hasMessageContaining("line break");
     }
 
+    @Test
+    void theFoundingJobIsNotCheckedOnAFolderThatANodeHasUsed() throws IOException {
+        NodeSettings settings =
+                LEAST.with("data", folder).with("param", "unknown=1").applyTo(new NodeSettings(), "test");
+        assertThatThrownBy(settings::config).hasMessageContaining("the job has no parameter 'unknown'");
+
+        Files.createDirectory(folder.resolve("store"));
+        assertThat(settings.config().folder().root()).isEqualTo(folder);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             memory-limt   | 1GiB           | unknown setting 'memory-limt'
