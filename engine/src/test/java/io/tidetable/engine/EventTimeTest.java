@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidetable.api.EventTime;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
+import io.tidetable.api.KeyedFlow;
 import io.tidetable.api.Schema;
 import io.tidetable.api.Source;
 import io.tidetable.api.StringField;
@@ -418,6 +419,68 @@ class EventTimeTest {
         };
         assertThatThrownBy(() -> new Rig(job, 1, 1))
                 .hasMessageStartingWith("stages [debit, credit] are in event time and share a table");
+    }
+
+    /** Counts silences. A look-up on the folds' own table screens some of the events first. */
+    private static Job screened(boolean lookUpWaits) {
+        return job -> {
+            Source events = job.source("events");
+            StringField key = events.key("key");
+            IntegerField at = events.integer("at");
+            EventTime clock = events.eventTime(at, Duration.ZERO).waitForStreams(Duration.ZERO);
+            Table visits = job.table("visits");
+            IntegerField ended = visits.integer("ended");
+            Timer silence = visits.eventTimer("silent_at");
+            KeyedFlow.Fold watch = (event, row, _) -> row.setTimer(silence, event.get(at) + SILENCE);
+            events.filter(event -> event.get(key).equals("direct"))
+                    .keyBy(key)
+                    .inEventTime(clock, at)
+                    .fold("watch_direct", visits, watch);
+            KeyedFlow toScreen = events.filter(event -> event.get(key).equals("screened")).keyBy(key);
+            (lookUpWaits ? toScreen.inEventTime(clock, at) : toScreen)
+                    .lookUp("screen", visits, (event, _, context) -> context.emit(event))
+                    .keyBy(key)
+                    .inEventTime(clock, at)
+                    .fold("watch", visits, watch);
+            silence.onFire("end", (_, row, _) -> row.add(ended, 1));
+        };
+    }
+
+    @Test
+    void timersStayWithTheFoldsIfALookUpOnTheirTableCannotShareTheirRound() {
+        try (Rig rig = new Rig(screened(false), 1, 1)) {
+            // In a catalog without the mark, as an earlier release's, the stages count as known and are not refused.
+            rig.catalog = new Catalog(rig.catalog.version(), rig.catalog.tables(), rig.catalog.sources().stream().filter(source -> !source.name().endsWith("event-time-1")).toList());
+            rig.deploy(screened(true));
+            for (long at = 100; at <= 500; at += 100)
+                rig.send("events", Packing.pack("direct", at), Packing.pack("screened", at));
+            rig.send("events", Packing.pack("other", 900L));
+            for (int epoch = 0; epoch < 5; epoch++) rig.commit();
+            rig.recoverAll();
+
+            assertThat(rig.scan("visits", rig.committed))
+                    .containsOnlyKeys("direct", "screened")
+                    .allSatisfy((_, row) -> assertThat(row).first().isEqualTo(5L));
+        }
+    }
+
+    @Test
+    void noStreamIsAheadWhileTheClockWaitsForAnEventAfterAnOutage() {
+        try (Rig rig = new Rig(diary(3), 1, 1)) {
+            rig.opened = 100;
+            for (int epoch = 0; epoch < 5; epoch++) {
+                rig.sendBatch("events", "slow", Packing.batch(List.of(Packing.pack("a", 100L))));
+                rig.send("events", Packing.pack("a", 90_000L)).commit();
+            }
+            assertThat(ahead(rig)).hasSize(1);
+
+            rig.opened += 60;
+            rig.commit();
+            assertThat(ahead(rig)).isEmpty();
+
+            rig.send("events", Packing.pack("a", 90_000L)).commit();
+            assertThat(ahead(rig)).hasSize(1);
+        }
     }
 
     @Test

@@ -136,6 +136,7 @@ class DeclaredFlow implements Flow {
                                 order,
                                 name,
                                 table,
+                                true,
                                 inTurn -> inTurn.fold(name, table, emits, fold))
                         .output;
             schema.job.own(table, DeclaredTable.class).noteWriter(name, round);
@@ -172,6 +173,7 @@ class DeclaredFlow implements Flow {
                                 order,
                                 stage,
                                 table,
+                                false,
                                 inTurn -> inTurn.lookUp(stage, table, emits, lookUp))
                         .output;
             return schema.job.mustLeadOn(addStage(checked(stage), table, emits, lookUp::apply));

@@ -22,6 +22,10 @@ final class DeclaredSequence {
     final String name;
     final int clock;
     final int round;
+
+    /** False for a look-up. */
+    final boolean folds;
+
     final DeclaredSchema input;
     final DeclaredTable table;
     final HeldRecords held;
@@ -39,13 +43,14 @@ final class DeclaredSequence {
 
     /** @param own declares the job's own stage, a fold or a look-up, on the records whose turn has come */
     DeclaredSequence(
-            DeclaredFlow from, BinaryField key, Order order, String name, Table into, Function<KeyedFlow, Flow> own) {
+            DeclaredFlow from, BinaryField key, Order order, String name, Table into, boolean folds, Function<KeyedFlow, Flow> own) {
         Definition job = from.schema.job;
         this.name = name;
+        this.folds = folds;
         input = from.schema;
         clock = job.timing.clocks.indexOf(order.clock);
         table = job.own(into, DeclaredTable.class);
-        round = Math.max(job.timing.rounds.earliestFor(table), from.round);
+        round = Math.max(job.timing.rounds.earliestFor(name), from.round);
         Definition.require(clock >= 0, "stage '" + name + "' runs on an event time that this job did not declare");
         Definition.require(
                 input.declares(order.time),

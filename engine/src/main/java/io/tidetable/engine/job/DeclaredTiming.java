@@ -9,6 +9,7 @@ import io.tidetable.wire.FieldChanges;
 import io.tidetable.wire.JobSpec;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +39,11 @@ final class DeclaredTiming {
         return clocks.getLast();
     }
 
-    /** A timer in event time runs with its table's stages in event time, which share a round. */
+    /** A timer in event time runs with its table's folds in event time, even if a look-up cannot share their round. */
     int roundOf(DeclaredTimer timer) {
         return sequences.stream()
                 .filter(sequence -> sequence.table == timer.table)
-                .findFirst()
+                .min(Comparator.comparing(sequence -> !sequence.folds))
                 .orElseThrow(() -> new IllegalArgumentException(
                         timer + " needs a stage in event time on its table, declared before its own"))
                 .round;

@@ -146,7 +146,8 @@ public final class EventClock implements EventTime {
         return known.size() == 2 && known.stream().anyMatch(stream -> stream.id == UNHEARD.id);
     }
 
-    private boolean awaitsInput(RowView row) {
+    /** Whether no stream has given an event since an outage. */
+    public boolean awaitsInput(RowView row) {
         return row.byteAt(streams, Long.BYTES) < 0;
     }
 

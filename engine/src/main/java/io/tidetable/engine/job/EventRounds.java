@@ -4,7 +4,9 @@ import io.tidetable.wire.Catalog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version 1 for a job that an earlier release deployed, whose lineage replays only by the plan that it had then:
  *     each stage runs in the round in which its records arrive, and a look-up does not wait at all
- * @param byTable the round for each table whose stages' records arrive in different ones
+ * @param byStage the round that each stage shares with the others on its table, if their records arrive in different ones
  */
-record EventRounds(int version, Map<String, Integer> byTable) {
+record EventRounds(int version, Map<String, Integer> byStage) {
     /** The catalog of a job that has stages in event time by version 2 has this source, which takes nothing. */
     static final Catalog.Source MARK = new Catalog.Source(Catalog.REPLACED_PREFIX + "event-time-1", List.of(), false);
 
@@ -27,17 +29,28 @@ record EventRounds(int version, Map<String, Integer> byTable) {
     /**
      * A stage's round is fixed as it is declared, before the later stages on its table are known. So the job declares
      * itself again, with what the last try has shown, until they agree. They never do if one of them feeds another.
+     * A job that an earlier release accepted may be such, so the folds alone then try to agree: their timers depend on it.
      */
     static Definition settle(Function<EventRounds, Definition> declare) {
         Definition first = declare.apply(new EventRounds(2, Map.of()));
+        return settle(first, _ -> true, declare)
+                .or(() -> settle(first, stage -> stage.folds, declare))
+                .orElse(first);
+    }
+
+    private static Optional<Definition> settle(
+            Definition first, Predicate<DeclaredSequence> sharing, Function<EventRounds, Definition> declare) {
         Definition job = first;
-        for (int tries = 0; !apart(job).isEmpty(); tries++) {
-            if (tries == first.timing.sequences.size()) return first;
+        for (int tries = 0; ; tries++) {
+            List<DeclaredSequence> stages = job.timing.sequences.stream().filter(sharing).toList();
+            if (apart(stages).isEmpty()) return Optional.of(job);
+            if (tries == first.timing.sequences.size()) return Optional.empty();
             Map<String, Integer> latest = new HashMap<>();
-            for (DeclaredSequence stage : job.timing.sequences) latest.merge(stage.table.name, stage.round, Math::max);
-            job = declare.apply(new EventRounds(2, latest));
+            for (DeclaredSequence stage : stages) latest.merge(stage.table.name, stage.round, Math::max);
+            Map<String, Integer> byStage = new HashMap<>();
+            for (DeclaredSequence stage : stages) byStage.put(stage.name, latest.get(stage.table.name));
+            job = declare.apply(new EventRounds(2, byStage));
         }
-        return job;
     }
 
     static boolean isMarked(Catalog catalog) {
@@ -46,7 +59,7 @@ record EventRounds(int version, Map<String, Integer> byTable) {
 
     /** Refuses stages that cannot share a round, unless the cluster has them already, as after the restore of an old backup. */
     static void check(Definition job, @Nullable Catalog previous) {
-        List<DeclaredSequence> apart = apart(job);
+        List<DeclaredSequence> apart = apart(job.timing.sequences);
         Definition.require(
                 apart.stream().allMatch(stage -> previous != null && isKnown(stage, previous)),
                 "stages " + apart.stream().map(stage -> stage.name).toList()
@@ -60,16 +73,15 @@ record EventRounds(int version, Map<String, Integer> byTable) {
     }
 
     /** The stages whose table has one in another round. */
-    private static List<DeclaredSequence> apart(Definition job) {
-        List<DeclaredSequence> all = job.timing.sequences;
+    private static List<DeclaredSequence> apart(List<DeclaredSequence> all) {
         return all.stream()
                 .filter(stage ->
                         all.stream().anyMatch(other -> other.table == stage.table && other.round != stage.round))
                 .toList();
     }
 
-    int earliestFor(DeclaredTable table) {
-        return byTable.getOrDefault(table.name, EARLIEST);
+    int earliestFor(String stage) {
+        return byStage.getOrDefault(stage, EARLIEST);
     }
 
     boolean isVersion1() {

@@ -62,6 +62,8 @@ final class Timekeeper {
             int source = sourceOf(clock);
             long time = clock.row().timeIn(rowOf(clock, task));
             if (clock.row().awaitsStart(rowOf(clock, task))) timers.epoch.eventTimes.announceStart(number);
+            // Only an event ends that wait, and a stream that is pushed back on could never give one.
+            if (clock.row().awaitsInput(rowOf(clock, task))) continue;
             streams.get(number).forEach((stream, newest) -> {
                 if (clock.row().isAhead(newest, time)) ahead.add(new EpochRun.StreamHash(source, stream));
             });
