@@ -1,11 +1,11 @@
-# After an outage, a stream that is pushed back on waits for one that has ended (open)
+# After an outage, a stream that was pushed back on waited for good for one that had ended
 
-Found by a model attacking the fixes to event time.
+Found by a model testing the fixes of event time.
 
-**Shows:** after a restart of all, every post of the only stream that was left got 503, and 38,000 acknowledged records were not folded. Status was healthy.
+**Showed:** after a restart, every post of the only stream left got 503, and the clock stood.
 
-**Cause:** after an outage `EventClock` counts no stream's silence until one gives an event. `Alignment` pushes back on the stream that is ahead, so it can never give that event.
+**Cause:** after an outage no silence counts until a stream gives an event, and the only stream that could was pushed back on.
 
-**Fix:** not attempted.
+**Fix:** no stream counts as ahead while the clock waits for that event.
 
-**Test:** [bugs/time-outage-deadlocks-push-back](../../bugs/time-outage-deadlocks-push-back/run), which is expected to fail.
+**Test:** `EventTimeTest.noStreamIsAheadWhileTheClockWaitsForAnEventAfterAnOutage`. **Cost:** after an outage a stream that is ahead gets in for an epoch or two, as after a change of controller.

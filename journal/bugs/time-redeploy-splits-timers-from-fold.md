@@ -1,11 +1,12 @@
-# After the upgrade, a deploy can make event timers fire out of order with their fold (open)
+# An unchanged deploy after the upgrade made event timers fire out of order with their fold
 
-Found by a model attacking the fixes to event time.
+Found by a model testing the fixes of event time.
 
-**Shows:** a job had a look-up in event time that fed a fold on the same table. After the upgrade and a deploy of the same jar, five sessions counted as one.
+**Showed:** five sessions counted as one, in a job whose look-up in event time fed a fold on the same table.
 
-**Cause:** the new plan puts the look-up and the fold into different rounds, and `DeclaredTiming` gives the timer the round of the first.
+**Cause:** the two cannot share a round, which is allowed for a job that the cluster has already. The timer took the round of the table's first stage, which was now the look-up.
 
-**Fix:** not attempted.
+**Fix:** a timer takes the round of its table's folds. If not all stages can share their table's round, the folds alone try to.
+Keeping the whole old plan for such a job was considered, but it would also lose the checks of later deploys.
 
-**Test:** [bugs/time-redeploy-splits-timers-from-fold](../../bugs/time-redeploy-splits-timers-from-fold/run), which is expected to fail. It needs `RELEASED`, a built checkout of the fifth release, so CI cannot set it up.
+**Test:** `EventTimeTest.timersStayWithTheFoldsIfALookUpOnTheirTableCannotShareTheirRound`. **Cost:** none. As in the release, such a look-up does not see the row as it was at its record's time.

@@ -1,11 +1,11 @@
-# After the upgrade, nodes refuse the job that founded their cluster (open)
+# After the upgrade no node started, if the founding job broke a newer rule
 
-Found by a model attacking the fixes to event time.
+Found by a model testing the fixes of event time.
 
-**Shows:** a cluster was founded with a job in which one stage in event time feeds another on its table. After the upgrade every node exited with "cannot run the job".
+**Showed:** every node exited with `cannot run the job`, since two of its stages in event time shared a table and one fed the other.
 
-**Cause:** each start checks the founding job as if for a new cluster, also on a folder that has data.
+**Cause:** each start checked the job in the node's settings as if for a new cluster.
 
-**Fix:** not attempted.
+**Fix:** that job is checked only on a data folder that no node has used, and by `cluster start` only in a new folder. The controller still checks it when it founds a cluster.
 
-**Test:** [bugs/time-upgraded-nodes-refuse-to-start](../../bugs/time-upgraded-nodes-refuse-to-start/run), which is expected to fail. It needs `RELEASED`, a built checkout of the fifth release, so CI cannot set it up.
+**Test:** `SettingsTest.theFoundingJobIsNotCheckedOnAFolderThatANodeHasUsed`. **Cost:** none. A node that joins such a cluster with an empty folder is still refused, until `job` and `param` are taken out of its settings.
