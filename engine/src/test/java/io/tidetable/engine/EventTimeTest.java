@@ -436,7 +436,8 @@ class EventTimeTest {
                     .keyBy(key)
                     .inEventTime(clock, at)
                     .fold("watch_direct", visits, watch);
-            KeyedFlow toScreen = events.filter(event -> event.get(key).equals("screened")).keyBy(key);
+            KeyedFlow toScreen =
+                    events.filter(event -> event.get(key).equals("screened")).keyBy(key);
             (lookUpWaits ? toScreen.inEventTime(clock, at) : toScreen)
                     .lookUp("screen", visits, (event, _, context) -> context.emit(event))
                     .keyBy(key)
@@ -450,7 +451,12 @@ class EventTimeTest {
     void timersStayWithTheFoldsIfALookUpOnTheirTableCannotShareTheirRound() {
         try (Rig rig = new Rig(screened(false), 1, 1)) {
             // In a catalog without the mark, as an earlier release's, the stages count as known and are not refused.
-            rig.catalog = new Catalog(rig.catalog.version(), rig.catalog.tables(), rig.catalog.sources().stream().filter(source -> !source.name().endsWith("event-time-1")).toList());
+            rig.catalog = new Catalog(
+                    rig.catalog.version(),
+                    rig.catalog.tables(),
+                    rig.catalog.sources().stream()
+                            .filter(source -> !source.name().endsWith("event-time-1"))
+                            .toList());
             rig.deploy(screened(true));
             for (long at = 100; at <= 500; at += 100)
                 rig.send("events", Packing.pack("direct", at), Packing.pack("screened", at));

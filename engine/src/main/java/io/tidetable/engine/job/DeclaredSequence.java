@@ -43,7 +43,13 @@ final class DeclaredSequence {
 
     /** @param own declares the job's own stage, a fold or a look-up, on the records whose turn has come */
     DeclaredSequence(
-            DeclaredFlow from, BinaryField key, Order order, String name, Table into, boolean folds, Function<KeyedFlow, Flow> own) {
+            DeclaredFlow from,
+            BinaryField key,
+            Order order,
+            String name,
+            Table into,
+            boolean folds,
+            Function<KeyedFlow, Flow> own) {
         Definition job = from.schema.job;
         this.name = name;
         this.folds = folds;

@@ -42,7 +42,8 @@ record EventRounds(int version, Map<String, Integer> byStage) {
             Definition first, Predicate<DeclaredSequence> sharing, Function<EventRounds, Definition> declare) {
         Definition job = first;
         for (int tries = 0; ; tries++) {
-            List<DeclaredSequence> stages = job.timing.sequences.stream().filter(sharing).toList();
+            List<DeclaredSequence> stages =
+                    job.timing.sequences.stream().filter(sharing).toList();
             if (apart(stages).isEmpty()) return Optional.of(job);
             if (tries == first.timing.sequences.size()) return Optional.empty();
             Map<String, Integer> latest = new HashMap<>();
