@@ -6,6 +6,6 @@ Found by a model attacking the fixes to memory.
 
 **Cause:** batch time goes on during partial epochs, and a row's expiry follows batch time alone. `Folder.update` stops at the first watched update past the quota, so all later ones of that partition wait.
 
-**Fix:** not attempted. It came with [partial epochs](stress-saved-updates-crash-loop.md), which ended a crash loop. Holding batch time during a run of pieces should end it.
+**Fix:** tried, and not kept for lack of time to test it. With batch time held still, 300 simulator seeds passed. With two other changes beside it, the script passed once. It came with [partial epochs](stress-saved-updates-crash-loop.md), which ended a crash loop. Holding batch time during a run of pieces is the fix to finish.
 
 **Test:** [bugs/memory-pieces-expire-updated-rows](../../bugs/memory-pieces-expire-updated-rows/run), which is expected to fail.

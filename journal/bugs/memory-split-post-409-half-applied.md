@@ -6,6 +6,6 @@ Found by a model attacking the fixes to memory.
 
 **Cause:** nothing keeps the rest of a split batch's offsets for it, and `Backlog` answers with a plain conflict also after a part has been committed.
 
-**Fix:** not attempted. It came with [split batches](engine-shuffle-outgrows-memory.md), which ended a crash.
+**Fix:** tried, and not kept. The manifest kept a stream for the node that holds its split batch. With that and two other changes the script passed once, but four simulator seeds failed on liveness. It came with [split batches](engine-shuffle-outgrows-memory.md), which ended a crash.
 
 **Test:** [bugs/memory-split-post-409-half-applied](../../bugs/memory-split-post-409-half-applied/run), which is expected to fail.

@@ -6,6 +6,6 @@ Found by a model attacking the fixes to memory.
 
 **Cause:** `Allowances` admits only the oldest range while batches are split, and each piece has the arrival time of its batch.
 
-**Fix:** not attempted. It came with [split batches](engine-shuffle-outgrows-memory.md), which ended a crash.
+**Fix:** tried, and not kept. A range's age counted from its stream's last commit. With that and two other changes the script passed once, but four simulator seeds failed on liveness. It came with [split batches](engine-shuffle-outgrows-memory.md), which ended a crash.
 
 **Test:** [bugs/memory-split-post-starves-streams](../../bugs/memory-split-post-starves-streams/run), which is expected to fail.

@@ -2,7 +2,7 @@
 
 Found by a model attacking the fixes to event time.
 
-**Shows:** with a heap of 256 MiB and 240 MB of rows a node, an outage covered the rows' timers and deadlines. After `accept-clock` all five nodes ran out of memory. After another start all timers fired, and nothing was lost. The shipped heap was not tried.
+**Shows:** with a heap of 256 MiB and 240 MB of rows a node, an outage covered the rows' timers and deadlines. After `accept-clock` all five nodes ran out of memory. In one run all timers fired after another start, and nothing was lost. In another, none had fired when the script ended. The shipped heap was not tried.
 
 **Cause:** by reading, `TaskTimers` copies every expired row with an unfired timer to the heap to [renew](edges-timer-lost-in-outage.md) it. Firings are rationed, but renewals are not.
 
