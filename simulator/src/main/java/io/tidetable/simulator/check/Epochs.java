@@ -21,6 +21,9 @@ import java.util.TreeSet;
 
 /** The truth about epochs, taken from the control log itself and from the first message that opened each. */
 public final class Epochs implements Watcher {
+    /** For so many epochs after an overflow, timers may be rationed. Later ones must fire all that are due, whatever they declare. */
+    private static final int EXCUSED_EPOCHS = 32;
+
     /** The name under which a run counts them. */
     public static final String PASSED_OVER = "records that pass a node over";
 
@@ -34,6 +37,9 @@ public final class Epochs implements Watcher {
     /** After an overflow: the epochs that may leave timers to later ones. */
     private final Set<Long> rationed = new HashSet<>();
 
+    /** The number of readable epochs from which on the last overflow excuses nothing. */
+    private int excusedUntil;
+
     private final TreeMap<Long, Long> committedByTime = new TreeMap<>();
     private final TreeMap<Long, Long> committedByOpening = new TreeMap<>();
 
@@ -43,10 +49,13 @@ public final class Epochs implements Watcher {
 
     @Override
     public void sent(Server from, Server to, Message message) {
-        if (message instanceof ToController.Overflowed) world.trace.count("overflows", 1);
+        if (message instanceof ToController.Overflowed) {
+            world.trace.count("overflows", 1);
+            excusedUntil = committed.size() + EXCUSED_EPOCHS;
+        }
         if (!(message instanceof ToRunner.Opening open)) return;
         openedAt.putIfAbsent(open.epoch().epoch(), world.now());
-        if (open.allowance().dueRecords() != Allowance.ANY)
+        if (open.allowance().dueRecords() != Allowance.ANY && committed.size() < excusedUntil)
             rationed.add(open.epoch().epoch());
     }
 
@@ -56,6 +65,8 @@ public final class Epochs implements Watcher {
         if (state.apply(proposal) && proposal.decisions().stream().anyMatch(Decision.PassOver.class::isInstance))
             world.trace.count(PASSED_OVER, 1);
         if (state.arrears().any()) {
+            if (excusedUntil == 0)
+                throw new Violation("P5NextBatch", "an epoch left updates behind, though none had overflowed");
             if (partial.add(state.committed())) world.trace.count("partial epochs", 1);
             return;
         }
