@@ -1,7 +1,14 @@
-# In one simulator seed, a pool's read lacks its acknowledged update
+# A standby gave a pool a row that lacked the pool's acknowledged update
 
-Found by a model running the simulator. Open: it has been neither traced nor tried on real processes.
+Found by a model running the simulator: seed 658 on 49c5984f, one of 1,500. It has not been seen on real processes.
 
-**Shows:** `simulator/simulate replay 658` failed with "a pool read epoch 24, which lacks its acknowledged Update" of epoch 26. The other seeds from 0 to 1,499 passed. That was on 49c5984f, and a change to the code may move the seed.
+**Showed:** "a pool read epoch 24, which lacks its acknowledged Update" of epoch 26. One connection to the standby was half a second late, and its other lanes were not.
 
-The check of pools is new, so the fault may be in it or in the product.
+**Cause:** a standby looked for the account's updates in its copy of the log alone. But a commit acknowledges an update too, since lineage has then put it on three disks.
+Lineage travels on another lane, so the standby had stored it, and had seen neither the append nor the commit.
+
+**Fix:** a standby also looks in the lineage of epochs that it does not know to have committed (`LineageUpdates`).
+
+**Test:** `LateAppendTest`.
+
+**Cost:** a node keeps the updates of an epoch's lineage until the commit, and decodes a partition's if a pool reads its standby meanwhile.

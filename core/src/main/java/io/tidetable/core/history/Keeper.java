@@ -54,8 +54,8 @@ public final class Keeper {
     }
 
     /** @param arrived gets lineage as it comes, before it is synced and before its epoch commits */
-    void onLineage(Consumer<List<Piece>> arrived) {
-        lineageArrived = arrived;
+    public void onLineage(Consumer<List<Piece>> arrived) {
+ lineageArrived = lineageArrived.andThen(arrived);
     }
 
     /** Sends each piece to its partition's trio. It calls back once all are synced, and never if a member is lost first. */

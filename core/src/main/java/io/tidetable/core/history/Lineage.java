@@ -1,5 +1,6 @@
 package io.tidetable.core.history;
 
+import java.util.function.Supplier;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.PieceId;
@@ -26,7 +27,13 @@ public record Lineage(int jobVersion, long timeMillis, List<LogEntry> updates, L
         return CODEC.decode(piece.sections().getFirst());
     }
 
-    /** Reads only that field, which is the first. */
+    /** The updates in a last part. They are decoded on demand, and the part's inputs are not held meanwhile. */
+public static Supplier<List<LogEntry>> updatesOf(Piece piece) {
+byte[] section = piece.sections().getFirst();
+return () -> CODEC.decode(section).updates();
+}
+
+/** Reads only that field, which is the first. */
     static int jobVersion(Piece piece) {
         return ByteBuffer.wrap(piece.sections().getFirst()).getInt();
     }

@@ -1,5 +1,7 @@
 package io.tidetable.core.log;
 
+import io.tidetable.core.port.Piece;
+import java.util.function.Predicate;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.DiskWatch;
 import io.tidetable.core.message.LogEntry;
@@ -67,7 +69,8 @@ public final class LogCopies {
     private final DiskWatch disk;
     private final Map<SegmentId, Segment> segments = new LinkedHashMap<>();
     private final List<ToLog.Append> unsorted = new ArrayList<>();
-    private long trimmedFor = -1;
+    private final LineageUpdates inLineage = new LineageUpdates();
+private long trimmedFor = -1;
     private @Nullable Layout droppedFor;
 
     /** @param holdsWhole whether this disk has a partition's whole history */
@@ -177,12 +180,18 @@ public final class LogCopies {
                 || !placement.active().peers().contains(context.self())) return OptionalLong.empty();
         sort();
         segment.dropUpTo(state.wholeEpoch());
-        for (LogEntry entry : segment.entries.reversed()) {
-            if (entry.account().equals(account) && RowUpdate.rowHash(entry.body()) == rowHash)
-                return OptionalLong.of(entry.stamp());
-        }
-        return OptionalLong.of(state.wholeEpoch());
-    }
+        Predicate<LogEntry> wanted = entry -> entry.account().equals(account) && RowUpdate.rowHash(entry.body()) == rowHash;
+long needed = Math.max(state.wholeEpoch(), inLineage.lastStamp(partition, wanted));
+for (LogEntry entry : segment.entries.reversed()) {
+if (wanted.test(entry)) return OptionalLong.of(Math.max(needed, entry.stamp()));
+}
+return OptionalLong.of(needed);
+}
+
+/** Call with all lineage that reaches this node. */
+public void lineageArrived(List<Piece> lineage) {
+inLineage.arrived(lineage);
+}
 
     /** R12: the answer covers every append accepted, synced yet or not. */
     private void fence(Peer from, List<ToLog.Takeover> takeovers) {
@@ -210,6 +219,7 @@ public final class LogCopies {
         if (trimmedFor == committed) return;
         trimmedFor = committed;
         unsorted.removeIf(append -> append.newestStamp() <= committed);
+inLineage.dropUpTo(committed);
         // Just after a commit the tails are at their shortest.
         if (journal.wantsSnapshot() && !state.spares(context.self().name())) snapshot();
     }

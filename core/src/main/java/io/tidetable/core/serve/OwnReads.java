@@ -53,7 +53,7 @@ public final class OwnReads {
         return logs.surelyHolds(epoch, partition, account, rowHash);
     }
 
-    /** An update is only acknowledged once the standby's copy of the log has it, so a standby can hold the read back too. Any thread. */
+    /** An update is only acknowledged once the standby has it, in its copy of the log or in lineage, so a standby can hold the read back too. Any thread. */
     void readAnyCopy(Request.Read read, String account, Caller caller) {
         int partition = Partitioning.of(read.table(), read.key(), reads.view().served().length);
         if (reads.view().served()[partition] != null) read(read, account, caller);
