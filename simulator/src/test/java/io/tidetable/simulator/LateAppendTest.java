@@ -24,7 +24,8 @@ class LateAppendTest extends AccountScript {
         serve();
         world.timeline.runFor(2 * SECOND);
         Server owner = owner(partition(ACCOUNT));
-        Server standby = world.serverAt(state.placement(partition(ACCOUNT)).standby().address());
+        Server standby =
+                world.serverAt(state.placement(partition(ACCOUNT)).standby().address());
         assertThat(List.of(owner, standby)).doesNotContain(leader());
 
         world.network.delay(owner, standby, Lane.PROMPT, 3 * SECOND / 2);

@@ -55,7 +55,7 @@ public final class Keeper {
 
     /** @param arrived gets lineage as it comes, before it is synced and before its epoch commits */
     public void onLineage(Consumer<List<Piece>> arrived) {
- lineageArrived = lineageArrived.andThen(arrived);
+        lineageArrived = lineageArrived.andThen(arrived);
     }
 
     /** Sends each piece to its partition's trio. It calls back once all are synced, and never if a member is lost first. */

@@ -1,6 +1,5 @@
 package io.tidetable.core.history;
 
-import java.util.function.Supplier;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.PieceId;
@@ -8,6 +7,7 @@ import io.tidetable.wire.Codec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * What it takes to run one partition's task of one epoch again, apart from its shuffled input. It is the first section
@@ -28,12 +28,12 @@ public record Lineage(int jobVersion, long timeMillis, List<LogEntry> updates, L
     }
 
     /** The updates in a last part. They are decoded on demand, and the part's inputs are not held meanwhile. */
-public static Supplier<List<LogEntry>> updatesOf(Piece piece) {
-byte[] section = piece.sections().getFirst();
-return () -> CODEC.decode(section).updates();
-}
+    public static Supplier<List<LogEntry>> updatesOf(Piece piece) {
+        byte[] section = piece.sections().getFirst();
+        return () -> CODEC.decode(section).updates();
+    }
 
-/** Reads only that field, which is the first. */
+    /** Reads only that field, which is the first. */
     static int jobVersion(Piece piece) {
         return ByteBuffer.wrap(piece.sections().getFirst()).getInt();
     }

@@ -1,7 +1,5 @@
 package io.tidetable.core.log;
 
-import io.tidetable.core.port.Piece;
-import java.util.function.Predicate;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.DiskWatch;
 import io.tidetable.core.message.LogEntry;
@@ -10,6 +8,7 @@ import io.tidetable.core.message.ToLog;
 import io.tidetable.core.port.Journal;
 import io.tidetable.core.port.Lane;
 import io.tidetable.core.port.Peer;
+import io.tidetable.core.port.Piece;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Layout;
 import io.tidetable.core.state.Placement;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +70,7 @@ public final class LogCopies {
     private final Map<SegmentId, Segment> segments = new LinkedHashMap<>();
     private final List<ToLog.Append> unsorted = new ArrayList<>();
     private final LineageUpdates inLineage = new LineageUpdates();
-private long trimmedFor = -1;
+    private long trimmedFor = -1;
     private @Nullable Layout droppedFor;
 
     /** @param holdsWhole whether this disk has a partition's whole history */
@@ -180,18 +180,19 @@ private long trimmedFor = -1;
                 || !placement.active().peers().contains(context.self())) return OptionalLong.empty();
         sort();
         segment.dropUpTo(state.wholeEpoch());
-        Predicate<LogEntry> wanted = entry -> entry.account().equals(account) && RowUpdate.rowHash(entry.body()) == rowHash;
-long needed = Math.max(state.wholeEpoch(), inLineage.lastStamp(partition, wanted));
-for (LogEntry entry : segment.entries.reversed()) {
-if (wanted.test(entry)) return OptionalLong.of(Math.max(needed, entry.stamp()));
-}
-return OptionalLong.of(needed);
-}
+        Predicate<LogEntry> wanted =
+                entry -> entry.account().equals(account) && RowUpdate.rowHash(entry.body()) == rowHash;
+        long needed = Math.max(state.wholeEpoch(), inLineage.lastStamp(partition, wanted));
+        for (LogEntry entry : segment.entries.reversed()) {
+            if (wanted.test(entry)) return OptionalLong.of(Math.max(needed, entry.stamp()));
+        }
+        return OptionalLong.of(needed);
+    }
 
-/** Call with all lineage that reaches this node. */
-public void lineageArrived(List<Piece> lineage) {
-inLineage.arrived(lineage);
-}
+    /** Call with all lineage that reaches this node. */
+    public void lineageArrived(List<Piece> lineage) {
+        inLineage.arrived(lineage);
+    }
 
     /** R12: the answer covers every append accepted, synced yet or not. */
     private void fence(Peer from, List<ToLog.Takeover> takeovers) {
@@ -219,7 +220,7 @@ inLineage.arrived(lineage);
         if (trimmedFor == committed) return;
         trimmedFor = committed;
         unsorted.removeIf(append -> append.newestStamp() <= committed);
-inLineage.dropUpTo(committed);
+        inLineage.dropUpTo(committed);
         // Just after a commit the tails are at their shortest.
         if (journal.wantsSnapshot() && !state.spares(context.self().name())) snapshot();
     }

@@ -37,7 +37,7 @@ final class Channel {
         unacknowledged = true;
         long latency = target.equals(sender.server) ? 0 : world.network.latency(lane);
         latency += sender.server.handicaps.laneDelayNanos[lane.ordinal()];
-latency += world.network.delayNanos(sender.server, target, lane);
+        latency += world.network.delayNanos(sender.server, target, lane);
         flying.add(new Flying(world.network.launch(sender.server, target, envelope), world.now() + latency));
         if (!pumping) pumpAfter(latency);
     }

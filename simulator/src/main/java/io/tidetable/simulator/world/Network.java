@@ -1,24 +1,23 @@
 package io.tidetable.simulator.world;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.port.Lane;
 import io.tidetable.simulator.time.Timeline;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Which machine's packets reach which. */
 public final class Network {
-private record Path(Server from, Server to, Lane lane) {}
-
+    private record Path(Server from, Server to, Lane lane) {}
 
     private final World world;
     private final int[][] cuts;
     private final Set<Channel> blocked = new LinkedHashSet<>();
     private final Map<Path, Long> delayNanos = new HashMap<>();
-private long mendedAt;
+    private long mendedAt;
     private int cutCount;
     private double hiccupRate;
     private @Nullable Wire wire;
@@ -50,15 +49,15 @@ private long mendedAt;
     }
 
     /** From now on, the messages of that one connection take so much longer. */
-public void delay(Server from, Server to, Lane lane, long nanos) {
-delayNanos.put(new Path(from, to, lane), nanos);
-}
+    public void delay(Server from, Server to, Lane lane, long nanos) {
+        delayNanos.put(new Path(from, to, lane), nanos);
+    }
 
-long delayNanos(Server from, Server to, Lane lane) {
-return delayNanos.isEmpty() ? 0 : delayNanos.getOrDefault(new Path(from, to, lane), 0L);
-}
+    long delayNanos(Server from, Server to, Lane lane) {
+        return delayNanos.isEmpty() ? 0 : delayNanos.getOrDefault(new Path(from, to, lane), 0L);
+    }
 
-/** Whether something is cut, and nothing has been mended since then. */
+    /** Whether something is cut, and nothing has been mended since then. */
     public boolean cutSince(long nanos) {
         return cutCount > 0 && mendedAt < nanos;
     }
