@@ -24,9 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Work that makes more records than one round may hold. The limit is so small here that ordinary events and updates pass it. */
-class ShuffleLimitTest extends Script {
-    private static final int EPOCH_BYTES = 1536;
+/** Work that makes more records than one round may hold. */
+class ShuffleLimitTest extends SmallEpochs {
     private static final int UPDATES = 600;
     private static final int EVENTS = 300;
 
@@ -35,7 +34,7 @@ class ShuffleLimitTest extends Script {
     private long routedBytes;
 
     ShuffleLimitTest() {
-        super(Mode.FAULTS, Extra.OUTPUTS, withSmallEpochs(setup(5, 5, 2, false)));
+        super(Extra.OUTPUTS);
     }
 
     @BeforeEach
@@ -180,60 +179,5 @@ class ShuffleLimitTest extends Script {
         owner.handicaps.memoryPressure = 0;
         within(200, () -> answers.stream().noneMatch(List::isEmpty));
         assertThat(countNow()).isEqualTo(1 + 10L * answers.size());
-    }
-
-    private List<Reply> addOne(int id) {
-        var edit = new RowUpdate.Edit(Ledger.COUNT, true, Ledger.varint(2));
-        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), false, List.of(edit)));
-        return ask(owner(partition(ACCOUNT)), new Request.Update(0, 0, 7, id, Request.Update.CALLER_KEY, body));
-    }
-
-    private Request.Produce batch(String stream, int events) {
-        var packed = new ByteArrayOutputStream();
-        for (int i = 0; i < events; i++)
-            packed.writeBytes(Ledger.event(stream + "-" + i, ACCOUNT, new Ledger.Key(Ledger.TARGETS, "t"), 2));
-        return new Request.Produce(0, 0, move(0).source(), stream, 0, events, events, packed.toByteArray());
-    }
-
-    private long countNow() {
-        var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), state.committed(), false, 5000);
-        return count((Reply.Row) answer(owner(partition(ACCOUNT)), read));
-    }
-
-    private static long count(Reply.Row row) {
-        return Ledger.row(row.row(), 0, row.row().length)[Ledger.COUNT];
-    }
-
-    private static Setup withSmallEpochs(Setup usual) {
-        Tuning was = usual.tuning();
-        var tuning = new Tuning(
-                was.suspectAfter(),
-                was.stallAfter(),
-                was.updateLinger(),
-                was.commitsPerInterval(),
-                was.rangeBytes(),
-                EPOCH_BYTES,
-                was.backlogBytes(),
-                was.pendingUpdateBytes(),
-                was.keyLifetime(),
-                was.readableEpochs(),
-                was.replayDebt(),
-                was.checkpointAge(),
-                was.lineageBytes(),
-                was.chunkBytes(),
-                was.bulkBytesPerSecond(),
-                was.heirSpread(),
-                was.standbys(),
-                was.balance());
-        return new Setup(
-                usual.nodes(),
-                usual.seeds(),
-                usual.partitions(),
-                usual.intervalMillis(),
-                tuning,
-                usual.sizes(),
-                usual.blockBytes(),
-                usual.delays(),
-                usual.encoded());
     }
 }

@@ -75,6 +75,11 @@ final class Allowances {
         return opened != Work.ALL;
     }
 
+    /** Whether the next epoch does a part of the work of one that overflowed. */
+    boolean catchingUp() {
+        return next != Work.ALL || state.arrears().any();
+    }
+
     /** For the epoch that is about to open. */
     Allowance open(boolean hasUpdates, boolean needsTime) {
         if (state.arrears().any() || (next == Work.UPDATES && hasUpdates)) opened = Work.UPDATES;

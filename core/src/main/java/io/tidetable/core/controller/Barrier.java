@@ -140,7 +140,9 @@ final class Barrier {
     }
 
     private void open(long now) {
-        if (reports.fromMajority()) {
+        if (allowances.catchingUp()) {
+            clock.standStill();
+        } else if (reports.fromMajority()) {
             readClocks();
         } else if (state.committed() == 0 || beginningRestore().isPresent()) {
             // Many have joined since the tick. With no time yet to go on from, the epoch would be dated 1970.
@@ -186,7 +188,8 @@ final class Barrier {
         early = !state.layout().settled();
         prepared.clear();
 
-        long earliestMillis = beginningRestore().isPresent() ? 0 : committedMillis() + 1;
+        long step = state.arrears().any() ? 0 : 1;
+        long earliestMillis = beginningRestore().isPresent() ? 0 : committedMillis() + step;
         epoch = new CommittedEpoch(state.nextEpoch(), Math.max(earliestMillis, clock.millis()));
         behind = BehindStreams.of(reports.byMember().values());
         var message = ToRunner.Opening.of(

@@ -34,6 +34,7 @@ final class BatchClock {
 
     private boolean accepted;
     private long measuredMillis;
+    private boolean stoodStill;
 
     /** @param committedMillis 0 in a new cluster, which takes whatever time the clocks give */
     BatchClock(long committedMillis, long nowNanos) {
@@ -55,6 +56,8 @@ final class BatchClock {
     void follow(long wallMillis, long nowNanos, Catalog catalog) {
         long passed = TimeUnit.NANOSECONDS.toMillis(nowNanos - readNanos);
         readNanos += TimeUnit.MILLISECONDS.toNanos(passed);
+        if (stoodStill && passed > harmlessMillis(catalog)) passed = 0;
+        stoodStill = false;
         // While the clocks are behind it goes at half speed, so that rows still expire.
         millis = Math.clamp(wallMillis, millis + passed / 2, millis + passed + Math.ceilDiv(passed, GAIN_DIVISOR));
         if (first) millis = Math.max(millis, Math.min(wallMillis, measuredMillis));
@@ -65,6 +68,14 @@ final class BatchClock {
         if (behindMillis <= 0) inStepNanos = nowNanos;
         first = false;
         accepted = false;
+    }
+
+    /**
+     * Call in place of {@link #follow} for an epoch that does a part of an earlier one's work. Rows must not expire while
+     * their updates wait, nor records before they can be read. So the pause is made up at once only if that is harmless.
+     */
+    void standStill() {
+        stoodStill = true;
     }
 
     /** Call after {@link #follow}. This alone may set it back, since a cluster is empty when its restore begins. */

@@ -1,0 +1,79 @@
+package io.tidetable.simulator;
+
+import io.tidetable.core.Tuning;
+import io.tidetable.simulator.job.Extra;
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.world.Setup;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import io.tidetable.wire.RowUpdate;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+
+/** A cluster whose rounds may hold so little that ordinary events and updates pass the limit. */
+abstract class SmallEpochs extends Script {
+    private static final int EPOCH_BYTES = 1536;
+
+    SmallEpochs(Extra extra) {
+        super(Mode.FAULTS, extra, withSmallEpochs(setup(5, 5, 2, false)));
+    }
+
+    List<Reply> addOne(int id) {
+        return addOne(ACCOUNT, id);
+    }
+
+    List<Reply> addOne(Ledger.Key key, int id) {
+        var edit = new RowUpdate.Edit(Ledger.COUNT, true, Ledger.varint(2));
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(key.table(), key.bytes(), false, List.of(edit)));
+        return ask(owner(partition(key)), new Request.Update(0, 0, 7, id, Request.Update.CALLER_KEY, body));
+    }
+
+    Request.Produce batch(String stream, int events) {
+        var packed = new ByteArrayOutputStream();
+        for (int i = 0; i < events; i++)
+            packed.writeBytes(Ledger.event(stream + "-" + i, ACCOUNT, new Ledger.Key(Ledger.TARGETS, "t"), 2));
+        return new Request.Produce(0, 0, move(0).source(), stream, 0, events, events, packed.toByteArray());
+    }
+
+    long countNow() {
+        var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), state.committed(), false, 5000);
+        return count((Reply.Row) answer(owner(partition(ACCOUNT)), read));
+    }
+
+    static long count(Reply.Row row) {
+        return Ledger.row(row.row(), 0, row.row().length)[Ledger.COUNT];
+    }
+
+    private static Setup withSmallEpochs(Setup usual) {
+        Tuning was = usual.tuning();
+        var tuning = new Tuning(
+                was.suspectAfter(),
+                was.stallAfter(),
+                was.updateLinger(),
+                was.commitsPerInterval(),
+                was.rangeBytes(),
+                EPOCH_BYTES,
+                was.backlogBytes(),
+                was.pendingUpdateBytes(),
+                was.keyLifetime(),
+                was.readableEpochs(),
+                was.replayDebt(),
+                was.checkpointAge(),
+                was.lineageBytes(),
+                was.chunkBytes(),
+                was.bulkBytesPerSecond(),
+                was.heirSpread(),
+                was.standbys(),
+                was.balance());
+        return new Setup(
+                usual.nodes(),
+                usual.seeds(),
+                usual.partitions(),
+                usual.intervalMillis(),
+                tuning,
+                usual.sizes(),
+                usual.blockBytes(),
+                usual.delays(),
+                usual.encoded());
+    }
+}
