@@ -1,11 +1,11 @@
-# Output records of partial epochs are dropped before they can be read (open)
+# Output records of partial epochs were dropped before they could be read
 
-Found by a model attacking the fixes to memory.
+**Found by** a model attacking the fixes to memory.
 
-**Shows:** 200 updates fanned out, and were applied in pieces for longer than the 3 s that an output kept its records. A follower that was always waiting was told that it had missed 165.
+**How it showed.** 200 updates fanned out, and were applied in pieces for longer than the 3 s that an output kept its records. A follower that was always waiting was told that it had missed 165.
 
-**Cause:** a record's time counts from the batch time of its partial epoch, while reads show only the epoch before the run until the last piece has committed.
+**Cause.** A record's time counted from the batch time of its partial epoch, while reads showed only the epoch before the run until the last piece had committed.
 
-**Fix:** not attempted. It has the cause of [the rows that expire behind pieces](memory-pieces-expire-updated-rows.md).
+**Fix and cost.** Those of [the rows that expired behind pieces](memory-pieces-expire-updated-rows.md): batch time stands still during the run, and does not jump after it.
 
-**Test:** [bugs/memory-pieces-drop-output-records](../../bugs/memory-pieces-drop-output-records/run), which is expected to fail.
+**Test.** `TimeInPiecesTest.whatThePiecesWriteHasItsWholeLifetimeOnceItCanBeRead`.

@@ -1,11 +1,14 @@
-# A row expires although an update of it was acknowledged in time (open)
+# A row expired although an update of it was acknowledged in time
 
-Found by a model attacking the fixes to memory.
+**Found by** a model attacking the fixes to memory.
 
-**Shows:** updates of a watched table fanned out, and were applied in pieces. Updates of another table waited behind them, and 3 to 16 of its 40 rows expired meanwhile. Each update then made a new row, without the old values.
+**How it showed.** Updates of a watched table fanned out, and were applied in pieces. Updates of another table waited behind them, and 3 to 16 of its 40 rows expired meanwhile. Each update then made a new row, without the old values.
 
-**Cause:** batch time goes on during partial epochs, and a row's expiry follows batch time alone. `Folder.update` stops at the first watched update past the quota, so all later ones of that partition wait.
+**Cause.** Batch time went on during [partial epochs](stress-saved-updates-crash-loop.md), and a row's expiry follows batch time alone.
 
-**Fix:** tried, and not kept for lack of time to test it. With batch time held still, 300 simulator seeds passed. With two other changes beside it, the script passed once. It came with [partial epochs](stress-saved-updates-crash-loop.md), which ended a crash loop. Holding batch time during a run of pieces is the fix to finish.
+**Fix.** Batch time stands still from an overflow until its work is done, so every piece has the time of the epoch that overflowed. Afterwards it does not jump, or the rows that the pieces wrote would expire at once.
+`BatchClock` treats the pause as it treats a stop of all nodes: it is made up at once if it is under 1% of the shortest lifetime, and otherwise by running 5% fast.
 
-**Test:** [bugs/memory-pieces-expire-updated-rows](../../bugs/memory-pieces-expire-updated-rows/run), which is expected to fail.
+**Test.** `TimeInPiecesTest.aRowOutlivesTheWaitOfAnUpdateThatWasSavedInTime`.
+
+**Cost.** After a long run of pieces, a job with short lifetimes has its batch time behind the clocks for twenty times as long. Its timers are late by as much.
