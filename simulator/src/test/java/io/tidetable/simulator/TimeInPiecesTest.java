@@ -1,9 +1,9 @@
 package io.tidetable.simulator;
 
-import io.tidetable.core.port.Lane;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.port.Lane;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.simulator.job.Announcements;
 import io.tidetable.simulator.job.Extra;
