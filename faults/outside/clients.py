@@ -195,6 +195,7 @@ class Producer(Client):
         self.stream = stream
         self.offset = 0
         self.previous = None
+        self.settled = []
         self.hedges = []
 
     def step(self):
@@ -210,10 +211,14 @@ class Producer(Client):
             self.read(self.any_node(), self.some_keys())
         if self.chance(0.02):
             self._send(self.http, self.any_node(), [self._batch(self.offset + 10**9)], 1.0, forged=True)
+        if self.previous and self.chance(0.1):
+            self._send_other_events(self.random.choice(self.settled))
 
     def finish(self):
         for hedge in self.hedges:
             hedge.join()
+        while self.settled and self._send_other_events(self.settled[-1]) not in (OK, 409):
+            time.sleep(0.1)
 
     def _settle(self, batch, may_withdraw):
         while True:
@@ -223,11 +228,21 @@ class Producer(Client):
             if status == OK:
                 self.offset += len(batch["events"])
                 self.previous = batch
+                self.settled.append(batch)
                 return
             may_withdraw &= changed_nothing(status)
             if may_withdraw:
                 return  # Other events take its offsets, so it must never show.
             time.sleep(0.1)
+
+    def _send_other_events(self, batch: dict) -> int:
+        """Sends a committed batch again with one event changed, as a second sender under the same name would."""
+        events = [dict(zip(model.EVENT_FIELDS, event)) for event in batch["events"]]
+        self.random.choice(events)["watch_ms"] += 1
+        path = f"/v1/sources/events/events?stream={self.stream}&offset={batch['offset']}"
+        call = self.http.call(self.any_node(), path, "\n".join(map(json.dumps, events)), self.random.choice(TIMEOUTS))
+        self.run.record.add("impostor", stream=self.stream, offset=batch["offset"], **call)
+        return call["status"]
 
     def _hedge(self, batches):
         def send():

@@ -9,6 +9,13 @@ TIDETABLE = BUILT / "tidetable/bin/tidetable"
 COMMAND_LIMIT = 100
 
 
+def java(class_path: str, *arguments: object) -> list[object]:
+    """The command for a small program that runs beside the cluster."""
+    jdk = subprocess.check_output([BUILT / "tidetable/bin/find-jdk"], text=True).strip()
+    return [f"{jdk}/bin/java", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow", "-cp", class_path, *arguments]
+
+
 class Commands:
     def __init__(self, nodes, record, credentials, ca=None, tidetable=TIDETABLE):
         self.record, self.tidetable = record, tidetable

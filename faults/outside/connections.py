@@ -1,5 +1,6 @@
 """HTTP and Redis-protocol connections that never retry, so that every try is in the record."""
 import base64
+import functools
 import http.client
 import json
 import socket
@@ -14,8 +15,12 @@ from .record import NO_ANSWER, NOT_SENT, OK, UNCOMPARED
 class Access:
     """Nodes as `HOST:BASE_PORT`, and what it takes to be let in."""
     nodes: tuple[str, ...]
-    tls: ssl.SSLContext | None = None
+    ca: str | None = None
     credentials: str | None = None
+
+    @functools.cached_property
+    def tls(self) -> ssl.SSLContext | None:
+        return ssl.create_default_context(cafile=self.ca) if self.ca else None
 
     def connect(self, node, port_offset, timeout):
         host, _, port = node.rpartition(":")
@@ -44,7 +49,7 @@ class Http:
             if not drop_reply:
                 reply = connection.getresponse()
                 content = reply.read()
-                # Every overlap that these callers send is a true resend, so its events must be there as after a 200.
+                # After a true resend the events must be there as after a 200. The answer still shows a 208, which overlaps.py judges.
                 call.update(status=OK if reply.status == UNCOMPARED else reply.status, answer=json.loads(content))
                 if self.session:
                     self.token = reply.getheader("Tidetable-Session", self.token)

@@ -11,18 +11,13 @@ import uuid
 
 from . import ledger
 from .clients import Client
-from .commands import BUILT
+from .commands import BUILT, java
 from .ledger_clients import draw_entry, event_of
 from .record import OK
 
 # The manual allows the cluster this long to notice a new partition.
 NOTICE_SECONDS = 1
-
-
-def java(*arguments):
-    jdk = subprocess.check_output([BUILT / "tidetable/bin/find-jdk"], text=True).strip()
-    return [f"{jdk}/bin/java", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1",
-            "-cp", f"{BUILT}/kafka/*:{BUILT}/feeder", *arguments]
+CLASS_PATH = f"{BUILT}/kafka/*:{BUILT}/feeder"
 
 
 class Broker:
@@ -43,12 +38,12 @@ class Broker:
             "offsets.topic.replication.factor=1", "transaction.state.log.replication.factor=1",
             "transaction.state.log.min.isr=1", "transaction.state.log.num.partitions=1", "log.cleaner.enable=false")))
         cluster_id = base64.urlsafe_b64encode(b"\0" + uuid.uuid4().bytes[1:]).decode().rstrip("=")
-        subprocess.run(java("kafka.tools.StorageTool", "format", "-t", cluster_id, "-c", self._settings), check=True,
+        subprocess.run(java(CLASS_PATH, "kafka.tools.StorageTool", "format", "-t", cluster_id, "-c", self._settings), check=True,
                        stdout=self.log, stderr=self.log)
         self.start()
 
     def start(self):
-        self._process = subprocess.Popen(java("kafka.Kafka", self._settings), stdout=self.log, stderr=self.log)
+        self._process = subprocess.Popen(java(CLASS_PATH, "kafka.Kafka", self._settings), stdout=self.log, stderr=self.log)
 
     def kill(self):
         self._process.kill()
@@ -97,7 +92,7 @@ class Feeder(Client):
         self._process.wait()
 
     def _start(self):
-        self._process = subprocess.Popen(java("Feeder", self.broker.address, self.topic, str(len(self.books))), text=True, bufsize=1,
+        self._process = subprocess.Popen(java(CLASS_PATH, "Feeder", self.broker.address, self.topic, str(len(self.books))), text=True, bufsize=1,
                                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self.broker.log)
         self._ready = queue.SimpleQueue()
         threading.Thread(target=self._listen, args=[self._process, self._ready], daemon=True).start()

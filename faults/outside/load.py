@@ -10,6 +10,9 @@ BENCH_VIEWERS = 100_000
 BENCH_WARMUP = 10
 # The last fault or drill may start just before the time is up.
 BENCH_MARGIN = 45
+CHECKS_OF_ANY_LOAD = ("P2", "P3", "P6", "conditions", "pools", "accounts", "overlaps")
+CHECKS_OF_ANY_DRILL = ("books", "fresh books", "outputs", "dead letters", "expiry", "timers", "drills")
+CHECK_OF_DRILL = {"deploy": "deploys", "backup": "backups"}
 
 
 def add_options(parser):
@@ -45,6 +48,9 @@ class Load:
     def start(self, bench_seconds):
         """Returns once faults may begin. They must be healed after `bench_seconds`, when the load generator checks its rows."""
         self.recorder.start()
+        drills = drills_of(self.options)
+        self.commands.record.plan(*CHECKS_OF_ANY_LOAD, *(CHECKS_OF_ANY_DRILL if drills else ()),
+                                  *filter(None, map(CHECK_OF_DRILL.get, drills)), *(["bench"] if self.options.bench else []))
         if self.probe:
             self.probe.start()
         if self.options.bench:

@@ -28,7 +28,7 @@ class LocalRun:
         with self._cluster(self.folder, options.nodes) as nodes:
             access, commands = self._way_in(self.folder, nodes)
             with Load(options, access, commands, self.folder / "probe", broker) as load:
-                nemesis = Nemesis(nodes, load.recorder, options.seed, commands, foreign_disk)
+                nemesis = Nemesis(nodes, load.recorder, options.seed, commands, foreign_disk, has_drills=bool(options.drill))
                 load.start(options.seconds + BENCH_MARGIN)
                 nemesis.run(options.fault or nemesis.deal(options.seconds))
                 load.finish()

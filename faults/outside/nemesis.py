@@ -15,10 +15,11 @@ FOREIGN_DISK_LIMIT = 60
 
 
 class Nemesis:
-    def __init__(self, nodes, recorder, seed, commands, foreign_disk=None):
-        """`foreign_disk` is a data folder of another cluster."""
+    def __init__(self, nodes, recorder, seed, commands, foreign_disk=None, has_drills=False):
+        """`foreign_disk` is a data folder of another cluster. Drills may leave no moment at which standbys can be judged."""
         self.nodes, self.recorder, self.commands, self._foreign_disk = nodes, recorder, commands, foreign_disk
         self.random = random.Random(seed)
+        self.has_drills = has_drills
         self.status = None
 
     def deal(self, seconds):
@@ -68,11 +69,14 @@ class Nemesis:
 
     def pause_majority(self):
         """With three voters stopped, the other nodes are cut off from the control majority (P7)."""
+        self.recorder.record.plan("P7", "fresh again")
         victims = self.random.sample(self._voters(), 3)
         t0, t1 = self._pause("pause three voters", victims, 4, 8)
         self.recorder.record.add("cut", nodes=[node.address for node in self.nodes if node not in victims], t0=t0, t1=t1)
 
     def pass_over(self):
+        if not self.has_drills:
+            self.recorder.record.plan("standbys")
         with self._passed_over():
             self._wait(0, 3)
 
@@ -141,6 +145,7 @@ class Nemesis:
             access = dataclasses.replace(self.recorder.access, nodes=tuple(node.address for node in nodes))
             salvage.survey(access, self.recorder.record, self.recorder.keys, stage)
 
+        self.recorder.record.plan("three lost")
         victims = self._victims(3)
         kill(victims)
         survey("with three gone", [node for node in self.nodes if node not in victims], 3)

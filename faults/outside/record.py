@@ -1,10 +1,12 @@
 """The record of a run: JSON Lines, each with an `op`. Times are seconds on the recording machine's monotonic clock.
 
     start    format, interval, model_size, keys, wall (the calendar time at t)
+    plan     checks, which must have something to judge
     batch    id, stream, offset, events
     send     batches (ids), forged (the cluster must reject it), and a call's fields
+    impostor stream, offset, and a call's fields, of other events at offsets that were committed
     update   id, key, edits, and a call's fields
-    read     keys, epoch, stale, rows, and a call's fields; maybe final, hot, connected (when its Redis connection opened),
+    read     keys, epoch, stale, rows, and a call's fields; maybe final, hot, idle, connected (when its Redis connection opened),
              pool (which an update may name too), and without (the one node that was stopped)
     standby  node, without and epoch of a read that was answered before the stopped node was passed over
     claim    id, key, round and amount of a conditional update, and a call's fields
@@ -59,6 +61,10 @@ class Record:
             print(f"{time.monotonic():.1f} {time.strftime('%T')} STUCK: {what}", flush=True)
         self.is_stuck = True
         self.add("stuck", what=what)
+
+    def plan(self, *checks: str) -> None:
+        """The run fails if one of these has nothing to judge."""
+        self.add("plan", checks=checks)
 
     def add(self, op, **fields):
         line = json.dumps({"op": op, "t": time.monotonic(), **fields}, separators=(",", ":"))

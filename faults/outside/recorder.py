@@ -7,6 +7,7 @@ import traceback
 
 from .clients import Client, HotReader, Knocker, Producer, Reader, Sentry, Tracker, Updater, Watcher
 from .connections import Http
+from .idle import Sleepers
 from .pool import Pool
 from .races import Race
 from .record import FORMAT, OK
@@ -66,7 +67,7 @@ class Recorder:
         clients += [Reader(self, f"reader{n}") for n in range(3)]
         clients += [HotReader(self, f"hot{n}", node) for n, node in enumerate(self.access.nodes[:4])]
         clients += [RedisReader(self, f"redis{n}") for n in range(2)] + [Watcher(self, "watcher", has_session=False)]
-        clients += [Race(self, f"race{n}") for n in range(2)] + [Pool(self, f"pool{n}") for n in range(2)]
+        clients += [Race(self, f"race{n}") for n in range(2)] + [Pool(self, f"pool{n}") for n in range(2)] + [Sleepers(self, "sleepers")]
         for n, node in enumerate(self.access.nodes):
             clients += [Updater(self, f"updater{n}a", node), RedisUpdater(self, f"updater{n}b", node), Knocker(self, f"knocker{n}", node)]
             clients += [Reader(self, f"stranger{n}", node, has_session=False), Sentry(self, f"sentry{n}", node, has_session=False)]

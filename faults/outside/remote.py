@@ -1,6 +1,5 @@
 """The options by which a script reaches a cluster that runs elsewhere."""
 import pathlib
-import ssl
 
 from .commands import Commands
 from .connections import Access
@@ -13,6 +12,5 @@ def add_options(parser):
 
 
 def way_in(options, addresses, record):
-    access = Access(tuple(addresses.split(",")), options.ca and ssl.create_default_context(cafile=options.ca),
-                    options.credentials and options.credentials.read_text().strip())
+    access = Access(tuple(addresses.split(",")), options.ca, options.credentials and options.credentials.read_text().strip())
     return access, Commands(access.nodes, record, options.credentials, options.ca)

@@ -2,11 +2,13 @@
 import collections
 import itertools
 
-from . import drill_checks, ledger_checks, outputs, pool, promises, races, standbys, timers
+from . import drill_checks, fresh_again, idle, ledger_checks, outputs, overlaps, pool, promises, races, standbys, timers
 from .history import History
 from .ledger import accounts_in
+from .record import OK
 
-FEATURE_CHECKS = {"standbys": standbys.standbys, "conditions": races.conditions, "pools": pool.pools}
+FEATURE_CHECKS = {"standbys": standbys.standbys, "conditions": races.conditions, "pools": pool.pools, "accounts": idle.accounts,
+                  "overlaps": overlaps.overlaps, "fresh again": fresh_again.fresh_again}
 CHECKS = promises.CHECKS | FEATURE_CHECKS | ledger_checks.CHECKS | {"timers": timers.timers, "outputs": outputs.outputs} | drill_checks.CHECKS
 SHOWN = 5
 
@@ -29,10 +31,14 @@ def report(entries):
     lapses = sorted(((after - before, before) for before, after in itertools.pairwise(commits)), reverse=True)
     print("longest times without a commit:", ", ".join(f"{length:.1f} s from {start:.0f}" for length, start in lapses[:SHOWN]))
     seen = coverage(history)
+    planned = {name for plan in history.entries["plan"] for name in plan["checks"]}
     passed = True
     for name, check in CHECKS.items():
         violations = list(check(history))
-        verdict = f"{len(violations)} VIOLATIONS" if violations else "held" if any(seen.get(name, {"": 1}).values()) else "not tried"
+        is_tried = any(seen.get(name, {"": 1}).values())
+        if name in planned and not is_tried:
+            violations.append("the run was meant to make this check, and gave it nothing to judge")
+        verdict = f"{len(violations)} VIOLATIONS" if violations else "held" if is_tried else "not tried"
         print(f"{name}: {verdict}", *(f"[{count} {what}]" for what, count in seen.get(name, {}).items() if verdict != "not tried"))
         for violation in violations[:SHOWN]:
             print("   ", violation)
@@ -57,6 +63,10 @@ def coverage(history):
                      "before it was passed over": len(entries["standby"])},
         "conditions": {"races": len({(call["key"], call["round"]) for call in entries["claim"]}), "tries": len(entries["claim"])},
         "pools": {"reads not marked stale": sum("pool" in read and not read["stale"] for read in history.reads)},
+        "accounts": {"reads by idle Java clients": sum("idle" in read for read in history.reads)},
+        "overlaps": {"posts of other events answered": sum(call["status"] in (OK, 409) for call in entries["impostor"]),
+                     "true resends not compared": sum(map(overlaps.is_uncompared, entries["send"]))},
+        "fresh again": {"reads marked stale": sum(read["stale"] for read in history.reads)},
         "books": {"reads": len(ledger.audits),
                   "entries by HTTP": sum(len(book.entries) for name, book in ledger.books.items() if name not in fed),
                   "from Kafka": sum(len(ledger.books[name].entries) for name in fed)},

@@ -18,6 +18,7 @@ class Restore:
         self._http = Http(access)
         self._nodes = itertools.cycle(access.nodes)
         self._backup = None
+        self.recorder.record.plan("restores")
 
     def load(self):
         """Runs the command again whenever a fault interrupts it."""

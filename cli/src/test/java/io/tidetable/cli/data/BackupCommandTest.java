@@ -39,7 +39,7 @@ class BackupCommandTest extends LedgerCluster {
         run("backup", backup).json();
         assertThat(run("restore", backup).error()).contains("only into an empty cluster");
 
-        try (var second = BriefCluster.start(
+        try (var second = LocalCluster.start(
                 folder.resolve("second"),
                 LocalCluster.Options.DEFAULTS.withNodes(6).with("partitions", 23))) {
             Run.on(second, "restore", backup).json();
@@ -85,7 +85,7 @@ class BackupCommandTest extends LedgerCluster {
     void aBackupHoldsMoreStreamsThanOneFrameCouldName() throws IOException {
         int streams = Limits.FRAME_BYTES / Limits.STREAM_NAME_BYTES + 1;
         Path backup = folder.resolve("many-streams");
-        try (var own = BriefCluster.start(
+        try (var own = LocalCluster.start(
                         folder.resolve("third"),
                         LocalCluster.Options.DEFAULTS.with("partitions", 16).with("job", jar));
                 Tidetable client = Tidetable.connect(own.clientOptions().withTimeout(Duration.ofMinutes(2)))) {
@@ -110,7 +110,7 @@ class BackupCommandTest extends LedgerCluster {
         Path backup = folder.resolve("after-a-rollback");
         Path again = folder.resolve("of-the-restored");
         var options = LocalCluster.Options.DEFAULTS.with("partitions", 16);
-        try (var first = BriefCluster.start(folder.resolve("fourth"), options.with("job", jar))) {
+        try (var first = LocalCluster.start(folder.resolve("fourth"), options.with("job", jar))) {
             Run.on(first, "job", "deploy", jar, "--param", "extended=1").json();
             Run.on(first, "update", "viewers", "ann", "--set", "banned=why").json();
             Run.on(first, "update", "totals", "ann", "--add", "visits=3", "--id", "once")
@@ -119,7 +119,7 @@ class BackupCommandTest extends LedgerCluster {
             Run.on(first, "backup", backup).json();
         }
         // This cluster starts with Tidewater, whose viewers have other fields, and 'banned' another type.
-        try (var second = BriefCluster.start(folder.resolve("fifth"), options)) {
+        try (var second = LocalCluster.start(folder.resolve("fifth"), options)) {
             Run.on(second, "restore", backup).json();
 
             Run.on(second, "update", "totals", "ann", "--add", "visits=3", "--id", "once")
@@ -160,7 +160,7 @@ class BackupCommandTest extends LedgerCluster {
         run("backup", backup).json();
         BackupManifest manifest = BackupManifest.read(backup);
         Catalog catalog = BackupCatalog.read(backup, manifest);
-        try (var target = BriefCluster.start(
+        try (var target = LocalCluster.start(
                         folder.resolve("sixth"), LocalCluster.Options.DEFAULTS.with("partitions", 8));
                 Tidetable restorer = target.connect();
                 Tidetable service = target.connect()) {

@@ -55,9 +55,9 @@ class RestorePropertyTest {
         Path jar = LedgerJob.writeJar(EveryTypeJob.class, folder.resolve("job.jar"));
         var options = LocalCluster.Options.DEFAULTS.with("interval", "100ms");
         Path backup = folder.resolve("backup");
-        try (var first = BriefCluster.start(
+        try (var first = LocalCluster.start(
                         folder.resolve("first"), options.with("partitions", 2).with("job", jar));
-                var second = BriefCluster.start(folder.resolve("second"), options.with("partitions", 7));
+                var second = LocalCluster.start(folder.resolve("second"), options.with("partitions", 7));
                 Tidetable original = connect(first)) {
             // At the backup the first events' expiries are partly reported, and all of the second's is yet to come.
             EventBatch expired = generate(original.source("things"), MANY);

@@ -30,7 +30,7 @@ class TimersOnClusterTest {
     static void backUpATimerAndWaitingRecords() throws IOException {
         Path jar = LedgerJob.writeJar(ClockJob.class, folder.resolve("clock.jar"));
         backup = folder.resolve("backup");
-        try (LocalCluster first = BriefCluster.start(folder.resolve("first"), SMALL.with("job", jar))) {
+        try (LocalCluster first = LocalCluster.start(folder.resolve("first"), SMALL.with("job", jar))) {
             Run.on(first, "update", "clocks", "big_ben", "--set", "due=1").json();
             visit(first, "ann,5000,bob\nbob,5000,\n");
             assertThat(Run.on(first, "erase", "users", "bob", "--no-wait")
@@ -44,7 +44,7 @@ class TimersOnClusterTest {
 
     @Test
     void timersAndWaitingRecordsComeThroughABackupUnlessTheyWereErased() throws IOException {
-        try (LocalCluster second = BriefCluster.start(folder.resolve("second"), SMALL);
+        try (LocalCluster second = LocalCluster.start(folder.resolve("second"), SMALL);
                 Tidetable client = second.connect()) {
             Run.on(second, "restore", backup).json();
             visit(second, "cleo,9000,\n");

@@ -6,10 +6,12 @@ import static org.awaitility.Awaitility.await;
 import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Operator;
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
-import io.tidetable.client.TidetableException;
 import io.tidetable.client.Update;
+import io.tidetable.wire.Refusal;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -49,27 +51,29 @@ class WithoutQuorumTest {
             }
             soon().untilAsserted(() ->
                     assertThat(Run.on(cluster, "status").json().toString()).contains(WAITING));
-            soon().ignoreExceptions()
-                    .untilAsserted(() -> assertThat(get(cluster, "/v1/status")).contains(WAITING));
+            soon().untilAsserted(() -> assertThat(get(cluster, "/v1/status")).contains(WAITING));
             assertThat(get(cluster, "/metrics"))
                     .contains("tidetable_controller_reachable 0")
                     .doesNotContain("tidetable_committed_epoch");
 
             assertThat(Run.on(cluster, "retire", "n4").error()).contains("--force");
             Run.on(cluster, "retire", "n4", "--force").json();
-            soon().untilAsserted(() -> {
-                try (Tidetable client = cluster.connect()) {
-                    Session session = client.session();
-                    session.sync();
-                    assertThat(session.get("viewers", "ann").row().getLong("strikes"))
-                            .isEqualTo(3);
-                }
-            });
+            try (Operator operator = Operator.of(cluster.clientOptions())) {
+                soon().until(() -> Futures.await(operator.status()).serving());
+            }
+            try (Tidetable client = Tidetable.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(1)))) {
+                Session session = client.session();
+                session.sync();
+                assertThat(session.get("viewers", "ann").row().getLong("strikes")).isEqualTo(3);
+            }
         }
     }
 
+    /** Only a node that does not answer yet is waited for. */
     private static ConditionFactory soon() {
-        return await().atMost(Duration.ofMinutes(2)).ignoreExceptionsInstanceOf(TidetableException.class);
+        return await().atMost(Duration.ofMinutes(2))
+                .ignoreExceptionsMatching(e -> e instanceof ConnectException
+                        || (e instanceof RefusedException refused && refused.reason() == Refusal.UNAVAILABLE));
     }
 
     private static String get(LocalCluster cluster, String path) throws Exception {
