@@ -64,7 +64,8 @@ class WithoutQuorumTest {
             try (Tidetable client = Tidetable.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(1)))) {
                 Session session = client.session();
                 session.sync();
-                assertThat(session.get("viewers", "ann").row().getLong("strikes")).isEqualTo(3);
+                assertThat(session.get("viewers", "ann").row().getLong("strikes"))
+                        .isEqualTo(3);
             }
         }
     }
