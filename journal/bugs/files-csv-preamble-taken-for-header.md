@@ -1,11 +1,12 @@
-# A CSV title line is taken for the header (open)
+# A CSV title line was taken for the header
 
 Found by a model attacking the fixes to files.
 
-**Shows:** a title line began with `User`, which names the source's key, and the whole file was refused. The fifth release applied it.
+**Showed:** a title line began with `User`, which names the source's key, and the whole file was refused. The fifth release applied it.
 
-**Cause:** `CsvHeader` takes the first line that names the required fields, unless a fuller header is the very next line.
+**Cause:** the header was the first line that named the required fields, unless a fuller header was the very next line. That came with [the fix for rows that were dropped as titles](edges-csv-rows-dropped-as-titles.md).
 
-**Fix:** not attempted. It came with [the fix for rows that were dropped as titles](edges-csv-rows-dropped-as-titles.md).
+**Fix:** `HeaderSearch` takes a line that a fuller header follows for a title if no row of its width lies between them. So it does if the line is a label with its value: one of a list of such lines, or with a number or an address.
+Where the lines could just as well be a short file that was joined to the next, they are bad lines, which `--skip-bad-lines` leaves out.
 
-**Test:** [bugs/files-csv-preamble-taken-for-header](../../bugs/files-csv-preamble-taken-for-header/run), which is expected to fail.
+**Tests:** `EventFileTest.aTitleThatNamesAField…` and `whatMayBeTitles…`. **Cost:** none.

@@ -1,11 +1,12 @@
-# A CSV row is taken for a second header (open)
+# A CSV row was taken for a second header
 
 Found by a model attacking the fixes to files.
 
-**Shows:** in a file of ten columns, two that the job ignores held `user` and `video`, which are names of fields. The whole file was refused. The fifth release applied it.
+**Showed:** in a file of ten columns, two that the job ignores held `user` and `video`, which are names of fields. The whole file was refused. The fifth release applied it.
 
-**Cause:** `CsvHeader` counts the cells of ignored columns, and with up to three known columns any two such cells suffice.
+**Cause:** [the check for joined files](reports-joined-csv-misread.md) counted the cells that name fields, and asked nothing else.
 
-**Fix:** not attempted. It came with [the check for joined files](reports-joined-csv-misread.md).
+**Fix:** a valid event is a header only if it has the first header's very names, or if all that the job reads of it is text and some of that is a column's name.
+An invalid one is a bad line, and no header, if it holds a number or a date and has names only in ignored columns.
 
-**Test:** [bugs/files-csv-row-taken-for-header](../../bugs/files-csv-row-taken-for-header/run), which is expected to fail.
+**Test:** `EventFileTest.valuesThatNameFieldsMakeNoHeader`. **Cost:** none.

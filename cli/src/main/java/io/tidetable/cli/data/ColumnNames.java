@@ -1,7 +1,9 @@
 package io.tidetable.cli.data;
 
 import io.tidetable.client.Schema;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Says which of a source's fields a CSV cell names: "Watch MS" and "watchMs" both name watch_ms. */
@@ -21,6 +23,16 @@ final class ColumnNames {
         if (alike == null) return -1;
         int exact = source.find(name.strip());
         return exact >= 0 ? exact : alike;
+    }
+
+    /** How many different fields the cells name. */
+    int fieldsNamedBy(List<CsvCell> row) {
+        BitSet named = new BitSet();
+        for (CsvCell cell : row) {
+            int field = fieldOf(cell.text());
+            if (field >= 0) named.set(field);
+        }
+        return named.cardinality();
     }
 
     static String folded(String name) {

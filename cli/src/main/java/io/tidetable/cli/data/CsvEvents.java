@@ -28,10 +28,12 @@ final class CsvEvents {
     private final CsvOptions options;
     private final CsvHeader header;
     private final ColumnNames columnNames;
+    private final LineHashes hashes;
     private final boolean spaced;
     private final EventBatch batch;
 
-    CsvEvents(Spool spool, Remarks remarks, CsvOptions options, CsvHeader header, ColumnNames columnNames) {
+    CsvEvents(Spool spool, Remarks remarks, CsvOptions options, CsvHeader header, ColumnNames columnNames, LineHashes hashes) {
+        this.hashes = hashes;
         this.spool = spool;
         this.remarks = remarks;
         this.options = options;
@@ -65,13 +67,37 @@ final class CsvEvents {
     private void take(long line, List<CsvCell> cells) throws IOException {
         if (isBlank(cells, 0) || line == header.line()) return;
         if (line < header.line()) leaveOutTitle(line, cells);
-        else if (header.isHeaderToo(cells, columnNames)) leaveOutHeader(line, cells);
+        else if (isHeaderToo(line, cells)) leaveOutHeader(line, cells);
         else add(line, cells);
     }
 
+    /** A row may have names of fields as its values, so one that names several is a header only if it is no likely row. */
+    private boolean isHeaderToo(long line, List<CsvCell> cells) {
+        int named = columnNames.fieldsNamedBy(cells);
+        if (named == 0) return false;
+        if (header.hasSameNames(cells)) return true;
+        if (named < 2 || 2L * named <= Math.min(header.known(), cells.size())) return false;
+
+        boolean readsName = false;
+        boolean readsMoreThanText = false;
+        for (int column = 0; column < Math.min(cells.size(), header.fields().length); column++) {
+            int field = header.fields()[column];
+            CsvCell cell = cells.get(column);
+            if (field < 0 || cell.isBlank()) continue;
+            readsName |= columnNames.fieldOf(cell.text()) >= 0 || header.hasName(cell.text());
+            readsMoreThanText |= spool.source().fields().get(field).type() != FieldType.STRING;
+        }
+        if (isEvent(line, cells)) return readsName && !readsMoreThanText;
+        return readsName || cells.stream().noneMatch(cell -> CsvHeader.isValue(cell.text()));
+    }
+
     private void leaveOutTitle(long line, List<CsvCell> cells) {
-        if (cells.stream().filter(cell -> !cell.isBlank()).count() > 1 && isEvent(line, cells))
-            refuse(line, "it looks like a row, but the header is in line " + header.line() + "; put the header first");
+        boolean event = cells.stream().filter(cell -> !cell.isBlank()).count() > 1 && isEvent(line, cells);
+        if (event || header.doubtfulTitles().contains((int) line))
+            refuse(
+                    line,
+                    "it looks like a row, but the header is in line " + header.line()
+                            + "; put the header first, or if it is a title, leave it out with --skip-bad-lines");
         else remarks.say("ignoring line " + line + ", which is above the header");
     }
 
@@ -101,6 +127,7 @@ final class CsvEvents {
     private void add(long line, List<CsvCell> cells) throws IOException {
         try {
             pack(line, cells, batch);
+            hashes.add(LineHashes.ofCsv(cells), remarks.skipped());
             remarkOnTotal(line, cells);
         } catch (RefusedException e) {
             batch.discardEvent();

@@ -7,47 +7,29 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.json.Lines;
 import io.tidetable.wire.Catalog;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A CSV file's header: the first line that names the source's required fields or any two, under any of the usual
- * separators.
+ * A line of a CSV file, read as its header. {@link HeaderSearch} decides which line that is.
  *
  * @param line its number; lines above it are titles
  * @param fields for each column, the field that it names, or -1
+ * @param doubtfulTitles the numbers of lines above it that may just as well be rows of another file
  */
-record CsvHeader(int line, char separator, List<String> names, int[] fields) {
+record CsvHeader(int line, char separator, List<String> names, int[] fields, List<Integer> doubtfulTitles) {
     private static final String SEPARATORS = ",;\t|";
-    private static final int SEARCHED_LINES = 20;
+    private static final Pattern VALUE = Pattern.compile("^\\s*-?[0-9]|@|://");
     /** The parser needs some quote character, and no text has this one. */
     private static final char NO_QUOTE = '\uFFFE';
 
-    /** @throws RefusedException if it lacks a required field, or names one twice */
-    static Optional<CsvHeader> find(String start, Schema source, Quotes quotes) {
-        List<String> lines = start.lines().limit(SEARCHED_LINES).toList();
-        ColumnNames columns = new ColumnNames(source);
-        List<CsvHeader> candidates = new ArrayList<>();
-        for (int i = 0; i < lines.size(); i++)
-            if (!CsvRows.withoutMark(lines.get(i)).isBlank())
-                candidates.add(parse(i + 1, lines.get(i), quotes, columns));
-        Optional<CsvHeader> header = IntStream.range(0, candidates.size())
-                // A title may name a field, but it has no rows: a fuller header follows at once.
-                .filter(i -> i + 1 == candidates.size()
-                        || candidates.get(i + 1).known() <= candidates.get(i).known())
-                .mapToObj(candidates::get)
-                .filter(line -> line.known() > 1
-                        || (line.known() == 1 && line.missing(source).stream().noneMatch(Catalog.Field::required)))
-                .findFirst()
-                .or(() -> candidates.stream().filter(line -> line.known() > 0).findFirst());
-        header.ifPresent(found -> found.check(source));
-        return header;
+    /** Whether a cell is plainly no column's name: a number, a date or an address. */
+    static boolean isValue(String cell) {
+        return VALUE.matcher(cell).find();
     }
 
     static CsvReader.CsvReaderBuilder reader(char separator, Quotes quotes) {
@@ -63,20 +45,17 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
         return names.size() > 1 && names.stream().skip(1).allMatch(name -> name.startsWith(" ") || name.isEmpty());
     }
 
-    /**
-     * Whether a later row is a header too, as where files were joined. A single cell that names a field may well be a
-     * value, so most cells must, or else the row must have this header's very names.
-     */
-    boolean isHeaderToo(List<CsvCell> row, ColumnNames columns) {
-        BitSet named = new BitSet();
-        for (CsvCell cell : row) {
-            int field = columns.fieldOf(cell.text());
-            if (field >= 0) named.set(field);
-        }
-        int count = named.cardinality();
-        if (count == 0) return false;
-        return (count > 1 && 2L * count > Math.min(known(), row.size()))
-                || folded(row.stream().map(CsvCell::text)).equals(folded(names.stream()));
+    boolean hasName(String cell) {
+        return folded(names.stream()).contains(ColumnNames.folded(cell));
+    }
+
+    /** In any order. */
+    boolean hasSameNames(List<CsvCell> row) {
+        return folded(row.stream().map(CsvCell::text)).equals(folded(names.stream()));
+    }
+
+    CsvHeader withDoubtfulTitles(List<Integer> lines) {
+        return new CsvHeader(line, separator, names, fields, lines);
     }
 
     /** @throws RefusedException if the rows under that later header would be misread under this one */
@@ -86,7 +65,7 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
         throw Lines.atLine(
                 rowLine,
                 RefusedException.invalid(
-                        "it is a header whose columns are not as in line " + line + "; send such files apart"));
+                        "it is a header whose columns are not as in line " + line + "; send such files apart, or remove that line if it is a title"));
     }
 
     private static List<String> folded(Stream<String> names) {
@@ -100,7 +79,7 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
                 .toList();
     }
 
-    private long known() {
+    long known() {
         return Arrays.stream(fields).filter(field -> field >= 0).count();
     }
 
@@ -108,7 +87,8 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
         return Arrays.stream(fields).filter(named -> named == field).count();
     }
 
-    private void check(Schema source) {
+    /** @throws RefusedException if it lacks a required field, or names one twice */
+    void check(Schema source) {
         for (int field = 0; field < source.fields().size(); field++) {
             Catalog.Field wanted = source.fields().get(field);
             long columns = columnsOf(field);
@@ -121,7 +101,7 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
     }
 
     /** Under the separator that makes it name most fields. Of equals, max keeps the first. */
-    private static CsvHeader parse(int line, String text, Quotes quotes, ColumnNames columns) {
+    static CsvHeader parse(int line, String text, Quotes quotes, ColumnNames columns) {
         return SEPARATORS
                 .chars()
                 .mapToObj(separator -> of(line, (char) separator, cells(text, (char) separator, quotes), columns))
@@ -129,7 +109,7 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
                 .orElseThrow();
     }
 
-    private static List<String> cells(String text, char separator, Quotes quotes) {
+    static List<String> cells(String text, char separator, Quotes quotes) {
         try {
             return reader(separator, quotes)
                     .trimWhitespacesAroundQuotes(true)
@@ -145,6 +125,7 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields) {
                 line,
                 separator,
                 names,
-                names.stream().mapToInt(columns::fieldOf).toArray());
+                names.stream().mapToInt(columns::fieldOf).toArray(),
+ List.of());
     }
 }

@@ -33,7 +33,7 @@ final class EventFile {
     private Map<String, String> columns = new LinkedHashMap<>();
 
     /** @param opening a hash of the first line that may be an event, which stays as the file grows */
-    record Content(Fingerprint fingerprint, String opening) {}
+    record Content(Fingerprint fingerprint, String opening, Likeness likeness) {}
 
     Remarks remarks(Consumer<String> say) {
         return options.remarks(say);
@@ -44,22 +44,24 @@ final class EventFile {
         Schema names = asNamedInFile(spool.source());
         EventJson json = options.json(remarks);
         JsonLinesReader.LineFormat events = (text, from, to, batch) -> json.add(text, from, to, names, batch);
+        Likeness likeness = new Likeness();
         StringBuilder opening = new StringBuilder();
         Fingerprint fingerprint = options.readAndHash(name, file, growing, input -> {
             String start = input.peek(SNIFFED_BYTES);
             Optional<CsvHeader> header =
-                    startsAsJson(start) ? Optional.empty() : CsvHeader.find(start, names, csv.quotes());
+                    startsAsJson(start) ? Optional.empty() : new HeaderSearch(start, names, csv.quotes()).find();
             opening.append(opening(start, header));
             if (header.isPresent())
-                new CsvEvents(spool, remarks, csv, header.get(), new ColumnNames(names)).read(input);
+                new CsvEvents(spool, remarks, csv, header.get(), new ColumnNames(names), likeness).read(input);
             // The first line may be a comment or be cut, and is then a bad line like any other.
             else if (startsAsJson(start) || start.contains("\n{"))
-                new JsonLinesReader(events, spool, remarks).read(input);
+                new JsonLinesReader(events, spool, remarks, likeness).read(input);
             else throw unknownFormat(names);
             remarks.absentFields(spool.absentFields());
         });
+        likeness.end(remarks.skipped());
         byte[] text = opening.toString().getBytes(StandardCharsets.UTF_8);
-        return new Content(fingerprint, Long.toHexString(Partitioning.hash(text, 0, text.length)));
+        return new Content(fingerprint, Long.toHexString(Partitioning.hash(text, 0, text.length)), likeness);
     }
 
     private static String opening(String start, Optional<CsvHeader> header) {

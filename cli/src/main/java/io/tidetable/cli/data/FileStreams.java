@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.commons.io.IOUtils;
 
@@ -48,11 +47,11 @@ record FileStreams(Registers registers, Path file, EventFile.Content content) {
     record Found(String stream, long committed, boolean grown) {}
 
     /** @param applyWhole whether a file that looks like an edited copy of an earlier one gets a stream all the same */
-    Found find(Likeness likeness, long events, boolean applyWhole) throws IOException {
+    Found find(long events, boolean applyWhole) throws IOException {
         Fingerprint print = content.fingerprint();
         NavigableMap<Long, String> starts = print.starts();
         var askedLengths = registers.get(named(START, starts.values()));
-        var askedMarks = registers.get(likeness.sought());
+        var askedMarks = content.likeness().isEditedCopy(registers);
         Found own = streamOf(print.whole());
         if (own.committed() > 0 || events == 0) return own;
 
@@ -61,7 +60,7 @@ record FileStreams(Registers registers, Path file, EventFile.Content content) {
         if (earlier.isPresent()) return earlier.get();
 
         // A run leaves its marks after it has its place, so the list, read later, has every file whose marks are seen.
-        boolean edited = anySet(Futures.await(askedMarks))
+        boolean edited = Futures.await(askedMarks)
                 || anySet(lengths.subList(starts.headMap(TELLING_START_BYTES).size(), lengths.size()));
         List<Long> places = places();
         Optional<String> hash = listedHash(places);
@@ -74,20 +73,18 @@ record FileStreams(Registers registers, Path file, EventFile.Content content) {
             hash = listedHash(List.of(winner));
         }
         if (!hash.get().equals(print.whole())) return streamOf(hash.get());
-        leaveMarks(likeness, events);
+        leaveMarks(events);
         return own;
     }
 
-    private void leaveMarks(Likeness likeness, long events) {
-        List<CompletableFuture<Long>> sent = new ArrayList<>();
-        for (String mark : likeness.left()) sent.add(registers.set(mark, 1));
+    private void leaveMarks(long events) {
+        content.likeness().leaveMarks(registers);
         // A lone row may be half written, and the file's opening then changes as it grows.
         Fingerprint print = content.fingerprint();
         if (events == 1
                 && print.bytes() < TELLING_START_BYTES
                 && !print.starts().isEmpty())
-            sent.add(registers.set(START + print.starts().lastEntry().getValue(), print.bytes()));
-        sent.forEach(Futures::await);
+            Futures.await(registers.set(START + print.starts().lastEntry().getValue(), print.bytes()));
     }
 
     /** Other files may have left those lengths, so only a stream named by that much of this file counts. */

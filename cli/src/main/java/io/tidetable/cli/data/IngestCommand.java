@@ -58,7 +58,7 @@ public final class IngestCommand extends DataCommand {
                 Rereadable input = Rereadable.of(file, streamName == null)) {
             EventFile.Content content =
                     events.read(file, input.file(), streamName != null && !finished, spool, remarks);
-            FileStreams.Found found = findStream(client, spool, input, content, remarks);
+            FileStreams.Found found = findStream(client, spool, input, content);
             String stream = found.stream();
             long before = found.committed();
             if (found.grown())
@@ -73,12 +73,12 @@ public final class IngestCommand extends DataCommand {
     }
 
     private FileStreams.Found findStream(
-            Tidetable client, Spool spool, Rereadable input, EventFile.Content content, Remarks remarks)
+            Tidetable client, Spool spool, Rereadable input, EventFile.Content content)
             throws IOException {
         Schema source = spool.source();
         if (streamName == null && !file.equals(Input.STANDARD))
             return new FileStreams(new Registers(client, source), Path.of(input.file()), content)
-                    .find(Likeness.of(spool, remarks.skipped()), spool.records(), applyWhole);
+                    .find(spool.records(), applyWhole);
         String stream = streamName != null ? streamName : ProducerOptions.newStreamName("stdin");
         return new FileStreams.Found(stream, Futures.await(client.position(source.name(), stream)), false);
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts JSON Lines into chunks, packs them on all cores, and spools them in file order. */
 final class JsonLinesReader {
@@ -23,8 +24,12 @@ final class JsonLinesReader {
 
     private record BadLine(int line, RefusedException cause) {}
 
+    /** @param badBefore how many bad lines its chunk has above it */
+    private record GoodLine(long hash, int badBefore) {}
+
     /** @param unended whether its last line may still be being written */
-    private record Packed(int lines, List<EventBatch> batches, List<BadLine> badLines, boolean unended) {}
+    private record Packed(
+            int lines, List<EventBatch> batches, List<GoodLine> goodLines, List<BadLine> badLines, boolean unended) {}
 
     private static final int CHUNK_BYTES = 1 << 20;
     private static final int THREADS = Math.min(Runtime.getRuntime().availableProcessors(), 16);
@@ -32,9 +37,15 @@ final class JsonLinesReader {
     private final LineFormat format;
     private final Spool spool;
     private final Remarks remarks;
+    private final @Nullable LineHashes hashes;
     private long nextLine = 1;
 
     JsonLinesReader(LineFormat format, Spool spool, Remarks remarks) {
+        this(format, spool, remarks, null);
+    }
+
+    JsonLinesReader(LineFormat format, Spool spool, Remarks remarks, @Nullable LineHashes hashes) {
+        this.hashes = hashes;
         this.format = format;
         this.spool = spool;
         this.remarks = remarks;
@@ -74,17 +85,21 @@ final class JsonLinesReader {
 
     private Packed pack(byte[] chunk, int end, boolean unended) {
         List<EventBatch> batches = new ArrayList<>(List.of(new EventBatch(spool.source())));
+        List<GoodLine> goodLines = new ArrayList<>();
         List<BadLine> badLines = new ArrayList<>();
         Lines.Visitor add = (from, to) -> {
             if (batches.getLast().sizeBytes() >= Spool.BATCH_BYTES) batches.add(new EventBatch(spool.source()));
             format.add(chunk, from, to, batches.getLast());
+            if (hashes != null) goodLines.add(new GoodLine(LineHashes.ofJson(chunk, from, to), badLines.size()));
         };
         Lines.Refusals refuse = (line, cause) -> badLines.add(new BadLine(line, cause));
-        return new Packed(Lines.forEach(chunk, 0, end, add, refuse), batches, badLines, unended);
+        return new Packed(Lines.forEach(chunk, 0, end, add, refuse), batches, goodLines, badLines, unended);
     }
 
     /** A last line that is a whole object needs no line feed, since nothing could be added to it. */
     private void store(Packed packed) throws IOException {
+        if (hashes != null)
+            for (GoodLine good : packed.goodLines) hashes.add(good.hash, remarks.skipped() + good.badBefore);
         for (BadLine bad : packed.badLines) {
             long line = nextLine + bad.line;
             if (packed.unended && bad.line == packed.lines - 1) remarks.heldBack(line);

@@ -141,6 +141,7 @@ class EventFileTest {
                 "user\na\nuser,note\nb,y\n",
                 "user,note\na,x\nNote,User\ny,b\n",
                 "user,note,old\na,x,\nnote,user,new\ny,b,\n",
+                "user,cents,p,q\na,1,,\nr,s,user,cents\n,,b,2\n",
                 "user,other\na,x\nother,user\ny,b\n",
                 "user,note\na,x\nuser, note\nb, y\n"
             })
@@ -169,6 +170,40 @@ class EventFileTest {
                 .hasMessageContaining("line 1: the header has no column for field 'user'");
         assertThatThrownBy(() -> read("user\na\nuser\nb\n")).hasMessageContaining("line 3: it may be the header");
         assertThat(read("Exported,in May\nuser,cents\nuser,2\n")).containsExactly("[user, 2, ]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Report,Orders\nUser,ann@example.org\nPeriod,May\n\n",
+                "Report,Orders\nUser,Ann Smith\nPeriod,May\n",
+                "User,4711\nPeriod,May\n",
+                "User,Ann\n\nOrders of May\n",
+                "User;Ann\nPeriod,May\n",
+                "Sorted by,User,Note\nOrders of May\n",
+                "Orders\nUser\nMay\n\n",
+                "Report,Orders,,\nUser,Ann,,\nPeriod,May,,\n,,,\n"
+            })
+    void aTitleThatNamesAFieldIsNoHeader(String titles) throws IOException {
+        assertThat(read(titles + "id,cents,user,note\n1,5,a,x\n")).containsExactly("[a, 5, x]");
+    }
+
+    @Test
+    void whatMayBeTitlesOrAnotherFileIsLeftOutOnlyAsBadLines() throws IOException {
+        String text = "User,Ann\nPeriod,May\n\nuser,cents,note\na,5,x\n";
+        assertThatThrownBy(() -> read(text)).hasMessageContainingAll("line 2: it looks like a row", "if it is a title");
+        assertThat(read(text, "--skip-bad-lines")).containsExactly("[a, 5, x]");
+        assertThatThrownBy(() -> read("Report,May\nuser,land\nb,DE\nuser,cents,note\na,5,x\n"))
+                .hasMessageContaining("line 3: it looks like a row");
+    }
+
+    @Test
+    void valuesThatNameFieldsMakeNoHeader() throws IOException {
+        assertThat(read("user,role,kind,note\na,user,note,x\n")).containsExactly("[a, 0, x]");
+        assertThat(read("user,role,unit\na,user,cents\nb,,\n")).containsExactly("[a, 0, ]", "[b, 0, ]");
+        assertThat(read("user,cents,note\nuser,5,note\n")).containsExactly("[user, 5, note]");
+        assertThat(read("id,user,role,kind,cents\n1,a,user,note\n2,b,user,note,5\n", "--skip-bad-lines"))
+                .containsExactly("[b, 5, ]");
     }
 
     @Test

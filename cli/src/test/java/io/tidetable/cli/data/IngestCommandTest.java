@@ -125,9 +125,8 @@ class IngestCommandTest extends LedgerCluster {
         try (Spool spool = new Spool(source(client))) {
             EventFile events = new EventFile();
             var content = events.read("log", log.toString(), false, spool, events.remarks(_ -> {}));
-            Likeness likeness = Likeness.of(spool, 0);
             var streams = new FileStreams(new Registers(client, spool.source()), log, content);
-            return () -> streams.find(likeness, spool.records(), false).stream();
+            return () -> streams.find(spool.records(), false).stream();
         }
     }
 

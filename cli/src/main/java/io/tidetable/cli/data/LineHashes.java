@@ -1,0 +1,31 @@
+package io.tidetable.cli.data;
+
+import java.util.List;
+
+/** Takes a hash of each line that became an event, in the file's order. Saving a file another way keeps the hashes. */
+interface LineHashes {
+    /** @param skippedBefore how many bad lines the file has above this one */
+    void add(long hash, long skippedBefore);
+
+    /** Leaves out spaces, which JSON writers put where they like. */
+    static long ofJson(byte[] text, int from, int to) {
+        long hash = 0;
+        for (int i = from; i < to; i++) if (Byte.toUnsignedInt(text[i]) > ' ') hash = next(hash, text[i]);
+        return hash;
+    }
+
+    /** Leaves out quotes, separators and the spaces around cells. */
+    static long ofCsv(List<CsvCell> row) {
+        long hash = 0;
+        for (CsvCell cell : row) {
+            String text = cell.text().strip();
+            for (int i = 0; i < text.length(); i++) hash = next(hash, text.charAt(i));
+            hash = next(hash, '\n');
+        }
+        return hash;
+    }
+
+    private static long next(long hash, int unit) {
+        return Long.rotateLeft((hash ^ unit) * 0x9E3779B97F4A7C15L, 29);
+    }
+}

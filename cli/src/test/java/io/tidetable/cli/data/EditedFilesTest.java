@@ -1,0 +1,71 @@
+package io.tidetable.cli.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Which files {@code ingest} takes for edited copies of earlier ones. */
+class EditedFilesTest extends LedgerCluster {
+    private static final String HEADER = "request,user,amount_cents\n";
+
+    @Test
+    void filesThatDifferOnlyInWhatTheJobIgnoresAreBothApplied() throws IOException {
+        for (String hour : new String[] {"a", "b"}) {
+            run("ingest", file(HEADER + lines(100, n -> hour + n + ",ignored," + n)))
+                    .json();
+            String json = lines(100, n -> "{\"id\":\"" + hour + "\",\"user\":\"ignored\",\"amount_cents\":" + n + "}");
+            run("ingest", file(json), "--ignore-unknown").json();
+        }
+        assertThat(row("ignored").get("sum").asInt()).isEqualTo(4 * 4950);
+    }
+
+    @Test
+    void aShortRunOfLinesThatRepeatIsSharedByChance() throws IOException {
+        for (String amounts : new String[] {"12131121", "12132211"})
+            run("ingest", file(lines(8, n -> payment("few", amounts.charAt(n) - '0').strip())))
+                    .json();
+        assertThat(row("few").get("sum").asInt()).isEqualTo(25);
+    }
+
+    @Test
+    void partsOfOneLengthAreAppliedAndTheirMendedCopiesAreNot() throws IOException {
+        for (int part = 1; part <= 2; part++)
+            run("ingest", file(part(part, "?")), "--skip-bad-lines").json();
+        for (int part = 1; part <= 2; part++)
+            assertThat(run("ingest", file(part(part, "1"))).error()).contains("--apply-whole");
+        assertThat(row("parts").get("sum").asInt()).isEqualTo(2 * 98 + 1 + 2);
+    }
+
+    /** Parts differ only in one line, far from their start. */
+    private static String part(int number, String badAmount) {
+        return HEADER + lines(100, n -> ",parts," + (n == 9 || n == 70 ? badAmount : n == 90 ? 1 + number : 1));
+    }
+
+    @Test
+    void aCopyWithoutItsBadLinesIsRefusedHoweverItIsSaved() throws IOException {
+        String lines = lines(100, n -> n + ",resaved," + (n % 10 == 3 ? "?" : 1));
+        run("ingest", file(HEADER + lines), "--skip-bad-lines").json();
+        String resaved = (HEADER + lines.replaceAll(".*\\?\n", ""))
+                .replace(",resaved,", ",\"resaved\",")
+                .replace(',', ';')
+                .replace("\n", "\r\n");
+        assertThat(run("ingest", file(resaved)).error()).contains("--apply-whole");
+    }
+
+    @Test
+    void expectedToFailAFileThatIsEditedInBothOfItsRunsIsRefused() throws IOException {
+        run("ingest", file(HEADER + lines(100, n -> n + ",twice,1"))).json();
+        run("ingest", file(HEADER + lines(100, n -> n + ",twice," + (n % 50 == 10 ? 0 : 1))));
+        int sum = row("twice").get("sum").asInt();
+        assertThatThrownBy(() -> assertThat(sum).isEqualTo(100)).isInstanceOf(AssertionError.class);
+    }
+
+    private static String lines(int count, IntFunction<String> line) {
+        return IntStream.range(0, count).mapToObj(line).collect(Collectors.joining("\n", "", "\n"));
+    }
+}
