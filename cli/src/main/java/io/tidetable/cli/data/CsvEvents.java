@@ -32,7 +32,13 @@ final class CsvEvents {
     private final boolean spaced;
     private final EventBatch batch;
 
-    CsvEvents(Spool spool, Remarks remarks, CsvOptions options, CsvHeader header, ColumnNames columnNames, LineHashes hashes) {
+    CsvEvents(
+            Spool spool,
+            Remarks remarks,
+            CsvOptions options,
+            CsvHeader header,
+            ColumnNames columnNames,
+            LineHashes hashes) {
         this.hashes = hashes;
         this.spool = spool;
         this.remarks = remarks;

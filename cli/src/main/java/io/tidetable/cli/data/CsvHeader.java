@@ -64,8 +64,8 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields, Lis
         if (Arrays.equals(later.fields, fields) && (spaced() || !later.spaced())) return;
         throw Lines.atLine(
                 rowLine,
-                RefusedException.invalid(
-                        "it is a header whose columns are not as in line " + line + "; send such files apart, or remove that line if it is a title"));
+                RefusedException.invalid("it is a header whose columns are not as in line " + line
+                        + "; send such files apart, or remove that line if it is a title"));
     }
 
     private static List<String> folded(Stream<String> names) {
@@ -126,6 +126,6 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields, Lis
                 separator,
                 names,
                 names.stream().mapToInt(columns::fieldOf).toArray(),
- List.of());
+                List.of());
     }
 }

@@ -51,7 +51,8 @@ final class HeaderSearch {
                 .orElse(null);
         if (fuller == null) return first;
         List<Integer> rows = IntStream.range(first.line() + 1, fuller.line())
-                .filter(line -> filled(line, first) > 0 && cells(line, first).size() == first.names().size())
+                .filter(line -> filled(line, first) > 0
+                        && cells(line, first).size() == first.names().size())
                 .boxed()
                 .toList();
         if (rows.isEmpty()) return pastTitles(fuller);

@@ -72,8 +72,7 @@ public final class IngestCommand extends DataCommand {
         }
     }
 
-    private FileStreams.Found findStream(
-            Tidetable client, Spool spool, Rereadable input, EventFile.Content content)
+    private FileStreams.Found findStream(Tidetable client, Spool spool, Rereadable input, EventFile.Content content)
             throws IOException {
         Schema source = spool.source();
         if (streamName == null && !file.equals(Input.STANDARD))

@@ -27,7 +27,11 @@ class EditedFilesTest extends LedgerCluster {
     @Test
     void aShortRunOfLinesThatRepeatIsSharedByChance() throws IOException {
         for (String amounts : new String[] {"12131121", "12132211"})
-            run("ingest", file(lines(8, n -> payment("few", amounts.charAt(n) - '0').strip())))
+            run(
+                            "ingest",
+                            file(lines(
+                                    8,
+                                    n -> payment("few", amounts.charAt(n) - '0').strip())))
                     .json();
         assertThat(row("few").get("sum").asInt()).isEqualTo(25);
     }
