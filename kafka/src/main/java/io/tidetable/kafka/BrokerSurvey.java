@@ -1,5 +1,8 @@
 package io.tidetable.kafka;
 
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -48,6 +51,9 @@ final class BrokerSurvey implements AutoCloseable {
         }
     }
 
+    /** A topic as a broker described it, and when that broker was asked. */
+    record Sighting(Topic topic, long askedNanos) {}
+
     static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     private static final int POLL_MILLIS = 10;
@@ -70,7 +76,13 @@ final class BrokerSurvey implements AutoCloseable {
 
     private Verdict last = new Verdict(Set.of(), Set.of());
 
-    BrokerSurvey(Map<String, ?> settings) {
+    /** One broker of each round is asked about this topic too, which saves the admin client's two round trips. */
+    private final @Nullable String topic;
+
+    private @Nullable Sighting sighting;
+
+    BrokerSurvey(Map<String, ?> settings, @Nullable String topic) {
+        this.topic = topic;
         var config = new AdminClientConfig(settings);
         bootstrap = config.getList(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG);
         client = ClientUtils.createNetworkClient(
@@ -92,7 +104,7 @@ final class BrokerSurvey implements AutoCloseable {
     }
 
     static Verdict once(Map<String, ?> settings) throws InterruptedException {
-        try (var survey = new BrokerSurvey(settings)) {
+        try (var survey = new BrokerSurvey(settings, null)) {
             return survey.ask(TIMEOUT);
         }
     }
@@ -108,18 +120,32 @@ final class BrokerSurvey implements AutoCloseable {
         return verdict;
     }
 
+    /** From the last round. Empty if the broker was silent or lacks the topic, or if any is in dispute. */
+    Optional<Sighting> sighting() {
+        return Optional.ofNullable(sighting).filter(_ -> last.disputed().isEmpty());
+    }
+
     private Verdict round(Duration patience) throws InterruptedException {
+        long beganNanos = System.nanoTime();
+        sighting = null;
+        // Each earlier question to this one has been answered, so its next answer is no older than this round.
+        Node witness = targets().stream()
+                .filter(node -> !silent.contains(node.idString()) && !client.hasInFlightRequests(node.idString()))
+                .findFirst()
+                .orElse(null);
         long deadline = Time.SYSTEM.hiResClockMs() + patience.toMillis();
         Set<String> asked = new HashSet<>();
         Set<String> ended = new HashSet<>();
         List<String> awaited;
         do {
             if (Thread.interrupted()) throw new InterruptedException();
-            for (Node node : targets()) if (!asked.contains(node.idString()) && send(node)) asked.add(node.idString());
+            for (Node node : targets())
+                if (!asked.contains(node.idString()) && send(node, node.equals(witness))) asked.add(node.idString());
             for (ClientResponse response : client.poll(POLL_MILLIS, Time.SYSTEM.milliseconds())) {
                 if (!(response.responseBody() instanceof MetadataResponse answer)) continue;
                 // A broker that is starting lists none.
                 if (!answer.brokers().isEmpty()) lists.put(response.destination(), answer.brokers());
+                if (witness != null && response.destination().equals(witness.idString())) sight(answer, beganNanos);
                 silent.remove(response.destination());
                 ended.add(response.destination());
             }
@@ -138,10 +164,18 @@ final class BrokerSurvey implements AutoCloseable {
         return judge(lists.values());
     }
 
-    private boolean send(Node node) {
+    private void sight(MetadataResponse answer, long askedNanos) {
+        for (MetadataResponse.TopicMetadata found : answer.topicMetadata()) {
+            if (found.error() != Errors.NONE) continue;
+            var described = new Topic(found.topic(), found.topicId().toString(), found.partitionMetadata().size());
+            sighting = new Sighting(described, askedNanos);
+        }
+    }
+
+    private boolean send(Node node, boolean aboutTopic) {
         long now = Time.SYSTEM.milliseconds();
         if (!client.ready(node, now)) return false;
-        var question = new MetadataRequest.Builder(List.of(), true);
+        var question = new MetadataRequest.Builder(aboutTopic && topic != null ? List.of(topic) : List.of(), false);
         client.send(client.newClientRequest(node.idString(), question, now, true), now);
         return true;
     }

@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import java.util.Optional;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.tidetable.client.ClientOptions;
@@ -17,7 +18,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,7 @@ final class Feed implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
     private static final Duration PROBE = Duration.ofMillis(250);
     private static final Duration RETRY = Duration.ofSeconds(1);
-    private static final Duration SURVEY = Duration.ofMillis(200);
+    private static final Duration SURVEY = Duration.ofMillis(400);
     private static final int MAX_PROBLEMS = 8;
 
     private final Task task;
@@ -181,7 +181,7 @@ final class Feed implements AutoCloseable {
         try {
             while (!closed) {
                 try (Tidetable cluster = Tidetable.connect(clientOptions);
-                        var survey = new BrokerSurvey(settings.kafkaConfig())) {
+                        var survey = new BrokerSurvey(settings.kafkaConfig(), settings.topic())) {
                     watch(cluster, survey);
                 } catch (RuntimeException e) {
                     report("cannot start", e);
@@ -197,10 +197,9 @@ final class Feed implements AutoCloseable {
     private void watch(Tidetable cluster, BrokerSurvey survey) throws InterruptedException {
         try {
             while (!closed) {
+                long beganNanos = System.nanoTime();
                 try {
-                    Brokers connected = connect(survey);
-                    follow(cluster, connected);
-                    probeEnds(connected);
+                    probe(cluster, survey);
                     trouble = null;
                 } catch (ExecutionException | RuntimeException e) {
                     report("cannot follow topic " + settings.topic(), e);
@@ -208,7 +207,8 @@ final class Feed implements AutoCloseable {
                     if (e.getCause() instanceof TimeoutException) disconnect();
                 }
                 meters.show(fields);
-                Thread.sleep(trouble == null ? PROBE : RETRY);
+                // The round trips to a distant broker count as part of the pause, or its answers would grow too old.
+                Thread.sleep(trouble == null ? PROBE.minusNanos(System.nanoTime() - beganNanos) : RETRY);
             }
         } finally {
             stopReading();
@@ -217,6 +217,16 @@ final class Feed implements AutoCloseable {
             cluster.abort();
             var _ = Thread.interrupted();
         }
+    }
+
+    /** The ends are asked for during the survey, so that a round takes one round trip. */
+    private void probe(Tidetable cluster, BrokerSurvey survey) throws ExecutionException, InterruptedException {
+        EndsProbe ends = brokers == null || partitions == null ? null : new EndsProbe(brokers, partitions, task.inEventTime());
+        Brokers connected = connect(survey);
+        follow(cluster, connected, survey);
+        Map<TopicPartition, Progress> own = Objects.requireNonNull(partitions);
+        if (ends == null || !ends.isOf(connected, own)) ends = new EndsProbe(connected, own, task.inEventTime());
+        ends.await();
     }
 
     /** A client that knows a deposed broker stays with it, so all of them are made anew when the brokers' dispute changes. */
@@ -238,7 +248,7 @@ final class Feed implements AutoCloseable {
         brokers = null;
     }
 
-    private void follow(Tidetable cluster, Brokers brokers) throws ExecutionException, InterruptedException {
+    private void follow(Tidetable cluster, Brokers brokers, BrokerSurvey survey) throws ExecutionException, InterruptedException {
         var starter = new Starter(task, cluster);
         Topic ending = lost;
         if (ending != null) {
@@ -246,8 +256,8 @@ final class Feed implements AutoCloseable {
             starter.end(ending);
             lost = null;
         }
-        long askedNanos = System.nanoTime();
-        Topic now = starter.current(brokers.describe());
+        BrokerSurvey.Sighting seen = describe(brokers, survey);
+        Topic now = starter.current(seen.topic());
         if (!now.equals(topic)) {
             stopReading();
             Map<TopicPartition, Progress> own = new LinkedHashMap<>();
@@ -259,7 +269,7 @@ final class Feed implements AutoCloseable {
                 topic = now;
             }
         }
-        describedNanos = askedNanos;
+        describedNanos = seen.askedNanos();
         Map<TopicPartition, Progress> own = partitions;
         if (share != null || own == null) return;
         if (cluster.map().catalog().sources().size() <= settings.sourceNumber())
@@ -268,16 +278,13 @@ final class Feed implements AutoCloseable {
             share = new Share(task, steered, now, own, cluster, fields, () -> lost = now);
     }
 
-    private void probeEnds(Brokers brokers) throws ExecutionException, InterruptedException {
-        Map<TopicPartition, Progress> own = partitions;
-        if (own == null || own.isEmpty()) return;
-        Map<TopicPartition, Position> written = task.inEventTime() ? brokers.writtenEnds(own.keySet()) : Map.of();
+    /** Where the survey has no answer, the admin client tries other brokers, or gives the reason. */
+    private static BrokerSurvey.Sighting describe(Brokers brokers, BrokerSurvey survey)
+            throws ExecutionException, InterruptedException {
+        Optional<BrokerSurvey.Sighting> surveyed = survey.sighting();
+        if (surveyed.isPresent()) return surveyed.get();
         long askedNanos = System.nanoTime();
-        brokers.offsets(own.keySet(), OffsetSpec.latest())
-                .forEach((partition, end) ->
-                        Objects.requireNonNull(own.get(partition)).onEnd(end.offset(), askedNanos));
-        written.forEach(
-                (partition, end) -> Objects.requireNonNull(own.get(partition)).onWritten(end.offset()));
+        return new BrokerSurvey.Sighting(brokers.describe(), askedNanos);
     }
 
     private void stopReading() {

@@ -31,7 +31,14 @@ final class Progress {
     private final Deque<Sample> ends = new ArrayDeque<>();
     private final Deque<Batch> uncommitted = new ArrayDeque<>();
     private long horizonNanos;
+
+    /** When the last question that the broker has answered was asked, and when the answer came. */
     private long answeredNanos;
+
+    private long heardNanos;
+
+    /** The time between the last two answers, but at most twice that before it, so that an outage is not taken for distance. */
+    private long usualGapNanos = SILENCE_NANOS / 2;
 
     /** When the oldest uncommitted batch became the oldest. */
     private long awaitedNanos;
@@ -47,12 +54,12 @@ final class Progress {
         this.patienceNanos = patienceNanos;
         horizonNanos = now - patienceNanos;
         answeredNanos = now - SILENCE_NANOS;
+        heardNanos = answeredNanos;
     }
 
     /** Kafka's answer to a question sent at that moment. */
     synchronized void onEnd(long offset, long askedNanos) {
         end = offset;
-        silences = silences(askedNanos);
         answeredNanos = askedNanos;
         // An end goes back if Kafka loses records, and reading would then not reach the higher ones.
         while (!ends.isEmpty() && (ends.size() == MAX_SAMPLES || ends.getLast().offset() >= offset)) ends.removeLast();
@@ -60,9 +67,16 @@ final class Progress {
         advance();
     }
 
+    /** An answer has come. A distant broker's answers are old by then, but it has not been silent. */
+    synchronized void onHeard(long now) {
+        silences = silences(now);
+        usualGapNanos = Math.clamp(now - heardNanos, SILENCE_NANOS / 2, 2 * usualGapNanos);
+        heardNanos = now;
+    }
+
     /** How often the broker has fallen silent, and so had the chance to come back with another log. */
     synchronized long silences(long now) {
-        return now - answeredNanos < SILENCE_NANOS ? silences : silences + 1;
+        return now - heardNanos < 2 * usualGapNanos ? silences : silences + 1;
     }
 
     /** The end with the records of open transactions. Ask for it before the other end, and tell of it after. */

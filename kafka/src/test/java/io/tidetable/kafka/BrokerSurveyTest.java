@@ -3,6 +3,9 @@ package io.tidetable.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.Uuid;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -26,6 +29,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class BrokerSurveyTest {
+    private static final Uuid TOPIC_ID = new Uuid(1, 2);
+
+    private volatile int partitions;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Stub one = new Stub(1);
     private final Stub two = new Stub(2);
@@ -43,7 +49,7 @@ class BrokerSurveyTest {
     void clientsAreSteeredPastADeposedBrokerThoughItIsTheOnlyOneNamed() throws Exception {
         one.listed = two.listed = List.of(one, two);
         Map<String, String> settings = Map.of("bootstrap.servers", one.address());
-        try (var survey = new BrokerSurvey(settings)) {
+        try (var survey = new BrokerSurvey(settings, null)) {
             assertThat(survey.ask(BrokerSurvey.TIMEOUT).steer(settings)).isEqualTo(settings);
             two.listed = List.of(two);
             assertThat(survey.ask(BrokerSurvey.TIMEOUT).steer(settings))
@@ -71,7 +77,25 @@ class BrokerSurveyTest {
         assertThatIllegalStateException().isThrownBy(() -> verdict.steer(settings));
     }
 
-    /** Speaks just enough of Kafka's protocol to list brokers. */
+    @Test
+    void oneQuestionToEachBrokerAlsoDescribesTheTopicUnlessAnyIsInDispute() throws Exception {
+        one.listed = two.listed = List.of(one, two);
+        try (var survey = new BrokerSurvey(Map.of("bootstrap.servers", one.address()), "clicks")) {
+            for (int count : List.of(1, 2)) {
+partitions = count;
+                long beforeNanos = System.nanoTime();
+                survey.ask(BrokerSurvey.TIMEOUT);
+                BrokerSurvey.Sighting seen = survey.sighting().orElseThrow();
+                assertThat(seen.topic()).isEqualTo(new Topic("clicks", TOPIC_ID.toString(), partitions));
+                assertThat(seen.askedNanos()).isBetween(beforeNanos, System.nanoTime());
+            }
+            two.listed = List.of(two);
+            survey.ask(BrokerSurvey.TIMEOUT);
+            assertThat(survey.sighting()).isEmpty();
+        }
+    }
+
+    /** Speaks just enough of Kafka's protocol to list brokers and describe topics. */
     private final class Stub {
         final int id;
         final ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
@@ -96,18 +120,19 @@ class BrokerSurveyTest {
                 var in = new DataInputStream(socket.getInputStream());
                 var out = new DataOutputStream(socket.getOutputStream());
                 while (true) {
-                    RequestHeader asked = RequestHeader.parse(ByteBuffer.wrap(in.readNBytes(in.readInt())));
+                    ByteBuffer request = ByteBuffer.wrap(in.readNBytes(in.readInt()));
+                    RequestHeader asked = RequestHeader.parse(request);
                     ResponseHeader header = asked.toResponseHeader();
                     ByteBuffer bytes = RequestUtils.serialize(
-                            header.data(), header.headerVersion(), answer(asked.apiKey()), asked.apiVersion());
+                            header.data(), header.headerVersion(), answer(asked, request), asked.apiVersion());
                     out.writeInt(bytes.remaining());
                     out.write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
                 }
             }
         }
 
-        private ApiMessage answer(ApiKeys question) {
-            if (question == ApiKeys.API_VERSIONS) {
+        private ApiMessage answer(RequestHeader asked, ByteBuffer body) {
+            if (asked.apiKey() == ApiKeys.API_VERSIONS) {
                 var versions = new ApiVersionsResponseData();
                 versions.apiKeys().add(ApiVersionsResponse.toApiVersion(ApiKeys.METADATA));
                 return versions;
@@ -119,6 +144,14 @@ class BrokerSurveyTest {
                                 .setNodeId(broker.id)
                                 .setHost("127.0.0.1")
                                 .setPort(broker.server.getLocalPort()));
+            var question = new MetadataRequestData(new ByteBufferAccessor(body), asked.apiVersion());
+            assertThat(question.allowAutoTopicCreation()).isFalse();
+            for (var named : question.topics()) {
+                var topic = new MetadataResponseData.MetadataResponseTopic().setName(named.name()).setTopicId(TOPIC_ID);
+                for (int i = 0; i < partitions; i++)
+                    topic.partitions().add(new MetadataResponseData.MetadataResponsePartition().setPartitionIndex(i));
+                metadata.topics().add(topic);
+            }
             return metadata;
         }
     }

@@ -21,6 +21,25 @@ class ProgressTest {
         assertThat(progress.backlogNanos(0)).isEqualTo(millis(1000));
     }
 
+    /** Each silence costs a fetch of the last record read, during which nothing else is read. */
+    @Test
+    void aDistantBrokerThatKeepsAnsweringIsNotSilent() {
+        for (long heard = 0; heard <= 2000; heard += 1000) progress.onHeard(millis(heard));
+        long before = progress.silences(millis(2000));
+        for (long heard = 3000; heard <= 6000; heard += 1000) {
+            assertThat(progress.silences(millis(heard - 1))).isEqualTo(before);
+            progress.onEnd(0, millis(heard - 900));
+            progress.onHeard(millis(heard));
+        }
+        assertThat(progress.silences(millis(8000))).isEqualTo(before + 1);
+    }
+
+    @Test
+    void aNearBrokerIsSilentAfterThreeProbesAndSoonAgainAfterAnOutage() {
+        for (long heard : List.of(0L, 250L, 60_000L, 60_250L)) progress.onHeard(millis(heard));
+        assertThat(progress.silences(millis(61_000))).isEqualTo(progress.silences(millis(60_999)) + 1);
+    }
+
     @Test
     void anIdlePartitionHasNoBacklog() {
         progress.onRewound(7);
