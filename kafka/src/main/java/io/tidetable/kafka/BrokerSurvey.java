@@ -1,14 +1,12 @@
 package io.tidetable.kafka;
 
-import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -22,11 +20,13 @@ import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks every broker which brokers there are. One that is cut off from Kafka's controller goes on answering as the leader and
@@ -167,7 +167,10 @@ final class BrokerSurvey implements AutoCloseable {
     private void sight(MetadataResponse answer, long askedNanos) {
         for (MetadataResponse.TopicMetadata found : answer.topicMetadata()) {
             if (found.error() != Errors.NONE) continue;
-            var described = new Topic(found.topic(), found.topicId().toString(), found.partitionMetadata().size());
+            var described = new Topic(
+                    found.topic(),
+                    found.topicId().toString(),
+                    found.partitionMetadata().size());
             sighting = new Sighting(described, askedNanos);
         }
     }

@@ -1,6 +1,5 @@
 package io.tidetable.kafka;
 
-import java.util.Optional;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.tidetable.client.ClientOptions;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -221,7 +221,8 @@ final class Feed implements AutoCloseable {
 
     /** The ends are asked for during the survey, so that a round takes one round trip. */
     private void probe(Tidetable cluster, BrokerSurvey survey) throws ExecutionException, InterruptedException {
-        EndsProbe ends = brokers == null || partitions == null ? null : new EndsProbe(brokers, partitions, task.inEventTime());
+        EndsProbe ends =
+                brokers == null || partitions == null ? null : new EndsProbe(brokers, partitions, task.inEventTime());
         Brokers connected = connect(survey);
         follow(cluster, connected, survey);
         Map<TopicPartition, Progress> own = Objects.requireNonNull(partitions);
@@ -248,7 +249,8 @@ final class Feed implements AutoCloseable {
         brokers = null;
     }
 
-    private void follow(Tidetable cluster, Brokers brokers, BrokerSurvey survey) throws ExecutionException, InterruptedException {
+    private void follow(Tidetable cluster, Brokers brokers, BrokerSurvey survey)
+            throws ExecutionException, InterruptedException {
         var starter = new Starter(task, cluster);
         Topic ending = lost;
         if (ending != null) {

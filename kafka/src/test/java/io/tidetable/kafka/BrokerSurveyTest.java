@@ -3,9 +3,6 @@ package io.tidetable.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.apache.kafka.common.message.MetadataRequestData;
-import org.apache.kafka.common.Uuid;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -17,10 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -82,7 +82,7 @@ class BrokerSurveyTest {
         one.listed = two.listed = List.of(one, two);
         try (var survey = new BrokerSurvey(Map.of("bootstrap.servers", one.address()), "clicks")) {
             for (int count : List.of(1, 2)) {
-partitions = count;
+                partitions = count;
                 long beforeNanos = System.nanoTime();
                 survey.ask(BrokerSurvey.TIMEOUT);
                 BrokerSurvey.Sighting seen = survey.sighting().orElseThrow();
@@ -147,7 +147,9 @@ partitions = count;
             var question = new MetadataRequestData(new ByteBufferAccessor(body), asked.apiVersion());
             assertThat(question.allowAutoTopicCreation()).isFalse();
             for (var named : question.topics()) {
-                var topic = new MetadataResponseData.MetadataResponseTopic().setName(named.name()).setTopicId(TOPIC_ID);
+                var topic = new MetadataResponseData.MetadataResponseTopic()
+                        .setName(named.name())
+                        .setTopicId(TOPIC_ID);
                 for (int i = 0; i < partitions; i++)
                     topic.partitions().add(new MetadataResponseData.MetadataResponsePartition().setPartitionIndex(i));
                 metadata.topics().add(topic);
