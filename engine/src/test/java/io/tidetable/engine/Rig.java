@@ -2,6 +2,7 @@ package io.tidetable.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.wire.TimerDates;
 import io.netty.buffer.Unpooled;
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Allowance;
@@ -62,7 +63,7 @@ final class Rig implements AutoCloseable {
 
     void deploy(Job next) {
         job = next;
-        catalog = engine.describe(NO_PARAMETERS, catalog);
+        catalog = TimerDates.dated(engine.describe(NO_PARAMETERS, catalog), time(committed), false);
         program = engine.load(NO_PARAMETERS, catalog, rows.length);
     }
 

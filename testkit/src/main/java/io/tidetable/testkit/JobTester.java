@@ -1,5 +1,6 @@
 package io.tidetable.testkit;
 
+import io.tidetable.wire.TimerDates;
 import io.tidetable.api.Job;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.OutputRecord;
@@ -36,6 +37,7 @@ public final class JobTester implements AutoCloseable {
     private @Nullable Job job;
     private Deployed deployed;
     private Instant time = Instant.parse("2026-01-01T00:00:00Z");
+    private long lastEpochMillis;
 
     private record Deployed(Catalog catalog, Program program) {}
 
@@ -85,7 +87,8 @@ public final class JobTester implements AutoCloseable {
     /** @throws AssertionError if the job is not deterministic */
     public JobTester runEpoch() {
         time = time.plus(INTERVAL);
-        partitions.runAndReplay(deployed.program, deployed.catalog, time.toEpochMilli());
+        lastEpochMillis = time.toEpochMilli();
+        partitions.runAndReplay(deployed.program, deployed.catalog, lastEpochMillis);
         return this;
     }
 
@@ -150,7 +153,7 @@ public final class JobTester implements AutoCloseable {
                 parameters.entrySet().stream()
                         .map(entry -> new JobSpec.Parameter(entry.getKey(), entry.getValue()))
                         .toList());
-        Catalog catalog = engine.describe(spec, previous);
+        Catalog catalog = TimerDates.dated(engine.describe(spec, previous), lastEpochMillis, false);
         return new Deployed(catalog, engine.load(spec, catalog, Partitions.COUNT));
     }
 

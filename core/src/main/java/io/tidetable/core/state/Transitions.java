@@ -1,5 +1,7 @@
 package io.tidetable.core.state;
 
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.TimerDates;
 import io.tidetable.core.port.Peer;
 import java.util.BitSet;
 import java.util.List;
@@ -46,8 +48,7 @@ final class Transitions {
             case Decision.Checkpoint checkpoint -> state.partitions.checkpoint(checkpoint);
             case Decision.Defer defer -> state.arrears.defer(state.nextEpoch, state.recent.getLast(), defer);
             case Decision.Commit commit -> commit(commit);
-            case Decision.Deploy deploy ->
-                state.jobs.add(new JobVersion(deploy.job(), deploy.catalog(), state.nextEpoch));
+            case Decision.Deploy deploy -> deploy(deploy);
             case Decision.AcceptReplay _ -> state.acceptedEpoch = state.nextEpoch++;
             case Decision.Purge _ -> state.purges.want(state.committed());
             case Decision.Purged done -> state.purges.nodePurged(done);
@@ -59,6 +60,15 @@ final class Transitions {
         state.intervalMillis = found.intervalMillis();
         state.partitions = new Partitions(found.partitions());
         state.layout = null;
+    }
+
+    private void deploy(Decision.Deploy deploy) {
+        boolean restoring = deploy.job().restoring().isPresent();
+        boolean wasRestoring = !state.jobs.isEmpty() && state.job().spec().restoring().isPresent();
+        // No row has expired in the empty cluster of a restore.
+        long timeMillis = restoring ? 0 : state.recent.getLast().timeMillis();
+        Catalog catalog = TimerDates.dated(deploy.catalog(), timeMillis, wasRestoring && !restoring);
+        state.jobs.add(new JobVersion(deploy.job(), catalog, state.nextEpoch));
     }
 
     private List<Peer> peers(List<String> names) {

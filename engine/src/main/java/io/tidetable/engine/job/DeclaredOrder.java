@@ -46,7 +46,7 @@ public final class DeclaredOrder {
                         .map(entry -> DeclaredSchema.plain(entry, FieldType.BOOLEAN, 0))
                         .toList(),
                 false);
-        return FirstWidths.record(catalog.with(order), previous);
+        return job.timing.withDates(FirstWidths.record(catalog.with(order), previous), previous);
     }
 
     /** Fields that are new go last. */

@@ -1,5 +1,6 @@
 package io.tidetable.engine.job;
 
+import io.tidetable.engine.table.RowEditor;
 import io.tidetable.api.BooleanField;
 import io.tidetable.api.Context;
 import io.tidetable.api.Flow;
@@ -86,12 +87,20 @@ final class DeclaredTimer implements TimerField {
     /** A dead letter that is sent again must not clear a timer that has been set since. */
     private void fire(KeyedFlow.Fold fold, Tuple firing, Row row, Context context) {
         long due = firing.get(time);
+        RowEditor editor = (RowEditor) row;
+        long passedDeadline = inEventTime ? 0 : editor.deadlineBeforeRestore();
         if (row.timer(this) == due) row.cancelTimer(this);
+        if (!firing.get(cancels)) fold.apply(firing, row, context);
+        // The first cluster fired it on time, and a restored row expires when it would have there.
+        if (passedDeadline != 0) editor.backdate(due, passedDeadline);
         if (firing.get(cancels)) return;
-        fold.apply(firing, row, context);
         // It would fire again and again, ahead of all the key's records.
         if (inEventTime && row.timer(this) != 0 && row.timer(this) <= due)
             throw new IllegalStateException(this + " fired for " + due + ", and can only be set to a later time");
+    }
+
+    String name() {
+        return firings.name;
     }
 
     @Override

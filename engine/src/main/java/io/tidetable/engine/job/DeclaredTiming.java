@@ -2,6 +2,9 @@ package io.tidetable.engine.job;
 
 import static io.tidetable.engine.job.Definition.require;
 
+import java.util.Map;
+import java.util.TreeMap;
+import io.tidetable.wire.TimerDates;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.wire.Catalog;
@@ -120,7 +123,30 @@ final class DeclaredTiming {
         };
     }
 
+    /** A deploy's catalog with its {@link TimerDates}. A timer keeps its date for as long as every job declares it. */
+    Catalog withDates(Catalog catalog, @Nullable Catalog previous) {
+        Map<String, Long> known = TimerDates.of(catalog);
+        Map<String, Long> dates = new TreeMap<>();
+        for (DeclaredTimer timer : timers)
+            if (!timer.inEventTime && !timer.builtIn)
+                dates.put(timer.name(), known.getOrDefault(timer.name(), firstDate(timer, previous)));
+        if (known.containsKey(TimerDates.RESTORED)) dates.put(TimerDates.RESTORED, known.get(TimerDates.RESTORED));
+        return TimerDates.with(catalog, dates);
+    }
+
+    /** A catalog without dates knows a timer only by its stage. */
+    private static long firstDate(DeclaredTimer timer, @Nullable Catalog previous) {
+        if (previous == null) return 0;
+        int source = previous.sourceIndex(
+                Catalog.TIMER_PREFIX + timer.table.job.stages.get(timer.stage).name());
+        boolean wasTimer = !TimerDates.areIn(previous)
+                && source >= 0
+                && previous.sources().get(source).live();
+        return wasTimer ? 0 : TimerDates.UNDATED;
+    }
+
     Timing plan(Planner planner, Catalog catalog, List<Plan.Stage> stages, List<Watch> watches) {
+        Map<String, Long> dates = TimerDates.of(catalog);
         List<Timing.Timer> planned = new ArrayList<>();
         for (DeclaredTimer timer : timers)
             planned.add(new Timing.Timer(
@@ -129,9 +155,11 @@ final class DeclaredTiming {
                     planner.shape(timer.table).positionOfId()[timer.field().id()],
                     planner.stageId(timer.stage),
                     timer.inEventTime,
-                    timer.builtIn));
+                    timer.builtIn,
+ dates.getOrDefault(timer.name(), 0L)));
         return new Timing(
                 paused,
+ dates.getOrDefault(TimerDates.RESTORED, 0L),
                 planned,
                 planner.clocks().stream()
                         .map(clock -> new Timing.Clock(clock, clock.source.name, planner.stageId(clock.stage)))

@@ -1,5 +1,6 @@
 package io.tidetable.engine.job;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -7,11 +8,12 @@ import java.util.stream.Stream;
  * The part of a {@link Plan} that runs on time. Its stages are ordinary ones, whose records an owner makes up when they are due.
  *
  * @param paused whether nothing falls due
+ * @param restoredMillis the batch time at which the cluster's restore ended, or 0
  * @param timers all of them, by number
  * @param clocks the sources' event times, by number
  */
 public record Timing(
-        boolean paused, List<Timer> timers, List<Clock> clocks, List<Sequence> sequences, List<Dropped> dropped) {
+        boolean paused, long restoredMillis, List<Timer> timers, List<Clock> clocks, List<Sequence> sequences, List<Dropped> dropped) {
     /** The positions of the fields in the record of a timer's stage. A firing that failed is sent again as a cancellation. */
     public static final int KEY = 0, TIME = 1, CANCELS = 2;
 
@@ -21,8 +23,17 @@ public record Timing(
     /**
      * @param field its position in the table
      * @param builtIn whether it serves a clock or a sequence, and is none of the job's own
+     * @param sinceMillis as {@link io.tidetable.wire.TimerDates} has it
      */
-    public record Timer(int number, int table, int field, int stage, boolean inEventTime, boolean builtIn) {}
+    public record Timer(int number, int table, int field, int stage, boolean inEventTime, boolean builtIn, long sinceMillis) {
+        /** The order of timers that are due at one time. It is the catalog's, since nodes may declare them in different ones. */
+        public static final Comparator<Timer> IN_TURN = Comparator.comparingInt(Timer::table).thenComparingInt(Timer::field);
+
+        /** Whether its row outlives its deadline until it has fired. An event time cannot be compared with a deadline. */
+        public boolean keepsRow() {
+            return !inEventTime && !builtIn;
+        }
+    }
 
     /** @param stage takes each read task's newest time */
     public record Clock(EventClock row, String source, int stage) {}

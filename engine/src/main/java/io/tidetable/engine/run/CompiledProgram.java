@@ -1,5 +1,9 @@
 package io.tidetable.engine.run;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import io.tidetable.engine.job.Timing;
+import io.tidetable.engine.table.UnfiredTimers;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
@@ -31,6 +35,7 @@ public final class CompiledProgram implements Program {
     /** The batch time of the last epoch that this has begun, or 0. */
     volatile long lastTimeMillis;
 
+    private final List<UnfiredTimers> unfired;
     private final IdleLanes idleLanes = new IdleLanes();
 
     public CompiledProgram(
@@ -41,6 +46,19 @@ public final class CompiledProgram implements Program {
         this.store = store;
         this.watchdog = watchdog;
         this.timerCounts = timerCounts;
+        unfired = new ArrayList<>(Collections.nCopies(plan.tables().size(), UnfiredTimers.NONE));
+        long restoredMillis = plan.timing().restoredMillis();
+        for (Timing.Timer timer : plan.timing().timers()) {
+            if (!timer.keepsRow()) continue;
+            int table = timer.table();
+            unfired.set(table, unfired.get(table).and(store, table, timer.field(), timer.sinceMillis(), restoredMillis));
+        }
+        store.learnTimers(plan.version(), unfired);
+    }
+
+    /** A later job's table has none. */
+    UnfiredTimers unfired(int table) {
+        return table < unfired.size() ? unfired.get(table) : UnfiredTimers.NONE;
     }
 
     @Override
@@ -86,7 +104,7 @@ public final class CompiledProgram implements Program {
         return inLane(lane -> {
             boolean open = state.partition.write(() -> {
                 state.partition.dropTimers();
-                state.partition.prepareFor(epoch, timeMillis, plan::isWatched);
+                state.partition.prepareFor(epoch, timeMillis, plan::isWatched, this::unfired);
                 foldAgain(lane, state, inputs);
             });
             if (!open) throw new Rows.GoneException();

@@ -3,7 +3,7 @@ package io.tidetable.engine.run;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.table.RowEditor;
-import io.tidetable.engine.table.Store;
+import io.tidetable.engine.table.UnfiredTimers;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Sums;
 import java.util.ArrayList;
@@ -13,17 +13,16 @@ import java.util.List;
 /** One thread's row editors, one for each table, bound to the partition that it is working on as they are needed. */
 final class Editors {
 
-    private final Store store;
+    private final CompiledProgram program;
     private final Sums sums;
     private final List<RowEditor> editors = new ArrayList<>();
     private final BitSet bound = new BitSet();
     private final BitSet touched = new BitSet();
 
-    Editors(Plan plan, Store store, Sums sums) {
+    Editors(CompiledProgram program, Sums sums) {
+        this.program = program;
         this.sums = sums;
-
-        this.store = store;
-        for (Plan.Target table : plan.tables()) add(table);
+        for (Plan.Target table : program.plan.tables()) add(table);
     }
 
     RowEditor of(TaskState task, int table) {
@@ -53,10 +52,11 @@ final class Editors {
         while (editors.size() <= table) add(new Plan.Target(new Shape("table " + editors.size(), List.of()), 0));
         long digest = table < task.digests.length ? task.digests[table] : 0;
         editors.get(table).bind(task.partition, task.epoch, task.timeMillis, task.overwrites, digest);
+        editors.get(table).keepFor(task.timersKeepRows ? program.unfired(table) : UnfiredTimers.NONE);
         bound.set(table);
     }
 
     private void add(Plan.Target table) {
-        editors.add(new RowEditor(store, editors.size(), table.shape(), table.expiryMillis(), sums));
+        editors.add(new RowEditor(program.store, editors.size(), table.shape(), table.expiryMillis(), sums));
     }
 }

@@ -1,5 +1,7 @@
 package io.tidetable.engine.run;
 
+import java.util.function.IntFunction;
+import io.tidetable.engine.table.UnfiredTimers;
 import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.engine.job.Plan;
@@ -56,9 +58,9 @@ final class EpochTimers {
     }
 
     /** For the partition's writer, before the epoch has swept or written a row. */
-    void prepare(TaskState task) {
+    void prepare(TaskState task, IntFunction<UnfiredTimers> unfired) {
         task.partition.keepTimersOf(plan.version());
-        if (!plan.timing().unused()) task.timers = new TaskTimers(this, plan.timing(), task);
+        if (!plan.timing().unused()) task.timers = new TaskTimers(this, plan.timing(), task, unfired);
         for (Timing.Dropped dropped : plan.timing().dropped())
             if (task.partition.hasRows(dropped.table())) stranded.add(dropped.name());
     }

@@ -1,5 +1,6 @@
 package io.tidetable.engine.run;
 
+import io.tidetable.engine.job.Timing;
 import io.tidetable.api.Changes;
 import io.tidetable.engine.job.HeldQueue;
 import io.tidetable.engine.job.HeldRecords;
@@ -32,6 +33,7 @@ final class Folder {
     private final int version;
     private final int firstRestoringStage;
     private final boolean beingRestored;
+    private final boolean timersKeepRows;
     private final Sums sums = new Sums();
     private final Editors editors;
     private final FailedUpdates failedUpdates;
@@ -49,9 +51,6 @@ final class Folder {
     private final Timekeeper timekeeper;
     private int untilCheck;
 
-    /** Whether the imports being folded are {@link Renewals}, whose rows do not count as expired. */
-    private boolean renewing;
-
     Folder(CompiledProgram program, Shuffle shuffle, DeadLetters letters, HotKeys hotKeys, Activity activity) {
         plan = program.plan;
         this.shuffle = shuffle;
@@ -61,7 +60,8 @@ final class Folder {
         version = plan.version();
         firstRestoringStage = plan.restoring(0).id();
         beingRestored = program.beingRestored;
-        editors = new Editors(plan, program.store, sums);
+        editors = new Editors(program, sums);
+        timersKeepRows = plan.timing().timers().stream().anyMatch(Timing.Timer::keepsRow);
         timekeeper = new Timekeeper(program, editors, letters, this::foldRecords);
         failedUpdates = new FailedUpdates(plan, letters);
         appender = new Appender(plan, editors);
@@ -76,21 +76,16 @@ final class Folder {
 
     /** Runs a round for the first time, and returns its input as a replay must get it. */
     byte[] run(TaskState task, int round, Buffer input) {
-        byte[] early = null;
-        if (round == 0 && task.timers != null && !task.timers.renewals.isEmpty()) {
-            task.timers.renewals.writeTo(again, plan);
-            renewing = true;
-            foldRecords(task, round, again);
-            renewing = false;
-            early = recorded.take();
-        }
+        task.timersKeepRows = timersKeepRows;
+        if (timersKeepRows) recorded.markTimersKeepRows();
         foldAll(task, round, input);
-        return early == null ? recorded.take() : RecordedInput.join(early, recorded.take());
+        return recorded.take();
     }
 
     void runAgain(TaskState task, int round, byte[] input) {
+        task.timersKeepRows = RecordedInput.timersKeepRows(input);
         int rest = RecordedInput.takeEarly(input, again);
-        if (rest > 0) foldRecords(task, round, again);
+        if (again.size() > 0) foldRecords(task, round, again);
         again.fill(input, rest, input.length - rest);
         foldAll(task, round, again);
     }
@@ -265,7 +260,7 @@ final class Folder {
     /** An import makes no change of its own. But the row that it replaces may have expired, and that is still to be reported. */
     private void importRow(TaskState task, Plan.Stage stage, Slots record, long probe) {
         RowEditor row = editors.of(task, stage.table());
-        ChangeFeed feed = renewing ? null : changes.of(task, stage.table());
+        ChangeFeed feed = changes.of(task, stage.table());
         if (feed == null) {
             row.open(probe, record.address(stage.key()), record.length(stage.key()));
         } else {

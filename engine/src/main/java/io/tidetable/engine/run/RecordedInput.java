@@ -16,7 +16,8 @@ import java.util.Arrays;
  * run:          stage: varint | count of records: byte | their {@link Columns}
  * </pre>
  *
- * If the first round folded records ahead of its updates, their input comes first: {@code 0x81 0x00 | its length: int | input}.
+ * One of two things may come first. {@code 0x82 0x00} says that unfired timers kept their rows past their deadlines.
+ * {@code 0x81 0x00 | length: int | input} is no longer written: it has imports that renewed such rows, ahead of the updates.
  *
  * Earlier releases kept the {@link Gatherer}'s form. That starts with a stage as a varint, and no varint is written as those two bytes.
  */
@@ -25,6 +26,7 @@ final class RecordedInput {
 
     private static final byte[] MARK = {(byte) 0x80, 0};
     private static final byte[] EARLY_MARK = {(byte) 0x81, 0};
+    private static final byte[] KEEPING_MARK = {(byte) 0x82, 0};
     private static final int EARLY_HEADER_BYTES = MARK_BYTES + Integer.BYTES;
     private static final byte[] NOTHING = {};
 
@@ -36,29 +38,29 @@ final class RecordedInput {
                 && Memory.getByte(input.start() + 1) == MARK[1];
     }
 
-    /** A round's input, out of what it folded ahead of its updates and after them. */
-    static byte[] join(byte[] early, byte[] rest) {
-        return ByteBuffer.allocate(EARLY_HEADER_BYTES + early.length + rest.length)
-                .put(EARLY_MARK)
-                .putInt(early.length)
-                .put(early)
-                .put(rest)
-                .array();
+    static boolean timersKeepRows(byte[] input) {
+        return input.length >= MARK_BYTES && Arrays.equals(input, 0, MARK_BYTES, KEEPING_MARK, 0, MARK_BYTES);
     }
 
     /** Fills the buffer with what was folded ahead of the updates, which is mostly nothing, and returns where the rest starts. */
     static int takeEarly(byte[] input, Buffer early) {
         early.truncate(0);
+        if (timersKeepRows(input)) return MARK_BYTES;
         if (input.length < EARLY_HEADER_BYTES || !Arrays.equals(input, 0, MARK_BYTES, EARLY_MARK, 0, MARK_BYTES))
             return 0;
         early.add(input, EARLY_HEADER_BYTES, ByteBuffer.wrap(input).getInt(MARK_BYTES));
         return EARLY_HEADER_BYTES + early.size();
     }
 
+    /** Call before the round's first record. */
+    void markTimersKeepRows() {
+        out.add(KEEPING_MARK, 0, MARK_BYTES);
+    }
+
     /** Adds records that lie {@code stride} bytes apart; at most a batch. */
     void add(Plan.Stage stage, long slots, int stride, int count) {
         if (count == 0) return;
-        if (out.size() == 0) out.add(MARK, 0, MARK_BYTES);
+        if (out.size() <= MARK_BYTES) out.add(MARK, 0, MARK_BYTES);
         out.addSmall(stage.id());
         out.addSmall(count);
         Columns.write(stage.input(), slots, stride, count, out);

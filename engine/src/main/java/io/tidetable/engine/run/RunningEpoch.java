@@ -164,8 +164,8 @@ final class RunningEpoch implements EpochRun {
         Buffer input = lane.gatherer.gather(inbox, round, lane.runs[2 * place], lane.runs[2 * place + 1]);
         long start = System.nanoTime();
         task.partition.write(() -> {
-            if (round == 0) timers.prepare(task);
-            if (round == 0) task.partition.prepareFor(epoch, task.timeMillis, program.plan::isWatched);
+            if (round == 0) timers.prepare(task, program::unfired);
+            if (round == 0) task.partition.prepareFor(epoch, task.timeMillis, program.plan::isWatched, program::unfired);
             task.inputs.add(lane.folder.run(task, round, input));
         });
         task.busyNanos += System.nanoTime() - start;

@@ -40,6 +40,9 @@ final class TaskState {
     @Nullable
     TaskTimers timers;
 
+    /** Whether unfired timers keep their rows in this round. In the lineage of earlier releases they do not. */
+    boolean timersKeepRows;
+
     /** How many of the first updates have been taken. */
     int takenUpdates;
 

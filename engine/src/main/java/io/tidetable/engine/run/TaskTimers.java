@@ -1,5 +1,7 @@
 package io.tidetable.engine.run;
 
+import java.util.function.IntFunction;
+import io.tidetable.engine.table.UnfiredTimers;
 import io.tidetable.engine.job.Timing;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.table.RowEditor;
@@ -12,23 +14,21 @@ final class TaskTimers {
     private static final int STEPS_AT_A_TIME = 64;
 
     final EpochTimers epoch;
-    final Renewals renewals = new Renewals();
 
+    private final IntFunction<UnfiredTimers> unfired;
     private final List<TimerQueue> queues;
     private final long[] earliestBefore;
     private final long timeMillis;
     private long steps;
 
-    TaskTimers(EpochTimers epoch, Timing timing, TaskState task) {
+    TaskTimers(EpochTimers epoch, Timing timing, TaskState task, IntFunction<UnfiredTimers> unfired) {
+        this.unfired = unfired;
         this.epoch = epoch;
         timeMillis = task.timeMillis;
         queues = timing.timers().stream()
                 .map(timer -> task.partition.timerQueue(timer.table(), timer.field()))
                 .toList();
         earliestBefore = queues.stream().mapToLong(TimerQueue::earliest).toArray();
-        for (Timing.Timer timer : timing.timers())
-            if (!timer.inEventTime())
-                queue(timer).findExpiredUnfired(timeMillis, (key, fields) -> renewals.add(timer.table(), key, fields));
     }
 
     /** None of those timers is due before this. */
@@ -69,7 +69,7 @@ final class TaskTimers {
         if (!queue.hasDue(time)) return;
         renew(queue.latelyAdded());
         TimerQueue.Due keep = (key, length, set) -> due.add(new Firing(timer, Memory.read(key, length), set));
-        while (queue.hasDue(time) && step() && epoch.dueKeys.take()) queue.takeFirst(timeMillis, keep);
+        while (queue.hasDue(time) && step() && epoch.dueKeys.take()) queue.takeFirst(timeMillis, unfired.apply(timer.table()), keep);
         if (queue.hasDue(time)) epoch.leftOver(time - Math.max(0, queue.earliest()));
     }
 

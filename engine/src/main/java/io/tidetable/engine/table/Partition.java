@@ -1,5 +1,6 @@
 package io.tidetable.engine.table;
 
+import java.util.function.IntFunction;
 import io.tidetable.core.port.Rows;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Gate;
@@ -75,7 +76,7 @@ public final class Partition implements Rows {
         if (index == null) return null;
         int head = index.find(hash, scratch.out.start(), scratch.out.size());
         long row = Chains.steadyAsOf(index.heap, head, epoch, scratch.row);
-        if (row == 0 || !Version.isLive(row, Version.form(row), timeMillis)) return null;
+        if (row == 0 || !store.unfired(table).isLive(row, Version.form(row), timeMillis)) return null;
         return store.layout(table).pack(row, scratch.packed);
     }
 
@@ -184,7 +185,7 @@ public final class Partition implements Rows {
     }
 
     /** The writer's first step in an epoch: frees what is no longer retained, and sweeps a little. Expired rows of watched tables stay. */
-    public void prepareFor(long epoch, long timeMillis, IntPredicate watched) {
+    public void prepareFor(long epoch, long timeMillis, IntPredicate watched, IntFunction<UnfiredTimers> unfired) {
         store.pool.setRecovering(false);
         Wish wanted = wish;
         freeUnretained();
@@ -195,7 +196,7 @@ public final class Partition implements Rows {
             VersionedTable table = tables[number];
             if (table == null) continue;
             table.heap.shrink();
-            table.sweeper.step(epoch, timeMillis, floor, wanted.checkpointed, watched.test(number));
+            table.sweeper.step(epoch, timeMillis, floor, wanted.checkpointed, watched.test(number), unfired.apply(number));
         }
     }
 

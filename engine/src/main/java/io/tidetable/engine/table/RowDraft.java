@@ -39,6 +39,7 @@ public class RowDraft {
     @SuppressWarnings("NullAway.Init")
     private VersionLog log;
 
+    private UnfiredTimers unfired = UnfiredTimers.NONE;
     private long epoch;
     private long timeMillis;
     private long deadline = Long.MAX_VALUE;
@@ -86,6 +87,25 @@ public class RowDraft {
         newForm = layout.form(deadline);
     }
 
+    /** The timers that keep rows past their deadlines, from now on. */
+    public final void keepFor(UnfiredTimers timers) {
+        unfired = timers;
+    }
+
+    /** The row's deadline if that had passed when the cluster was restored, so that only a timer has kept it. Otherwise 0. */
+    public final long deadlineBeforeRestore() {
+        long mark = exists ? Version.mark(row, Version.form(row)) : Long.MAX_VALUE;
+        return mark <= unfired.restoredMillis ? mark : 0;
+    }
+
+    /** Brings forward the deadline of a row that has just been written, unless one of its timers would be lost by that. */
+    final void expireEarlier(long earlier) {
+        if (mode == READING || deadline == Long.MAX_VALUE || earlier >= deadline) return;
+        if (unfired.anyBetween(row, earlier, deadline)) return;
+        Memory.putLong(writable(-Long.BYTES, Long.BYTES), earlier);
+        table.sweeper.noteDeadline(earlier);
+    }
+
     final long deadline() {
         return deadline;
     }
@@ -105,7 +125,7 @@ public class RowDraft {
         head = ProbeBatch.head(probe);
         if (head == 0 || !probesStand || !Version.hasKey(ProbeBatch.row(probe), key, length)) lookUp(probe);
         long newest = ProbeBatch.row(probe);
-        if (head != 0 && Version.isLive(newest, Version.form(newest), timeMillis)) {
+        if (head != 0 && unfired.isLive(newest, Version.form(newest), timeMillis)) {
             show(newest, ProbeBatch.capacity(probe), Version.form(newest));
         } else {
             exists = false;

@@ -113,6 +113,11 @@ public final class RowEditor extends RowDraft implements RawTuple, Row {
         expireAt(usual);
     }
 
+    /** Counts the lifetime of a row that has just been written from that earlier time, but ends it no sooner than {@code least}. */
+    public void backdate(long writtenMillis, long least) {
+        expireEarlier(Math.max(least, Sums.saturated(writtenMillis, expiryMillis)));
+    }
+
     /**
      * Applies an update that has passed {@link RowUpdate#check}, perhaps under a newer catalog than the job's.
      * Returns false, having changed nothing, if one of its conditions does not hold.

@@ -13,12 +13,21 @@ public final class Store {
     private final Set<Partition> open = new HashSet<>();
     private volatile List<RowLayout> layouts = List.of();
     private int catalogVersion = Integer.MIN_VALUE;
+    private volatile List<UnfiredTimers> unfired = List.of();
+    private int timersVersion = Integer.MIN_VALUE;
     private boolean closed;
 
     public synchronized void learn(Catalog catalog) {
         if (catalog.version() <= catalogVersion) return;
         catalogVersion = catalog.version();
         layouts = catalog.tables().stream().map(RowLayout::new).toList();
+    }
+
+    /** Readers go by the timers of the newest job. Writers go by those of the job that they run. */
+    public synchronized void learnTimers(int version, List<UnfiredTimers> byTable) {
+        if (version < timersVersion) return;
+        timersVersion = version;
+        unfired = byTable;
     }
 
     public synchronized Partition create(int number) {
@@ -47,6 +56,11 @@ public final class Store {
 
     synchronized void forget(Partition partition) {
         open.remove(partition);
+    }
+
+    UnfiredTimers unfired(int table) {
+        List<UnfiredTimers> known = unfired;
+        return table < known.size() ? known.get(table) : UnfiredTimers.NONE;
     }
 
     RowLayout layout(int table) {

@@ -20,6 +20,7 @@ final class Sweeper {
 
     private final VersionedTable table;
     private boolean leavesExpired;
+    private UnfiredTimers unfired = UnfiredTimers.NONE;
 
     /** The next hash to look at, and how many the pass under way has left. A pass goes round from where the last one ended. */
     private long position = NOWHERE;
@@ -46,10 +47,6 @@ final class Sweeper {
         earliestDeadline = Math.min(earliestDeadline, timeMillis);
     }
 
-    boolean mayHaveExpired(long timeMillis) {
-        return inspecting || earliestDeadline <= timeMillis;
-    }
-
     void noteTombstone(long changed) {
         earliestTombstone = Math.min(earliestTombstone, changed);
     }
@@ -60,7 +57,8 @@ final class Sweeper {
     }
 
     /** @param leavesExpired whether the job takes the table's changes, and so must remove each expired row itself */
-    void step(long epoch, long timeMillis, long floor, long checkpointed, boolean leavesExpired) {
+    void step(long epoch, long timeMillis, long floor, long checkpointed, boolean leavesExpired, UnfiredTimers unfired) {
+        this.unfired = unfired;
         this.leavesExpired = leavesExpired;
         expired.clear();
         boolean draining = table.heap.isDraining();
@@ -98,10 +96,11 @@ final class Sweeper {
         int form = Version.form(row);
         long mark = Version.mark(row, form);
         if (!Version.isTombstone(form)) {
-            boolean stays = mark > timeMillis || leavesExpired;
+            boolean live = unfired.isLive(row, form, timeMillis);
+            boolean stays = live || leavesExpired;
             if (stays) noteDeadline(mark);
             else table.publishTombstone(hash, head, epoch, Version.epoch(row), false);
-            if (stays && mark <= timeMillis)
+            if (stays && !live)
                 expired.add(Memory.read(row + Version.HEADER_BYTES, Version.keyLength(form)));
             return stays;
         }

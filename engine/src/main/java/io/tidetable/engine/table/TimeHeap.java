@@ -3,7 +3,6 @@ package io.tidetable.engine.table;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
-import java.util.function.IntConsumer;
 
 /** A binary heap of times, each with a key's hash, ordered by both. It lies in the rows' pool, so that it counts as their memory. */
 final class TimeHeap {
@@ -29,18 +28,6 @@ final class TimeHeap {
 
     int firstHash() {
         return hash(at(0));
-    }
-
-    /** Passes on the hash of each entry up to that time, in no order, and removes none. */
-    void forEachUpTo(long time, IntConsumer hashes) {
-        forEachUpTo(time, hashes, 0);
-    }
-
-    private void forEachUpTo(long time, IntConsumer hashes, int place) {
-        if (place >= size || time(at(place)) > time) return;
-        hashes.accept(hash(at(place)));
-        forEachUpTo(time, hashes, 2 * place + 1);
-        forEachUpTo(time, hashes, 2 * place + 2);
     }
 
     void add(long time, int hash) {

@@ -3,7 +3,6 @@ package io.tidetable.engine.table;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
-import java.util.function.BiConsumer;
 
 /**
  * Finds the rows of one partition's table whose timer is due. The rows hold the timers, and this holds only hints: for
@@ -86,7 +85,7 @@ public final class TimerQueue {
      *
      * @param timeMillis the batch time, by which rows expire
      */
-    public void takeFirst(long timeMillis, Due due) {
+    public void takeFirst(long timeMillis, UnfiredTimers unfired, Due due) {
         long time = hints.firstTime();
         int hash = hints.firstHash();
         do hints.removeFirst();
@@ -96,31 +95,11 @@ public final class TimerQueue {
         while (!entries.isEmpty()) {
             long row = table.heap.address((int) entries.removeLast());
             int form = Version.form(row);
-            long set = Version.isLive(row, form, timeMillis) ? timerOf(row) : 0;
+            long set = unfired.isLive(row, form, timeMillis) ? timerOf(row) : 0;
             // A timer that is set for an earlier time had an earlier hint, and so has been passed on already.
             if (set == time) due.accept(row + Version.HEADER_BYTES, Version.keyLength(form), time);
             else if (set > time) moved(hash, 0, set);
         }
-    }
-
-    /**
-     * Passes on the rows that have expired by that batch time, although their timer was due first and has yet to fire.
-     * It may pass one on twice. Call it before the epoch's sweep.
-     *
-     * @param rows gets the key and the packed fields
-     */
-    public void findExpiredUnfired(long timeMillis, BiConsumer<byte[], byte[]> rows) {
-        if (!table.sweeper.mayHaveExpired(timeMillis)) return;
-        hints.forEachUpTo(timeMillis, hash -> {
-            table.index.entriesOf(hash, entries);
-            while (!entries.isEmpty()) {
-                long row = table.heap.address((int) entries.removeLast());
-                int form = Version.form(row);
-                long set = timerOf(row);
-                if (set == 0 || set >= Version.mark(row, form) || Version.isLive(row, form, timeMillis)) continue;
-                rows.accept(Memory.read(row + Version.HEADER_BYTES, Version.keyLength(form)), table.pack(row));
-            }
-        });
     }
 
     void close() {
@@ -138,9 +117,7 @@ public final class TimerQueue {
         }
     }
 
-    /** A tombstone has no fields, and a row that an earlier job wrote may lack this one. */
     private long timerOf(long row) {
-        int form = Version.form(row);
-        return field < Version.fieldCount(form) ? Memory.getLong(row + Version.fieldsOffset(form) + offset) : 0;
+        return Version.integer(row, Version.form(row), field, offset);
     }
 }

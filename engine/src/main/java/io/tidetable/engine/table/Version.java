@@ -93,7 +93,13 @@ final class Version {
         return (form & MARKED) == 0 ? Long.MAX_VALUE : Memory.getLong(row + markOffset(form));
     }
 
-    static boolean isLive(long row, int form, long timeMillis) {
+    /** An integer field, or 0 if the version lacks it: a tombstone has no fields, and an earlier job's row may have fewer. */
+    static long integer(long row, int form, int position, int offset) {
+        return position < fieldCount(form) ? Memory.getLong(row + fieldsOffset(form) + offset) : 0;
+    }
+
+    /** Whether it is a row whose deadline has not come. {@link UnfiredTimers} may keep it for longer. */
+    static boolean isUnexpired(long row, int form, long timeMillis) {
         return (form & (MARKED | TOMBSTONE)) == 0 || (!isTombstone(form) && mark(row, form) > timeMillis);
     }
 }

@@ -61,11 +61,6 @@ final class VersionedTable {
         return rows;
     }
 
-    /** The fields of a key's newest version, packed. */
-    byte[] pack(long row) {
-        return layout.get().pack(row, Scratch.emptied().packed).toArray();
-    }
-
     /** Readies the log for an epoch's copies. */
     void startEpoch(long epoch) {
         replacedBy(epoch);
