@@ -2,7 +2,6 @@ package io.tidetable.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.wire.TimerDates;
 import io.netty.buffer.Unpooled;
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Allowance;
@@ -18,6 +17,7 @@ import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.TimerDates;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -48,7 +48,11 @@ class UnfiredTimersTest {
     }
 
     private static void click(Rig rig, int keys) {
-        rig.send("clicks", IntStream.range(0, keys).mapToObj(i -> Packing.pack("k" + i)).toArray(byte[][]::new))
+        rig.send(
+                        "clicks",
+                        IntStream.range(0, keys)
+                                .mapToObj(i -> Packing.pack("k" + i))
+                                .toArray(byte[][]::new))
                 .commit();
     }
 
@@ -61,7 +65,9 @@ class UnfiredTimersTest {
 
             assertThat(rig.lineage.getLast().outcome().inputs()).allMatch(input -> input.length < CONTENT_BYTES);
             rig.recoverAll();
-            assertThat(rig.scan("reminders", rig.committed).values()).hasSize(100).containsOnly(List.of(1L));
+            assertThat(rig.scan("reminders", rig.committed).values())
+                    .hasSize(100)
+                    .containsOnly(List.of(1L));
         }
     }
 
@@ -71,10 +77,16 @@ class UnfiredTimersTest {
             click(rig, 3);
             rig.program = rig.engine.load(TimersTest.PAUSED, rig.catalog, 1);
             rig.opened += 60;
-            for (int epoch = 0; epoch < 5; epoch++) rig.send("clicks", Packing.pack("other")).commit();
+            for (int epoch = 0; epoch < 5; epoch++)
+                rig.send("clicks", Packing.pack("other")).commit();
             Rows standby = rig.engine.create(0);
             for (Rig.Lineage entry : rig.lineage)
-                entry.program().follow(entry.epoch(), Rig.time(entry.epoch()), new Program.Task(standby, entry.updates()), entry.outcome().inputs());
+                entry.program()
+                        .follow(
+                                entry.epoch(),
+                                Rig.time(entry.epoch()),
+                                new Program.Task(standby, entry.updates()),
+                                entry.outcome().inputs());
             rig.rows[0].close();
             rig.rows[0] = standby;
 
@@ -86,9 +98,14 @@ class UnfiredTimersTest {
 
     @Test
     void aTimerOnAnOldFieldBringsBackNoRowThatHadExpired() {
-        Job plain = job -> job.table("carts").expireAfter(Duration.ofSeconds(10)).integer("idle_at");
+        Job plain =
+                job -> job.table("carts").expireAfter(Duration.ofSeconds(10)).integer("idle_at");
         try (Rig rig = new Rig(plain, 1, 1)) {
-            rig.send("import:carts", IntStream.range(0, 1000).mapToObj(i -> Packing.pack("k" + i, 5L)).toArray(byte[][]::new))
+            rig.send(
+                            "import:carts",
+                            IntStream.range(0, 1000)
+                                    .mapToObj(i -> Packing.pack("k" + i, 5L))
+                                    .toArray(byte[][]::new))
                     .commit();
             rig.opened += 8;
             rig.send("import:carts", Packing.pack("live", 5L)).commit();
@@ -113,7 +130,8 @@ class UnfiredTimersTest {
                 rig.send("import:carts", Deadlines.flagged(row, 0, row.length));
             });
             rig.commit();
-            rig.catalog = TimerDates.dated(rig.engine.describe(Rig.NO_PARAMETERS, rig.catalog), Rig.time(rig.committed), true);
+            rig.catalog = TimerDates.dated(
+                    rig.engine.describe(Rig.NO_PARAMETERS, rig.catalog), Rig.time(rig.committed), true);
             rig.program = rig.engine.load(Rig.NO_PARAMETERS, rig.catalog, 1);
 
             assertThat(rig.scan("reminders", rig.commit())).containsOnlyKeys("gone", "beat", "recent");
@@ -130,7 +148,8 @@ class UnfiredTimersTest {
             Table rows = job.table("rows");
             IntegerField fired = rows.integer("fired");
             for (int digit : declared)
-                rows.timer("at" + digit).onFire("fire" + digit, (_, row, _) -> row.set(fired, 10 * row.get(fired) + digit));
+                rows.timer("at" + digit)
+                        .onFire("fire" + digit, (_, row, _) -> row.set(fired, 10 * row.get(fired) + digit));
         };
     }
 

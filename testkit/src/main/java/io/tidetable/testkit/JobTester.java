@@ -1,6 +1,5 @@
 package io.tidetable.testkit;
 
-import io.tidetable.wire.TimerDates;
 import io.tidetable.api.Job;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.OutputRecord;
@@ -14,6 +13,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.TimerDates;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;

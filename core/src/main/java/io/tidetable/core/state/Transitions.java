@@ -1,8 +1,8 @@
 package io.tidetable.core.state;
 
+import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.TimerDates;
-import io.tidetable.core.port.Peer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -64,7 +64,8 @@ final class Transitions {
 
     private void deploy(Decision.Deploy deploy) {
         boolean restoring = deploy.job().restoring().isPresent();
-        boolean wasRestoring = !state.jobs.isEmpty() && state.job().spec().restoring().isPresent();
+        boolean wasRestoring =
+                !state.jobs.isEmpty() && state.job().spec().restoring().isPresent();
         // No row has expired in the empty cluster of a restore.
         long timeMillis = restoring ? 0 : state.recent.getLast().timeMillis();
         Catalog catalog = TimerDates.dated(deploy.catalog(), timeMillis, wasRestoring && !restoring);

@@ -1,6 +1,5 @@
 package io.tidetable.engine.job;
 
-import io.tidetable.engine.table.RowEditor;
 import io.tidetable.api.BooleanField;
 import io.tidetable.api.Context;
 import io.tidetable.api.Flow;
@@ -10,6 +9,7 @@ import io.tidetable.api.Row;
 import io.tidetable.api.Schema;
 import io.tidetable.api.StringField;
 import io.tidetable.api.Tuple;
+import io.tidetable.engine.table.RowEditor;
 import io.tidetable.engine.table.TimerField;
 
 /** A timer as the job declared it. */

@@ -2,19 +2,19 @@ package io.tidetable.engine.job;
 
 import static io.tidetable.engine.job.Definition.require;
 
-import java.util.Map;
-import java.util.TreeMap;
-import io.tidetable.wire.TimerDates;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.KeyedFlow;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldChanges;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.TimerDates;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A job's timers, event times and stages in event time, as it declared them. */
@@ -156,10 +156,10 @@ final class DeclaredTiming {
                     planner.stageId(timer.stage),
                     timer.inEventTime,
                     timer.builtIn,
- dates.getOrDefault(timer.name(), 0L)));
+                    dates.getOrDefault(timer.name(), 0L)));
         return new Timing(
                 paused,
- dates.getOrDefault(TimerDates.RESTORED, 0L),
+                dates.getOrDefault(TimerDates.RESTORED, 0L),
                 planned,
                 planner.clocks().stream()
                         .map(clock -> new Timing.Clock(clock, clock.source.name, planner.stageId(clock.stage)))

@@ -63,7 +63,7 @@ final class Sequences {
                 .filter(timer -> timer.inEventTime()
                         && timer.table() == place.table
                         && stages.get(timer.stage()).round() == place.round)
-.sorted(Timing.Timer.IN_TURN)
+                .sorted(Timing.Timer.IN_TURN)
                 .toList();
     }
 

@@ -13,7 +13,12 @@ import java.util.stream.Stream;
  * @param clocks the sources' event times, by number
  */
 public record Timing(
-        boolean paused, long restoredMillis, List<Timer> timers, List<Clock> clocks, List<Sequence> sequences, List<Dropped> dropped) {
+        boolean paused,
+        long restoredMillis,
+        List<Timer> timers,
+        List<Clock> clocks,
+        List<Sequence> sequences,
+        List<Dropped> dropped) {
     /** The positions of the fields in the record of a timer's stage. A firing that failed is sent again as a cancellation. */
     public static final int KEY = 0, TIME = 1, CANCELS = 2;
 
@@ -25,9 +30,11 @@ public record Timing(
      * @param builtIn whether it serves a clock or a sequence, and is none of the job's own
      * @param sinceMillis as {@link io.tidetable.wire.TimerDates} has it
      */
-    public record Timer(int number, int table, int field, int stage, boolean inEventTime, boolean builtIn, long sinceMillis) {
+    public record Timer(
+            int number, int table, int field, int stage, boolean inEventTime, boolean builtIn, long sinceMillis) {
         /** The order of timers that are due at one time. It is the catalog's, since nodes may declare them in different ones. */
-        public static final Comparator<Timer> IN_TURN = Comparator.comparingInt(Timer::table).thenComparingInt(Timer::field);
+        public static final Comparator<Timer> IN_TURN =
+                Comparator.comparingInt(Timer::table).thenComparingInt(Timer::field);
 
         /** Whether its row outlives its deadline until it has fired. An event time cannot be compared with a deadline. */
         public boolean keepsRow() {

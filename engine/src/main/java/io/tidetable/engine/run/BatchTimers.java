@@ -22,7 +22,10 @@ final class BatchTimers {
 
     BatchTimers(Timing timing, MadeRecords made) {
         this.made = made;
-        all = timing.timers().stream().filter(timer -> !timer.inEventTime()).sorted(Timing.Timer.IN_TURN).toList();
+        all = timing.timers().stream()
+                .filter(timer -> !timer.inEventTime())
+                .sorted(Timing.Timer.IN_TURN)
+                .toList();
         byTable = all.stream().collect(Collectors.groupingBy(Timing.Timer::table));
     }
 

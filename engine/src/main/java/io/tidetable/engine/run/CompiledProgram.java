@@ -1,9 +1,5 @@
 package io.tidetable.engine.run;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import io.tidetable.engine.job.Timing;
-import io.tidetable.engine.table.UnfiredTimers;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
@@ -11,10 +7,14 @@ import io.tidetable.core.port.Rows;
 import io.tidetable.core.port.Workers;
 import io.tidetable.engine.job.KeyFields;
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.job.Timing;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.table.Store;
+import io.tidetable.engine.table.UnfiredTimers;
 import io.tidetable.wire.KeyField;
 import io.tidetable.wire.RowUpdate;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -51,7 +51,8 @@ public final class CompiledProgram implements Program {
         for (Timing.Timer timer : plan.timing().timers()) {
             if (!timer.keepsRow()) continue;
             int table = timer.table();
-            unfired.set(table, unfired.get(table).and(store, table, timer.field(), timer.sinceMillis(), restoredMillis));
+            unfired.set(
+                    table, unfired.get(table).and(store, table, timer.field(), timer.sinceMillis(), restoredMillis));
         }
         store.learnTimers(plan.version(), unfired);
     }

@@ -1,11 +1,10 @@
 package io.tidetable.engine.run;
 
-import java.util.function.IntFunction;
-import io.tidetable.engine.table.UnfiredTimers;
 import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Timing;
+import io.tidetable.engine.table.UnfiredTimers;
 import io.tidetable.wire.JobSpec;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 
 /**
  * What the tasks of one epoch on one node share about time: the event times, and a budget that spreads a burst of timers

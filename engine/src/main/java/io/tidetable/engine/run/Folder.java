@@ -1,11 +1,11 @@
 package io.tidetable.engine.run;
 
-import io.tidetable.engine.job.Timing;
 import io.tidetable.api.Changes;
 import io.tidetable.engine.job.HeldQueue;
 import io.tidetable.engine.job.HeldRecords;
 import io.tidetable.engine.job.OutputLog;
 import io.tidetable.engine.job.Plan;
+import io.tidetable.engine.job.Timing;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Warmer;
 import io.tidetable.engine.table.ProbeBatch;

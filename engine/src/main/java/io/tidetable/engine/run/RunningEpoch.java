@@ -165,7 +165,8 @@ final class RunningEpoch implements EpochRun {
         long start = System.nanoTime();
         task.partition.write(() -> {
             if (round == 0) timers.prepare(task, program::unfired);
-            if (round == 0) task.partition.prepareFor(epoch, task.timeMillis, program.plan::isWatched, program::unfired);
+            if (round == 0)
+                task.partition.prepareFor(epoch, task.timeMillis, program.plan::isWatched, program::unfired);
             task.inputs.add(lane.folder.run(task, round, input));
         });
         task.busyNanos += System.nanoTime() - start;

@@ -1,13 +1,13 @@
 package io.tidetable.engine.run;
 
-import java.util.function.IntFunction;
-import io.tidetable.engine.table.UnfiredTimers;
 import io.tidetable.engine.job.Timing;
 import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.table.RowEditor;
 import io.tidetable.engine.table.TimerQueue;
+import io.tidetable.engine.table.UnfiredTimers;
 import io.tidetable.wire.Partitioning;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** One partition's timer queues in a live epoch, and its share of the epoch's budget. */
 final class TaskTimers {
@@ -69,7 +69,8 @@ final class TaskTimers {
         if (!queue.hasDue(time)) return;
         renew(queue.latelyAdded());
         TimerQueue.Due keep = (key, length, set) -> due.add(new Firing(timer, Memory.read(key, length), set));
-        while (queue.hasDue(time) && step() && epoch.dueKeys.take()) queue.takeFirst(timeMillis, unfired.apply(timer.table()), keep);
+        while (queue.hasDue(time) && step() && epoch.dueKeys.take())
+            queue.takeFirst(timeMillis, unfired.apply(timer.table()), keep);
         if (queue.hasDue(time)) epoch.leftOver(time - Math.max(0, queue.earliest()));
     }
 

@@ -1,6 +1,5 @@
 package io.tidetable.engine.table;
 
-import java.util.function.IntFunction;
 import io.tidetable.core.port.Rows;
 import io.tidetable.engine.memory.Buffer;
 import io.tidetable.engine.memory.Gate;
@@ -10,6 +9,7 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -196,7 +196,8 @@ public final class Partition implements Rows {
             VersionedTable table = tables[number];
             if (table == null) continue;
             table.heap.shrink();
-            table.sweeper.step(epoch, timeMillis, floor, wanted.checkpointed, watched.test(number), unfired.apply(number));
+            table.sweeper.step(
+                    epoch, timeMillis, floor, wanted.checkpointed, watched.test(number), unfired.apply(number));
         }
     }
 

@@ -57,7 +57,8 @@ final class Sweeper {
     }
 
     /** @param leavesExpired whether the job takes the table's changes, and so must remove each expired row itself */
-    void step(long epoch, long timeMillis, long floor, long checkpointed, boolean leavesExpired, UnfiredTimers unfired) {
+    void step(
+            long epoch, long timeMillis, long floor, long checkpointed, boolean leavesExpired, UnfiredTimers unfired) {
         this.unfired = unfired;
         this.leavesExpired = leavesExpired;
         expired.clear();
@@ -100,8 +101,7 @@ final class Sweeper {
             boolean stays = live || leavesExpired;
             if (stays) noteDeadline(mark);
             else table.publishTombstone(hash, head, epoch, Version.epoch(row), false);
-            if (stays && !live)
-                expired.add(Memory.read(row + Version.HEADER_BYTES, Version.keyLength(form)));
+            if (stays && !live) expired.add(Memory.read(row + Version.HEADER_BYTES, Version.keyLength(form)));
             return stays;
         }
         if (Version.epoch(row) > floor || mark > checkpointed) {

@@ -2,7 +2,6 @@ package io.tidetable.engine.table;
 
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.engine.memory.Longs;
-import io.tidetable.engine.memory.Memory;
 
 /**
  * Finds the rows of one partition's table whose timer is due. The rows hold the timers, and this holds only hints: for
