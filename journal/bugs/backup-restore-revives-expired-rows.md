@@ -1,11 +1,12 @@
-# A restore says that rows have expired, and serves them for a new lifetime (open)
+# A restore said that rows had expired, and served them for a new lifetime
 
 Found by a model attacking the fixes to backup and restore.
 
-**Shows:** a table had a lifetime and an earlier timer. A backup was restored after its 20 rows had expired. `restore` said so, and all 20 were then live.
+**Showed:** a table had a lifetime and an earlier timer. A backup was restored after its 20 rows had expired. `restore` said so, and all 20 were then live.
 
-**Cause:** by reading, `TaskTimers` [renews](edges-timer-lost-in-outage.md) each expired row with an unfired timer, with a lifetime from the present epoch, however old the timer is.
+**Cause:** [an unfired timer keeps its row](edges-timer-lost-in-outage.md), and the firing gave it a lifetime from the present epoch, however old the timer was.
 
-**Fix:** not attempted.
+**Fix:** the catalog has the batch time at which the restore ended. If a row's deadline had passed by then, its timer fires, and the lifetime counts from the timer's time, as in the first cluster.
+A row whose fold sets a timer again gets the usual lifetime if it would lose that timer otherwise, since it would have lived on there too.
 
-**Test:** [bugs/backup-restore-revives-expired-rows](../../bugs/backup-restore-revives-expired-rows/run), which is expected to fail.
+**Test:** `UnfiredTimersTest.aRestoredRowFiresItsTimerAndExpiresWhenItWouldHave`. **Cost:** such a row can be read until its timer has fired.

@@ -6,12 +6,7 @@ Found by a model testing edge cases.
 
 **Cause:** the queue asked whether the row was live at the epoch's time.
 
-**Fix:** before it sweeps or applies anything, an epoch renews each row that has expired with an earlier timer still set, as the firing would have. That also covers a pause of the timers, a burst and a restore.
-A renewal is an import of the whole row, which lineage keeps ahead of the updates under a new mark (`Renewals`, `RecordedInput`).
+**Fix:** a row is live past its deadline while an earlier timer is set. That also covers a pause of the timers, a burst and a restore.
+The first fix wrote each such row anew, which [outgrew the heap](time-renewals-outgrow-heap.md). To give the row no deadline would keep it for good under a job that drops the timer.
 
-| other option | why not |
-| --- | --- |
-| Count such a row as live wherever it is opened | Copies sweep at different times, so they would disagree after a deploy that declares the timer. |
-| Give it no deadline | A job that drops the timer would keep it for good. |
-
-**Test:** `TimersTest.aTimerThatWasDueBeforeItsRowsDeadlineFiresHoweverLate`. **Cost:** a second look-up for each due timer of a table in which rows are expiring, in every epoch of a pause. Such rows outlive their lifetime while timers are paused.
+**Test:** `TimersTest.aTimerThatWasDueBeforeItsRowsDeadlineFiresHoweverLate`. **Cost:** such rows outlive their lifetime while timers are paused.
