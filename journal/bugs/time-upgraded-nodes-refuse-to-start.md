@@ -8,4 +8,4 @@ Found by a model testing the fixes of event time.
 
 **Fix:** that job is checked only on a data folder that no node has used, and by `cluster start` only in a new folder. The controller still checks it when it founds a cluster.
 
-**Test:** `SettingsTest.theFoundingJobIsNotCheckedOnAFolderThatANodeHasUsed`. **Cost:** none. A node that joins such a cluster with an empty folder is still refused, until `job` and `param` are taken out of its settings.
+**Test:** `SettingsTest.theFoundingJobIsNotCheckedOnAFolderThatANodeHasUsed`. **Cost:** none. A node with an empty folder needed [a fix of its own](control-new-node-refuses-old-job.md).

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * What a node's control log is told at start.
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
  * @param folder holds the control log and nothing else; it is made if missing
  * @param address the node's advertised base address, as {@code host:port}
  * @param seeds base addresses, five or more, the same list on every node; the first five found a new cluster
+ * @param objectionToFounding why this node could not be the first controller of a new cluster, if it could not
  * @param onFatal called once, from any thread, when the node must stop; the message names the cause
  */
 public record ControlConfig(
@@ -26,6 +28,7 @@ public record ControlConfig(
         String address,
         List<String> seeds,
         Optional<Tls> tls,
+        Supplier<Optional<String>> objectionToFounding,
         DamageLog damage,
         Consumer<Throwable> onFatal) {
     /** PEM files for mutual TLS. The key is PKCS #8. */

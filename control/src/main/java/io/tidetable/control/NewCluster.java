@@ -6,6 +6,7 @@ import io.tidetable.control.seats.Report;
 import io.tidetable.control.seats.Roster;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,9 @@ public final class NewCluster implements AutoCloseable {
         WAITING,
         FOUNDED,
         /** A seed had been in a cluster before this attempt allowed a new one. Nothing was changed. */
-        NOT_NEW
+        NOT_NEW,
+        /** A seed could not run the new cluster. Nothing was changed. */
+        REFUSED
     }
 
     private final List<String> founders;
@@ -76,8 +79,24 @@ public final class NewCluster implements AutoCloseable {
             return Outcome.NOT_NEW;
         }
         if (reports.stream().anyMatch(Report::leading)) return Outcome.FOUNDED;
-        allowed |= silent.isEmpty();
+        if (!allowed && silent.isEmpty()) return allowUnlessOneObjects();
         obstacle = silent.isEmpty() ? reports.getFirst().problem() : "no answer from " + String.join(", ", silent);
         return Outcome.WAITING;
+    }
+
+    private Outcome allowUnlessOneObjects() {
+        for (String seed : founders) {
+            try {
+                byte[] objection = dialer.call(seed, Kind.OBJECTION, new byte[0], CALL_TIMEOUT);
+                if (objection.length == 0) continue;
+                obstacle = "the node at " + seed + " " + new String(objection, StandardCharsets.UTF_8);
+                return Outcome.REFUSED;
+            } catch (IOException e) {
+                obstacle = "no answer from " + seed + " (" + e.getMessage() + ")";
+                return Outcome.WAITING;
+            }
+        }
+        allowed = true;
+        return step();
     }
 }

@@ -10,7 +10,9 @@ import io.tidetable.control.raft.RatisHost;
 import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.Peer;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -27,12 +29,14 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
     private final SeatDriver seats;
     private final ControlScrub scrub;
     private final ControlPort port;
+    private final Supplier<Optional<String>> objectionToFounding;
     private final AtomicBoolean ended = new AtomicBoolean();
 
     /** @param network stands between this node and its sockets, so that tests can cut links */
     RatisControlLog(ControlConfig config, Supplier<Machine> machines, UnaryOperator<Dialer> network)
             throws IOException {
         Sockets sockets = ControlConfig.sockets(config.tls());
+        this.objectionToFounding = config.objectionToFounding();
         this.onFatal = config.onFatal();
         this.dialer = new PooledDialer(sockets);
         Semaphore wake = new Semaphore(0);
@@ -122,12 +126,13 @@ public final class RatisControlLog implements ControlLog, AutoCloseable {
     }
 
     private byte[] handle(Kind kind, byte[] body) throws IOException {
-        if ((kind == Kind.REPORT || kind == Kind.FOUND) && body.length > 0)
+        if ((kind == Kind.REPORT || kind == Kind.FOUND || kind == Kind.OBJECTION) && body.length > 0)
             throw new IOException("a " + kind + " request has no body");
         return switch (kind) {
             case SEATS -> seats.handle(body);
             case REPORT -> seats.report();
             case FOUND -> seats.allowNewCluster();
+            case OBJECTION -> objectionToFounding.get().orElse("").getBytes(StandardCharsets.UTF_8);
             case VOTE, APPEND, SNAPSHOT, TAKE_OVER -> host.handle(kind, body);
         };
     }

@@ -133,11 +133,11 @@ final class RegroupTest {
 
             cluster.retire(5, "n4");
 
-            TestCluster.await().until(() -> cluster.node(0).log.retired().contains("n4"));
-            assertThat(cluster.node(5).log.retired()).isEmpty();
+            TestCluster.await().until(() -> cluster.report(0).ledger().retired().contains("n4"));
+            assertThat(cluster.report(5).ledger().retired()).isEmpty();
             cluster.kill(0, 1, 5);
             cluster.start(5);
-            assertThat(cluster.node(5).log.retired()).isEmpty();
+            assertThat(cluster.report(5).ledger().retired()).isEmpty();
         }
     }
 
@@ -204,6 +204,32 @@ final class RegroupTest {
             }
             cluster.start(0, 1, 2, 3, 4);
             cluster.commit("on top of the first record");
+        }
+    }
+
+    @Test
+    void aSeedThatCouldNotRunANewClusterKeepsItFromBeingFounded() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 5)) {
+            cluster.objections.put(3, "cannot run the job");
+            cluster.start(ALL);
+            assertThat(cluster.found(Duration.ofSeconds(60))).isEqualTo(NewCluster.Outcome.REFUSED);
+            cluster.objections.clear();
+            assertThat(cluster.found(Duration.ofSeconds(60))).isEqualTo(NewCluster.Outcome.FOUNDED);
+        }
+    }
+
+    /** Its node may join this cluster before it learns that the folder is foreign, and tells the controller what this gives. */
+    @Test
+    void theRetirementsInAnotherClustersFolderAreNotPassedOn() throws IOException {
+        try (TestCluster other = TestCluster.formed(root.resolve("other"), 5);
+                TestCluster cluster = new TestCluster(root.resolve("own"), 6)) {
+            other.retire(0, "n3");
+            other.kill(ALL);
+            Files.createDirectories(cluster.folder(5).getParent());
+            copy(other.folder(0), cluster.folder(5));
+            cluster.start(5);
+            assertThat(cluster.report(5).ledger().retired()).containsExactly("n3");
+            assertThat(cluster.node(5).log.retired()).isEmpty();
         }
     }
 

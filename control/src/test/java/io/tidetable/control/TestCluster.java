@@ -46,6 +46,9 @@ final class TestCluster implements AutoCloseable {
     /** Of all nodes together. */
     final DamageLog damage = new DamageLog();
 
+    /** What the nodes have against founding a cluster. */
+    final Map<Integer, String> objections = new ConcurrentHashMap<>();
+
     volatile int largestCall = Integer.MAX_VALUE;
 
     private final Path root;
@@ -108,6 +111,7 @@ final class TestCluster implements AutoCloseable {
                                     address(i),
                                     List.copyOf(addresses.subList(0, 5)),
                                     tls,
+                                    () -> Optional.ofNullable(objections.get(i)),
                                     damage,
                                     onFatal),
                             dialer -> (to, kind, body, timeout) -> {

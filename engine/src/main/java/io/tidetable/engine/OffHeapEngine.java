@@ -55,6 +55,15 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
         return DeclaredOrder.deploy(Definition.of(job, jobs), previous);
     }
 
+    /** @throws IllegalArgumentException if the job can be loaded neither as this release deploys it, nor as an earlier one did */
+    public void checkLoads(JobSpec job) {
+        try {
+            Definition.of(job, jobs);
+        } catch (IllegalArgumentException _) {
+            Definition.of(job, jobs, new Catalog(1, List.of(), List.of()));
+        }
+    }
+
     @Override
     public Program load(JobSpec job, Catalog catalog, int partitions) {
         store.learn(catalog);

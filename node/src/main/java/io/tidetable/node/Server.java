@@ -7,7 +7,6 @@ import io.tidetable.control.ControlConfig;
 import io.tidetable.control.RatisControlLog;
 import io.tidetable.core.Node;
 import io.tidetable.core.port.DamageLog;
-import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.gateway.Gateway;
 import io.tidetable.gateway.GatewayConfig;
 import io.tidetable.gateway.access.Accounts;
@@ -23,8 +22,6 @@ import io.tidetable.node.security.AccountsWatcher;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.SourcesAccount;
 import io.tidetable.node.security.Tls;
-import io.tidetable.wire.Catalog;
-import io.tidetable.wire.JobSpec;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
@@ -45,15 +42,6 @@ public final class Server {
 
     public Server(ServerConfig config) {
         this.config = config;
-    }
-
-    /** @throws IllegalArgumentException with the cause, if no cluster could run the job */
-    public static void check(JobSpec job) {
-        try (OffHeapEngine engine = new OffHeapEngine()) {
-            Catalog catalog = engine.describe(job, null);
-            KafkaSources.checkParameters(job.parameters(), catalog);
-            KafkaSinks.checkParameters(job.parameters(), catalog);
-        }
     }
 
     /** Serves until {@link #stop}, or throws the reason why it cannot. */
@@ -120,6 +108,7 @@ public final class Server {
                 config.advertised().toString(),
                 config.protocol().seeds(),
                 Optional.of(config.secrets().controlTls()),
+                new FirstJob(config.protocol().founding().job())::objection,
                 damage,
                 stopped::completeExceptionally);
     }

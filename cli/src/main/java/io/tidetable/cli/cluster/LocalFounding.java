@@ -24,7 +24,9 @@ final class LocalFounding implements AutoCloseable {
     /** Takes one step, unless the cluster has been founded. Returns whether it has. */
     boolean advance() throws IOException {
         if (Files.notExists(unfounded)) return true;
-        if (cluster.found(Duration.ZERO) == NewCluster.Outcome.WAITING) return false;
+        NewCluster.Outcome outcome = cluster.found(Duration.ZERO);
+        if (outcome == NewCluster.Outcome.WAITING) return false;
+        if (outcome == NewCluster.Outcome.REFUSED) throw new IOException(cluster.obstacle());
         Files.delete(unfounded);
         Durably.sync(unfounded.resolveSibling("."));
         return true;

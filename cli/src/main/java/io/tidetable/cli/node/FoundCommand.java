@@ -58,7 +58,7 @@ public final class FoundCommand implements Callable<Integer> {
                             switch (cluster.found(timeout)) {
                                 case FOUNDED ->
                                     "Founded the cluster. It serves once as many nodes have joined as there are seeds.";
-                                case NOT_NEW ->
+                                case NOT_NEW, REFUSED ->
                                     throw new IOException("nothing was founded, since " + cluster.obstacle());
                                 case WAITING ->
                                     throw new IOException("the cluster has not formed: " + cluster.obstacle());

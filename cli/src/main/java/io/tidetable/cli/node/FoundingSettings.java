@@ -1,7 +1,7 @@
 package io.tidetable.cli.node;
 
 import io.tidetable.core.NodeConfig;
-import io.tidetable.node.Server;
+import io.tidetable.node.FirstJob;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
 import java.io.IOException;
@@ -41,11 +41,17 @@ final class FoundingSettings {
     @Option(names = "--param", paramLabel = "K=V", description = "A parameter of that job. May be repeated.")
     Map<String, String> parameters = new LinkedHashMap<>();
 
-    /**
-     * @param mayBeNew whether the cluster may still have to be founded. Only then is the job checked: an earlier release may
-     *     have founded it with a job that this one refuses, and only a running cluster can deploy another.
-     */
-    NodeConfig.Founding founding(boolean mayBeNew) throws IOException {
+    /** How much is asked of the job. An earlier release may have founded the cluster with one that this release would not deploy. */
+    enum JobCheck {
+        /** The node has run before, so its job is of no more use. */
+        NONE,
+        /** The node may found a cluster or join one. {@code found} asks the rest. */
+        LOADS,
+        /** The cluster is new. */
+        DEPLOYS
+    }
+
+    NodeConfig.Founding founding(JobCheck check) throws IOException {
         if (partitions > MAX_PARTITIONS)
             throw new IllegalArgumentException("partitions must be at most " + MAX_PARTITIONS);
         if (interval.toMillis() < 10 || interval.toSeconds() > 60)
@@ -54,13 +60,17 @@ final class FoundingSettings {
                 .map(entry -> new JobSpec.Parameter(entry.getKey(), entry.getValue()))
                 .toList();
         JobSpec spec = new JobSpec(jar(), given);
-        if (mayBeNew) check(spec);
+        check(spec, check);
         return new NodeConfig.Founding(partitions, (int) interval.toMillis(), spec);
     }
 
-    private void check(JobSpec spec) {
+    private void check(JobSpec spec, JobCheck check) {
         try {
-            Server.check(spec);
+            switch (check) {
+                case NONE -> {}
+                case LOADS -> FirstJob.checkLoads(spec);
+                case DEPLOYS -> FirstJob.checkDeploys(spec);
+            }
         } catch (IllegalArgumentException e) {
             String name = job.map(Path::toString).orElse("Tidewater");
             throw new IllegalArgumentException("cannot run the job " + name + ": " + e.getMessage(), e);

@@ -1,5 +1,6 @@
 package io.tidetable.cli.node;
 
+import io.tidetable.cli.node.FoundingSettings.JobCheck;
 import io.tidetable.node.DataFolder;
 import io.tidetable.node.ServerConfig;
 import io.tidetable.node.net.Address;
@@ -98,7 +99,7 @@ final class NodeSettings {
                         weight,
                         name("domain", domain.orElse(name)),
                         shared.memoryLimits(),
-                        shared.founding.founding(!folder.isUsed()),
+                        shared.founding.founding(folder.isUsed() ? JobCheck.NONE : JobCheck.LOADS),
                         shared.tuning.tuning(shared.memoryLimits())));
     }
 

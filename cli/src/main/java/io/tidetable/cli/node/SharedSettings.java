@@ -1,5 +1,6 @@
 package io.tidetable.cli.node;
 
+import io.tidetable.cli.node.FoundingSettings.JobCheck;
 import com.sun.management.OperatingSystemMXBean;
 import io.tidetable.node.ServerConfig;
 import io.tidetable.node.client.ClientLimits;
@@ -113,7 +114,7 @@ public final class SharedSettings {
 
     /** @throws IllegalArgumentException with the cause, if a node would not start with these */
     public void check(boolean isNewCluster) throws IOException {
-        founding.founding(isNewCluster);
+        founding.founding(isNewCluster ? JobCheck.DEPLOYS : JobCheck.NONE);
         tuning.tuning(memoryLimits());
     }
 

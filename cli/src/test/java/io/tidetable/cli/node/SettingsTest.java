@@ -97,6 +97,15 @@ class SettingsTest {
         assertThat(settings.config().folder().root()).isEqualTo(folder);
     }
 
+    @Test
+    void aJobThatLoadsAndCannotBeDeployedKeepsOnlyANewClusterFromStarting() throws IOException {
+        NodeSettings settings = LEAST.with("data", folder)
+                .with("param", "kafka.events.topic=clicks")
+                .applyTo(new NodeSettings(), "test");
+        assertThat(settings.config().folder().root()).isEqualTo(folder);
+        assertThatThrownBy(() -> settings.shared.check(true)).hasMessageContaining("cannot run the job");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             memory-limt   | 1GiB           | unknown setting 'memory-limt'

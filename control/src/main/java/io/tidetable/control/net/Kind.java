@@ -10,5 +10,7 @@ public enum Kind {
     /** From the command that founds a cluster: asks for the node's report. */
     REPORT,
     /** The same, and lets the node found a new cluster for a few seconds. */
-    FOUND
+    FOUND,
+    /** Comes before that, and asks what the node has against a new cluster. The answer is text, and mostly empty. */
+    OBJECTION
 }

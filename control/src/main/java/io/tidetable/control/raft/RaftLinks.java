@@ -139,7 +139,7 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
             }
             case APPEND -> append(AppendEntriesRequestProto.parseFrom(body));
             case SNAPSHOT -> install(InstallSnapshotRequestProto.parseFrom(body));
-            case SEATS, REPORT, FOUND -> throw new IOException("not a Raft request");
+            case SEATS, REPORT, FOUND, OBJECTION -> throw new IOException("not a Raft request");
         };
         // The log may be read for a regroup from the moment of closing, so no later promise may leave.
         requireOpen();

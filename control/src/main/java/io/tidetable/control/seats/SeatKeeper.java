@@ -54,6 +54,7 @@ public final class SeatKeeper {
     private long newClusterUntilMillis = Long.MIN_VALUE;
     private boolean hurried;
     private boolean retirementUntold;
+    private boolean metCluster;
     private String problem = "looking for the control group";
 
     public SeatKeeper(
@@ -193,8 +194,9 @@ public final class SeatKeeper {
         hurried = true;
     }
 
+    /** None until this process has met its disk's cluster, since the names on another cluster's disk must not be acted on. */
     public List<String> retired() {
-        return shelf.ledger().retired();
+        return metCluster || tenure.phase() == Phase.VOTING ? shelf.ledger().retired() : List.of();
     }
 
     /** Whether the name is on this node's disk, or on that of a node that has answered. */
@@ -373,6 +375,7 @@ public final class SeatKeeper {
     }
 
     private void settle() {
+        metCluster = true;
         problem = "";
         adriftSinceMillis = null;
     }

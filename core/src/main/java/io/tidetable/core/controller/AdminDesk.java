@@ -6,7 +6,6 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.JobVersion;
-import io.tidetable.core.state.Trio;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
@@ -207,11 +206,8 @@ final class AdminDesk {
 
     private void drain(Asked asked, String node, Decision decision) {
         ClusterState state = context.state();
-        long others = state.members().stream()
-                .filter(m -> !m.draining() && !m.name().equals(node))
-                .count();
         if (state.member(node) == null) refuse(asked, "no node named '" + node + "' is up");
-        else if (others < Trio.SIZE) refuse(asked, "three copies need three nodes that are not draining");
+        else if (!state.canSpare(node)) refuse(asked, "three copies need three nodes that are not draining");
         else prepared = List.of(decision);
     }
 

@@ -116,15 +116,26 @@ final class Admissions {
         }
         joining.clear();
 
-        for (String node : retiring) {
-            if (state.retired().contains(node)) continue;
-            decisions.add(new Decision.Retire(node));
-            context.ports().controlLog().retire(node, () -> {});
-        }
-        retiring.clear();
+        retiring.removeIf(node -> state.retired().contains(node) || retireOrDrain(node, decisions));
         if (reviewDue) decisions.addAll(sidelines.review(expel(decisions, canWait)));
         reviewDue = false;
         return decisions;
+    }
+
+    /**
+     * Returns whether the node is retired now. A node that reaches no controller takes any retirement, and cannot see that
+     * the machine is up. Its copies may be the last, so it stays until it is drained or expelled.
+     */
+    private boolean retireOrDrain(String node, List<Decision> decisions) {
+        Member member = state.member(node);
+        if (member == null || !state.needsCopyOn(node)) {
+            decisions.add(new Decision.Retire(node));
+            context.ports().controlLog().retire(node, () -> {});
+            return true;
+        }
+        if (!member.draining() && !roster.inDoubt(member.peer()) && state.canSpare(node))
+            decisions.add(new Decision.Vacate(node, true));
+        return false;
     }
 
     /** Adds the expulsions that need no judgement, and returns who leaves by them. */

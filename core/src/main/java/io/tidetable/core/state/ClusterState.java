@@ -212,6 +212,14 @@ public final class ClusterState implements ControlLog.Machine {
         return partitions.moves.planned(partition, placement(partition), nodes);
     }
 
+    /** Whether three other members are not draining, and so can hold the copies. */
+    public boolean canSpare(String node) {
+        return members().stream()
+                        .filter(member -> !member.draining() && !member.name().equals(node))
+                        .count()
+                >= Trio.SIZE;
+    }
+
     /** The members that may have the control log's seats. One that an operator drains is among them only to fill the seats. */
     public List<Peer> seatCandidates() {
         long staying = members().stream().filter(member -> !vacated(member)).count();

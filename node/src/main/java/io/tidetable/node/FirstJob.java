@@ -1,0 +1,48 @@
+package io.tidetable.node;
+
+import io.tidetable.engine.OffHeapEngine;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.kafka.KafkaSinks;
+import io.tidetable.kafka.KafkaSources;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the job in a node's settings, which matters only if that node founds a cluster. */
+public final class FirstJob {
+    private final JobSpec job;
+    private @Nullable String objection;
+
+    FirstJob(JobSpec job) {
+        this.job = job;
+    }
+
+    /** @throws IllegalArgumentException with the cause, if no cluster could run the job, whichever release founded it */
+    public static void checkLoads(JobSpec job) {
+        try (OffHeapEngine engine = new OffHeapEngine()) {
+            engine.checkLoads(job);
+        }
+    }
+
+    /** @throws IllegalArgumentException with the cause, if this release would not deploy the job */
+    public static void checkDeploys(JobSpec job) {
+        try (OffHeapEngine engine = new OffHeapEngine()) {
+            Catalog catalog = engine.describe(job, null);
+            KafkaSources.checkParameters(job.parameters(), catalog);
+            KafkaSinks.checkParameters(job.parameters(), catalog);
+        }
+    }
+
+    /** Why no cluster can be founded with it. The answer is kept, since a job may take longer to load than its asker waits. */
+    synchronized Optional<String> objection() {
+        if (objection == null) {
+            try {
+                checkDeploys(job);
+                objection = "";
+            } catch (IllegalArgumentException e) {
+                objection = "cannot run the job in its settings: " + e.getMessage();
+            }
+        }
+        return Optional.of(objection).filter(text -> !text.isEmpty());
+    }
+}

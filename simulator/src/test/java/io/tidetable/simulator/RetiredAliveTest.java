@@ -1,0 +1,41 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** To a node that is cut off, all others seem gone, and it takes their retirement. */
+class RetiredAliveTest extends Script {
+    RetiredAliveTest() {
+        super(Mode.FAULTS, setup(8, 8, 2, false));
+    }
+
+    @Test
+    void aWholeTrioThatIsRetiredThroughItIsDrainedFirst() {
+        work();
+        quieten();
+        Reply.Row before = (Reply.Row) read(ACCOUNT, state.wholeEpoch());
+        List<Server> trio = state.placement(partition(ACCOUNT)).whole().stream()
+                .map(world::serverAt)
+                .toList();
+        Server cutOff = world.servers.reversed().stream()
+                .filter(server -> !trio.contains(server) && !server.equals(leader()))
+                .findFirst()
+                .orElseThrow();
+        for (Server other : world.servers) if (!other.equals(cutOff)) world.network.cut(other, cutOff);
+        world.timeline.runFor(2 * SECOND);
+        for (Server holder : trio)
+            assertThat(answer(cutOff, new Request.Retire(0, holder.name))).isInstanceOf(Reply.Done.class);
+        for (Server other : world.servers) world.network.mend(other, cutOff);
+
+        within(120, () -> state.retired().size() == trio.size());
+        world.timeline.runFor(5 * SECOND);
+        assertThat(trio).noneMatch(holder -> state.member(holder.name) != null || state.needsCopyOn(holder.name));
+        assertThat(((Reply.Row) read(ACCOUNT, state.wholeEpoch())).row()).isEqualTo(before.row());
+    }
+}
