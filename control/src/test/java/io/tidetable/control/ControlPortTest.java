@@ -69,7 +69,15 @@ final class ControlPortTest {
     @Test
     void fewerThanFiveSeedsAreRefused() {
         assertThatThrownBy(() -> new ControlConfig(
-                        "n", root, "h", "h:1", List.of("h:1"), Optional.empty(), Optional::empty, new DamageLog(), cause -> {}))
+                        "n",
+                        root,
+                        "h",
+                        "h:1",
+                        List.of("h:1"),
+                        Optional.empty(),
+                        Optional::empty,
+                        new DamageLog(),
+                        cause -> {}))
                 .hasMessageContaining("five or more different seeds");
     }
 

@@ -1,10 +1,10 @@
 package io.tidetable.node;
 
 import io.tidetable.engine.OffHeapEngine;
-import io.tidetable.wire.Catalog;
-import io.tidetable.wire.JobSpec;
 import io.tidetable.kafka.KafkaSinks;
 import io.tidetable.kafka.KafkaSources;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.tidetable.cli.node;
 
-import io.tidetable.cli.node.FoundingSettings.JobCheck;
 import com.sun.management.OperatingSystemMXBean;
+import io.tidetable.cli.node.FoundingSettings.JobCheck;
 import io.tidetable.node.ServerConfig;
 import io.tidetable.node.client.ClientLimits;
 import io.tidetable.node.memory.MemoryLimits;
