@@ -2,7 +2,7 @@ package io.tidetable.client;
 
 import io.tidetable.wire.Refusal;
 
-/** A conditional update was judged, and changed nothing. Sending it again under the same identity gives the same answer. */
+/** An update changed nothing, since a condition did not hold or a sum did not fit in 64 bits. Sending it again under the same identity gives the same answer. */
 public final class UnmetConditionException extends RefusedException {
     private final long epoch;
 

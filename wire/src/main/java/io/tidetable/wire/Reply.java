@@ -56,7 +56,7 @@ public sealed interface Reply {
     }
 
     /**
-     * The answer to a conditional update, once its epoch has committed.
+     * The answer to a conditional update, or to one whose sum did not fit, once its epoch has committed.
      *
      * @param epoch a committed epoch, no earlier than the one that judged it
      * @param remembered for how many epochs after the stamp a repeat gets this verdict again

@@ -68,7 +68,7 @@ public sealed interface Request {
     record ReadStandby(Read read, boolean own, String account) implements RowRead {}
 
     /**
-     * Answered by {@link Reply.Saved}, or by {@link Reply.Judged} if it has conditions.
+     * Answered by {@link Reply.Saved}, or by {@link Reply.Judged} if it has conditions or a sum did not fit.
      *
      * @param born the cluster's epoch when this request id was first sent, or {@link #CALLER_KEY}, or {@link #datedKey}
      * @param body an encoded {@link RowUpdate}

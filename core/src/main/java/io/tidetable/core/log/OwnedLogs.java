@@ -32,6 +32,7 @@ public final class OwnedLogs {
     private final Set<OwnedLog> inactive = new LinkedHashSet<>();
     private final PendingUpdates pending;
     private final PendingRows rows;
+private final SumRisks sums;
     private @Nullable Layout seen;
     private long toldTakeover;
 
@@ -42,8 +43,9 @@ public final class OwnedLogs {
         logs = new OwnedLog[state.partitions()];
         pending = new PendingUpdates(state.partitions());
         rows = new PendingRows(state.partitions());
-        toldTakeover = state.takeovers();
-    }
+        sums = new SumRisks(state);
+toldTakeover = state.takeovers();
+}
 
     @SuppressWarnings("ReferenceEquality")
     public void reconcile() {
@@ -60,6 +62,7 @@ public final class OwnedLogs {
             pending.abandon(lost);
         }
         pending.commit(state.wholeEpoch());
+sums.committed(state.wholeEpoch());
         advance();
         if (toldTakeover != state.takeovers()) {
             toldTakeover = state.takeovers();
@@ -146,7 +149,7 @@ public final class OwnedLogs {
         log.nextPosition = tail.end();
         for (LogEntry entry : tail.entries()) {
             if (entry.stamp() > state.wholeEpoch())
-                add(new PendingUpdate(entry), PendingRows.key(entry.account(), RowUpdate.rowHash(entry.body())));
+                add(new PendingUpdate(entry), RowUpdate.CODEC.decode(entry.body()), PendingRows.key(entry.account(), RowUpdate.rowHash(entry.body())));
         }
         rows.setComplete(log.partition, true);
     }
@@ -183,13 +186,21 @@ public final class OwnedLogs {
         return logs[partition];
     }
 
-    /** @param rowKey its {@link PendingRows#key} */
-    void add(PendingUpdate update, long rowKey) {
+    /**
+ * @param change its body
+ * @param rowKey its {@link PendingRows#key}
+ */
+void add(PendingUpdate update, RowUpdate change, long rowKey) {
+sums.logged(change, update.entry.stamp());
         pending.add(update, rowKey);
         rows.add(rowKey, update.entry.stamp());
     }
 
-    PendingUpdates pending() {
+    SumRisks sums() {
+return sums;
+}
+
+PendingUpdates pending() {
         return pending;
     }
 

@@ -158,17 +158,17 @@ public final class Updates {
         if (!lease.held()) refuse(update, Refusal.UNAVAILABLE, "this node is cut off from the control majority");
         else if (log == null) refuse(update, Refusal.NOT_OWNER, "another node owns partition " + update.partition);
         else if (!log.takesUpdates() || replica == null) return false;
-        else if (!answerRetry(update, replica.ledger())) append(update, log, replica.rows());
+        else if (!answerRetry(update, replica)) append(update, log, replica.rows());
         return true;
     }
 
-    private boolean answerRetry(Checked update, RequestLedger ledger) {
+    private boolean answerRetry(Checked update, Replica replica) {
         Request.Update request = update.request;
         if (request.born() == Request.Update.CALLER_KEY)
-            return answerAsBefore(update, update.id, 0, ledger)
-                    || answerAsBefore(update, RequestId.asSent(request), 0, ledger);
+            return answerAsBefore(update, update.id, 0, replica)
+                    || answerAsBefore(update, RequestId.asSent(request), 0, replica);
         long leastExpiry = request.birth() + lifetime(request);
-        if (answerAsBefore(update, update.id, leastExpiry, ledger)) return true;
+        if (answerAsBefore(update, update.id, leastExpiry, replica)) return true;
         if (leastExpiry >= state.committed()) return false;
         String age = "is more than " + lifetime(request) + " epochs old";
         if (request.born() >= 0) update.caller.reply(new Reply.Unknown(request.id(), "the request id " + age));
@@ -180,24 +180,23 @@ public final class Updates {
         return true;
     }
 
-    private boolean answerAsBefore(Checked update, RequestId id, long leastExpiry, RequestLedger ledger) {
+    private boolean answerAsBefore(Checked update, RequestId id, long leastExpiry, Replica replica) {
         Request.Update request = update.request;
         PendingUpdate pending = logs.pending().find(update.partition, id);
         if (pending != null) {
-            if (Arrays.equals(pending.entry.body(), request.body())) await(update, pending);
+            if (Arrays.equals(pending.entry.body(), request.body())) await(update, pending, replica.rows());
             else refuseReuse(update);
             return true;
         }
-        RequestLedger.Answer first = ledger.find(id.high(), id.low(), leastExpiry);
+        RequestLedger.Answer first = replica.ledger().find(id.high(), id.low(), leastExpiry);
         if (first == null) return false;
         if (!first.isFor(request.body(), state.job().catalog().tables().size())) refuseReuse(update);
-        else if (update.conditional) update.caller.reply(Verdicts.judged(request.id(), first, state.committed()));
-        else update.caller.saved(request.id(), first.stamp(), first.position(), first.expires() - first.stamp());
+        else Verdicts.tell(update, first, state.committed());
         return true;
     }
 
-    private void await(Checked update, PendingUpdate pending) {
-        if (update.conditional) verdicts.await(update, pending.entry.stamp());
+    private void await(Checked update, PendingUpdate pending, Rows rows) {
+if (update.conditional || logs.sums().mayOverflow(update.change, rows)) verdicts.await(update, pending.entry.stamp());
         else pending.await(update.caller, update.request.id());
     }
 
@@ -249,8 +248,8 @@ public final class Updates {
                     update.caller.account(),
                     request.body()));
             if (log.phase != OwnedLog.Phase.ACTIVE) pending.appendEarly(log.term);
-            await(update, pending);
-            logs.add(pending, update.rowKey);
+            logs.add(pending, update.change, update.rowKey);
+await(update, pending, rows);
             groupCommit.add(log, pending);
         }
     }

@@ -1,5 +1,6 @@
 package io.tidetable.core.log;
 
+import io.tidetable.wire.Request;
 import io.tidetable.core.history.Replica;
 import io.tidetable.core.history.Replicas;
 import io.tidetable.core.history.RequestLedger;
@@ -8,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Answers conditional updates. Whether one applies is known only once its epoch has committed, and is then in its
+ * Answers conditional updates, and those whose sums may not fit. Whether one applies is known only once its epoch has committed, and is then in its
  * partition's ledger, where a retry finds it too.
  */
 final class Verdicts {
@@ -35,29 +36,22 @@ final class Verdicts {
             RequestId id = waiter.update.id();
             RequestLedger.Answer answer =
                     replica == null ? null : replica.ledger().find(id.high(), id.low(), 0);
-            long requestId = waiter.update.request().id();
+            Request.Update request = waiter.update.request();
             // R7: once logged, it is never refused. If this node's log lost it, the id may since stand for another
             // update.
-            boolean found = answer != null
-                    && answer.bodyHash()
-                            == RequestLedger.bodyHash(waiter.update.request().body());
-            waiter.update
-                    .caller()
-                    .reply(
-                            answer != null && found
-                                    ? judged(requestId, answer, committed)
-                                    : new Reply.Unknown(requestId, "the partition moved before the update was judged"));
+            if (answer != null && answer.bodyHash() == RequestLedger.bodyHash(request.body()))
+                tell(waiter.update, answer, committed);
+            else waiter.update.caller().reply(new Reply.Unknown(request.id(), "the partition moved before the update was judged"));
             return true;
         });
     }
 
-    static Reply.Judged judged(long requestId, RequestLedger.Answer answer, long committed) {
-        return new Reply.Judged(
-                requestId,
-                answer.applied(),
-                committed,
-                answer.stamp(),
-                answer.position(),
-                answer.expires() - answer.stamp());
+    /** Answers an update whose epoch has committed. */
+    static void tell(Updates.Checked update, RequestLedger.Answer answer, long committed) {
+        long id = update.request().id();
+        long remembered = answer.expires() - answer.stamp();
+        if (update.conditional() || !answer.applied())
+            update.caller().reply(new Reply.Judged(id, answer.applied(), committed, answer.stamp(), answer.position(), remembered));
+        else update.caller().saved(id, answer.stamp(), answer.position(), remembered);
     }
 }

@@ -37,7 +37,7 @@ final class ChangeSizes {
                 Objects.requireNonNullElse(rows.read(update.table(), update.key(), epoch, timeMillis), new byte[0]);
         PackedReader in = new PackedReader(row, 0, row.length);
         for (int position = 0; position < fieldBytes.length; position++)
-            fieldBytes[position] = in.hasMore() ? skip(shape.field(position), in) : 0;
+            fieldBytes[position] = in.hasMore() ? in.skipValue(shape.field(position).type()) : 0;
         for (RowUpdate.Edit edit : update.edits())
             if (!edit.isCondition() && edit.field() < fieldBytes.length)
                 fieldBytes[edit.field()] = Math.max(fieldBytes[edit.field()], edit.value().length);
@@ -62,17 +62,5 @@ final class ChangeSizes {
             case FLOATS -> (long) field.size() * Float.BYTES;
             case INTEGER, DOUBLE, BOOLEAN, CHOICE -> Long.BYTES;
         };
-    }
-
-    /** Passes over a packed value, and returns its size. */
-    private static int skip(Catalog.Field field, PackedReader in) {
-        int start = in.position();
-        switch (field.type()) {
-            case STRING, BYTES -> in.skip(in.length());
-            case FLOATS -> in.skip(in.length() * Float.BYTES);
-            case DOUBLE -> in.skip(Double.BYTES);
-            case INTEGER, BOOLEAN, CHOICE -> in.varint();
-        }
-        return in.position() - start;
     }
 }

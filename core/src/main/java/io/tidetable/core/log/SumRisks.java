@@ -1,0 +1,99 @@
+package io.tidetable.core.log;
+
+import io.tidetable.core.port.Rows;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.RowUpdate;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Foresees which updates may add past 64 bits. Such an update changes nothing, so its caller must wait for its epoch's
+ * verdict, and cannot be told at once that it is saved.
+ *
+ * <p>It adds up the sizes of the committed value and of all that uncommitted updates set or add. It cannot see the events
+ * of the epoch that is running.
+ */
+final class SumRisks {
+    /** Half the range. The other half is left to small amounts, and to the running epoch's events. */
+    private static final double SAFE = 0x1p62;
+
+    /** Smaller amounts are not tracked. No node has the memory for enough uncommitted ones to fill that other half. */
+    private static final double LARGE = 0x1p32;
+
+    private record Cell(long rowHash, int field) {}
+
+    private final ClusterState state;
+
+    /** By stamp, the sum of the sizes of the large amounts that each cell has been given. */
+    private final NavigableMap<Long, Map<Cell, Double>> large = new TreeMap<>();
+
+    SumRisks(ClusterState state) {
+        this.state = state;
+    }
+
+    void logged(RowUpdate update, long stamp) {
+        for (RowUpdate.Edit edit : update.edits()) {
+            if (changesInteger(update, edit) && size(edit) >= LARGE)
+                large.computeIfAbsent(stamp, _ -> new HashMap<>()).merge(cell(update, edit), size(edit), Double::sum);
+        }
+    }
+
+    /** Call when the updates up to that stamp can be read. */
+    void committed(long epoch) {
+        large.headMap(epoch, true).clear();
+    }
+
+    /** For an update that has been {@link #logged}, and has not committed. */
+    boolean mayOverflow(RowUpdate update, Rows rows) {
+        for (RowUpdate.Edit edit : update.edits()) {
+            if (!edit.add() || !changesInteger(update, edit)) continue;
+            double reach = committedSize(update, edit.field(), rows);
+            for (Map<Cell, Double> cells : large.values()) reach += cells.getOrDefault(cell(update, edit), 0.0);
+            if (reach >= SAFE) return true;
+        }
+        return false;
+    }
+
+    private double committedSize(RowUpdate update, int field, Rows rows) {
+        CommittedEpoch newest = state.readable(1).getLast();
+        byte[] row;
+        try {
+            row = rows.read(update.table(), update.key(), newest.epoch(), newest.timeMillis());
+        } catch (Rows.GoneException unreadable) {
+            return SAFE;
+        }
+        if (row == null) return 0;
+        List<Catalog.Field> fields = fields(update);
+        PackedReader in = new PackedReader(row, 0, row.length);
+        for (int before = 0; before < field && in.hasMore(); before++) in.skipValue(fields.get(before).type());
+        return in.hasMore() ? size(in) : 0;
+    }
+
+    private boolean changesInteger(RowUpdate update, RowUpdate.Edit edit) {
+        return !edit.isCondition() && fields(update).get(edit.field()).type() == FieldType.INTEGER;
+    }
+
+    private List<Catalog.Field> fields(RowUpdate update) {
+        return state.job().catalog().tables().get(update.table()).fields();
+    }
+
+    private static Cell cell(RowUpdate update, RowUpdate.Edit edit) {
+        return new Cell(RowUpdate.rowHash(update.table(), update.key()), edit.field());
+    }
+
+    private static double size(RowUpdate.Edit edit) {
+        return size(new PackedReader(edit.value(), 0, edit.value().length));
+    }
+
+    private static double size(PackedReader integer) {
+        return Math.abs((double) Packed.unzigzag(integer.varint()));
+    }
+}
