@@ -2,7 +2,7 @@ package io.tidetable.wire;
 
 /** The stated limits that clients and nodes share. */
 public final class Limits {
-    public static final int WIRE_VERSION = 4;
+    public static final int WIRE_VERSION = 5;
     /** Versions since this one have only added messages, so nodes serve their clients too. */
     public static final int OLDEST_WIRE_VERSION = 1;
 

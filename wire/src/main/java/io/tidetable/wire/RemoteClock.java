@@ -28,7 +28,12 @@ public final class RemoteClock {
         return localNanos + offsetNanos;
     }
 
-    /** By this local moment, the remote clock had shown that. */
+    /** As {@link #remoteAt}, for a moment so long after the last reading that the clocks may have drifted apart. */
+public long surelyAt(long localNanos) {
+return remoteAt(localNanos) - (localNanos - heardNanos) / DRIFT_DIVISOR;
+}
+
+/** By this local moment, the remote clock had shown that. */
     public long localAt(long remoteNanos) {
         return remoteNanos - offsetNanos;
     }

@@ -37,7 +37,16 @@ abstract class Call<T> implements Exchange {
     private int failures;
     private String address = "";
     private @Nullable RefusedException lastFailure;
-    private boolean doubtful;
+    /** From when on the last try cannot take effect any more, if it was sent with such a limit. */
+private long tryEndNanos;
+
+/** The same, for all tries that got no answer. */
+private long lostEndNanos;
+
+/** The failure that waits for {@link #lostEndNanos}. */
+private @Nullable RefusedException heldFailure;
+
+private boolean doubtful;
     private boolean awaitsMap;
     private boolean ended;
 
@@ -116,6 +125,8 @@ abstract class Call<T> implements Exchange {
 
     final void begin(long now, long deadline) {
         begunNanos = now;
+tryEndNanos = now;
+lostEndNanos = now;
         deadlineNanos = deadline;
     }
 
@@ -127,7 +138,8 @@ abstract class Call<T> implements Exchange {
         awaitsMap = false;
         if (ended) return;
         if (dispatcher.closed()) fail(Dispatcher.closedRefusal());
-        else if (deadlineNanos - now <= (lastFailure == null ? 0 : LEAST_RETRY_NANOS)) fail(timedOut());
+else if (heldFailure != null) fail(heldFailure);
+else if (deadlineNanos - now <= (lastFailure == null ? 0 : LEAST_RETRY_NANOS)) fail(timedOut());
         else {
             try {
                 send(now);
@@ -165,7 +177,8 @@ abstract class Call<T> implements Exchange {
     @Override
     public final void onLost(boolean written, String why) {
         dispatcher.links().suspect(address, System.nanoTime());
-        if (!ended) onDoubt(written, why);
+        if (written) lostEndNanos = tryEndNanos;
+if (!ended) onDoubt(written, why);
     }
 
     @Override
@@ -191,7 +204,8 @@ abstract class Call<T> implements Exchange {
     private boolean admitted(long now) {
         return failures == 0
                 || ended
-                || !rationed()
+|| heldFailure != null
+|| !rationed()
                 || remainingNanos(now) <= LEAST_RETRY_NANOS
                 || dispatcher.ration().admitsRetry(nextNode(address), now);
     }
@@ -226,7 +240,21 @@ abstract class Call<T> implements Exchange {
         result.complete(value);
     }
 
-    final void fail(RefusedException refusal) {
+    /** Gives the moment from which the try that is being sent must not take effect: after that long, or at the deadline. */
+final long limitTry(long mostNanos) {
+long now = System.nanoTime();
+tryEndNanos = now + Math.min(mostNanos, remainingNanos(now));
+return tryEndNanos;
+}
+
+/** It waits while a lost try may still take effect, since that could overwrite what the caller writes next. */
+final void fail(RefusedException refusal) {
+if (doubtful && !dispatcher.closed() && lostEndNanos - System.nanoTime() > 0) {
+heldFailure = refusal;
+dueNanos = lostEndNanos;
+dispatcher.park(this);
+return;
+}
         finish(Objects.requireNonNullElse(doubtful ? unknown(String.valueOf(refusal.getMessage())) : null, refusal));
     }
 

@@ -1,11 +1,17 @@
 package io.tidetable.client.internal;
 
+import io.tidetable.wire.RemoteClock;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 
 /** A request that a {@link Link} carries. It gets one reply or one loss, unless it is withdrawn first. Event loop only. */
 interface Exchange {
     Request request(long id);
+
+/** The same, for a request that names a moment by its node's clock, which may not be known. */
+default Request request(long id, RemoteClock nodeClock) {
+return request(id);
+}
 
     void onReply(Reply reply);
 

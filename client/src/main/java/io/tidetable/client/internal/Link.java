@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import io.tidetable.wire.RemoteClock;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -46,7 +47,8 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private final EventLoop loop;
     private final Packets packets;
     private final ClusterView view;
-    private final Packets.Rate rate = new Packets.Rate();
+    private final RemoteClock nodeClock = new RemoteClock();
+private final Packets.Rate rate = new Packets.Rate();
     /** Not an open-addressed map, in which consecutive ids form one run that each removal walks. */
     private final Map<Long, Pending> pending = new HashMap<>();
 
@@ -211,7 +213,8 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
         Reply reply = Reply.CODEC.read(frame);
         answered = true;
-        if (!ready) {
+if (reply instanceof Reply.Clock clock) nodeClock.heard(clock.nanos(), System.nanoTime());
+if (!ready) {
             onHello(reply);
             return;
         }
@@ -269,7 +272,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
             namedCluster = true;
             write(new Request.MeantFor(HELLO_ID, view.cluster()));
         }
-        write(entry.exchange.request(entry.id));
+        write(entry.exchange.request(entry.id, nodeClock));
     }
 
     private void write(Request request) {

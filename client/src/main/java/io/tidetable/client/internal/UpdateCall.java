@@ -1,5 +1,7 @@
 package io.tidetable.client.internal;
 
+import java.util.concurrent.TimeUnit;
+import io.tidetable.wire.RemoteClock;
 import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Saved;
@@ -22,7 +24,10 @@ abstract class UpdateCall extends RowCall<Saved> {
     /** Far inside the window in which nodes remember request ids. */
     private static final int TRUSTED_INTERVALS = Limits.REQUEST_ID_EPOCHS / 10;
 
-    private static final long PROCESS_ID = new SecureRandom().nextLong();
+    /** For how long after its sending a try may be logged, at most. */
+private static final long TRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+private static final long PROCESS_ID = new SecureRandom().nextLong();
     private static final AtomicLong LAST_ID = new AtomicLong(new SecureRandom().nextLong());
 
     private final Update update;
@@ -39,7 +44,7 @@ abstract class UpdateCall extends RowCall<Saved> {
     /** Runs before the caller hears of it. */
     abstract void onSaved(RowUpdate body, Saved saved);
 
-    /** In place of that, for a conditional update: this committed epoch shows its effect, if it had any. */
+    /** In place of that, for an update that was judged: this committed epoch shows its effect, if it had any. */
     abstract void onJudged(long epoch);
 
     /** A verdict waits for the next epoch to open, and then to commit. */
@@ -82,7 +87,13 @@ abstract class UpdateCall extends RowCall<Saved> {
     }
 
     @Override
-    public final Request request(long id) {
+    public final Request request(long id, RemoteClock nodeClock) {
+if (!nodeClock.known()) return request(id);
+return new Request.UpdateBefore(request(id), nodeClock.surelyAt(limitTry(TRY_NANOS)));
+}
+
+@Override
+public final Request.Update request(long id) {
         Update.Identity same = Objects.requireNonNull(identity);
         byte[] body = RowUpdate.CODEC.encode(Objects.requireNonNull(resolved));
         return new Request.Update(
@@ -91,7 +102,12 @@ abstract class UpdateCall extends RowCall<Saved> {
 
     @Override
     final void onAnswer(Reply reply) {
-        if (reply instanceof Reply.Judged judged) {
+        if (reply instanceof Reply.Clock) {
+// The try was held up, or the link's last reading of the node's clock was old. Now it has a new one.
+attempt(System.nanoTime());
+return;
+}
+if (reply instanceof Reply.Judged judged) {
             onJudged(judged.epoch());
             if (judged.applied()) succeed(saved(judged.stamp(), judged.position(), judged.remembered()));
             else finish(new UnmetConditionException(judged.epoch()));

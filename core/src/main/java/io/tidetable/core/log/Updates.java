@@ -31,23 +31,27 @@ public final class Updates {
 
     private static final int MOST_PARKED = 20_000;
 
-    /** An update that has been checked against the schema. */
+    /**
+ * An update that has been checked against the schema.
+ *
+ * @param beforeNanos as in {@link Request.UpdateBefore}
+ */
     public record Checked(
             Request.Update request,
             RequestId id,
             int partition,
             RowUpdate change,
-            boolean conditional,
-            Caller caller,
-            long rowKey) {
-        /** @param change the request's body */
-        public Checked(Request.Update request, RowUpdate change, int partitions, Caller caller) {
+            boolean conditional, long beforeNanos, Caller caller, long rowKey) {
+public static final long ANY_TIME = Long.MAX_VALUE;
+
+/** @param change the request's body */
+        public Checked(Request.Update request, RowUpdate change, int partitions, long beforeNanos, Caller caller) {
             this(
                     request,
                     RequestId.of(request, caller.account()),
                     Partitioning.of(change.table(), change.key(), partitions),
                     change,
-                    change.isConditional(),
+                    change.isConditional(), beforeNanos,
                     caller,
                     PendingRows.key(caller.account(), RowUpdate.rowHash(request.body())));
         }
@@ -216,7 +220,9 @@ if (update.conditional || logs.sums().mayOverflow(update.change, rows)) verdicts
     private void append(Checked update, OwnedLog log, Rows rows) {
         Request.Update request = update.request;
         long stamp = Math.max(lastCut + 1, state.nextEpoch());
-        if (request.birth() > stamp + Limits.REQUEST_ID_EPOCHS) {
+        if (context.now() >= update.beforeNanos) {
+update.caller.reply(new Reply.Clock(request.id(), context.now()));
+} else if (request.birth() > stamp + Limits.REQUEST_ID_EPOCHS) {
             refuse(
                     update,
                     Refusal.UNAVAILABLE,

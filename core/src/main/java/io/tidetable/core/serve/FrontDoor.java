@@ -75,6 +75,7 @@ public final class FrontDoor {
             case Request.RowRead row -> row.read().cluster();
             case Request.ReadOutput read -> read.cluster();
             case Request.Update update -> update.cluster();
+case Request.UpdateBefore dated -> dated.update().cluster();
             case Request.Produce produce -> produce.cluster();
             case Request.RestoreStream restore -> restore.cluster();
             case Request.Watermark mark -> mark.cluster();
@@ -104,10 +105,9 @@ public final class FrontDoor {
                 OutputReads.check(read, view.catalog());
                 outputs.read(read, caller);
             } else if (request instanceof Request.Update update) {
-                submit(check(
-                        update,
-                        view,
-                        LifetimeInIntervals.of(caller, context.tuning().commitsPerInterval())));
+                submit(check(update, Updates.Checked.ANY_TIME, view, caller));
+} else if (request instanceof Request.UpdateBefore(Request.Update update, long nanos)) {
+submit(check(update, nanos, view, caller));
             } else if (request instanceof Request.Produce || request instanceof Request.Watermark) {
                 // Producers send hundreds of these a second, and each only waits for the next tick.
                 context.host().executeSoon(checked(request, view, caller));
@@ -194,6 +194,7 @@ public final class FrontDoor {
                     Request.RowRead _,
                     Request.ReadOutput _,
                     Request.Update _,
+Request.UpdateBefore _,
                     Request.ForController _ ->
                 throw new MalformedException("unexpected " + request.getClass().getSimpleName());
         };
@@ -209,7 +210,7 @@ public final class FrontDoor {
                             "a condition tells what the row holds, so it needs the read right too"));
     }
 
-    private static Updates.Checked check(Request.Update update, View view, Caller caller) {
+    private Updates.Checked check(Request.Update update, long beforeNanos, View view, Caller caller) {
         require(
                 update.body().length <= Limits.UPDATE_BYTES,
                 "an update takes at most " + Limits.UPDATE_BYTES + " bytes");
@@ -221,7 +222,7 @@ public final class FrontDoor {
         change.check(view.catalog());
         checkNotReplaced(change.table(), view);
         if (view.beingRestored()) throw new BeingRestored();
-        return new Updates.Checked(update, change, view.served().length, caller);
+        return new Updates.Checked(update, change, view.served().length, beforeNanos, LifetimeInIntervals.of(caller, context.tuning().commitsPerInterval()));
     }
 
     private static void checkLive(int source, Catalog catalog) {

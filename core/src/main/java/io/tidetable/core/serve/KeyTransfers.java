@@ -33,7 +33,7 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
         var state = context.state();
         Request.Update carrier = RestoredKeys.carrier(request.id(), request.used(), state.committed(), beatMillis());
         updates.submit(
-                new Updates.Checked(carrier, RowUpdate.CODEC.decode(carrier.body()), state.partitions(), caller));
+                new Updates.Checked(carrier, RowUpdate.CODEC.decode(carrier.body()), state.partitions(), Updates.Checked.ANY_TIME, caller));
     }
 
     void list(Request.ScanKeys request, Caller caller) {

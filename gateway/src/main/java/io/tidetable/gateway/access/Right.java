@@ -35,7 +35,7 @@ public enum Right {
                     Request.ListStreams _,
                     Request.GetUsage _,
                     Request.GetStatus _ -> Optional.of(READ);
-            case Request.Update _ -> Optional.of(UPDATE);
+            case Request.Update _, Request.UpdateBefore _ -> Optional.of(UPDATE);
             case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
             case Request.Admin _,
                     Request.GetTicket _,

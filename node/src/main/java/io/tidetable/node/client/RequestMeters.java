@@ -45,7 +45,7 @@ public final class RequestMeters {
         return switch (request) {
             case Request.ReadStandby _ -> standbyReads;
             case Request.RowRead _ -> reads;
-            case Request.Update _ -> updates;
+            case Request.Update _, Request.UpdateBefore _ -> updates;
             case Request.Produce _ -> batches;
             default -> others;
         };

@@ -291,7 +291,7 @@ class ClientPortTest {
 
     private RawClient anonymous() throws IOException {
         RawClient client = connect();
-        assertThat(client.hello("", "")).isEqualTo(new Reply.Done(0));
+        assertThat(client.hello("", "")).isInstanceOf(Reply.Clock.class);
         return client;
     }
 
