@@ -1,11 +1,24 @@
-# An update whose `add` overflows is answered as saved, and is not applied (open)
+# An update whose `add` overflowed was answered as saved, and was not applied
 
 Found by a model testing the core; the manual admitted it.
 
-**Shows:** with `strikes` at 2^63 - 1, an update that sets `banned` and adds 1 to `strikes` got 200, and `banned` stayed false. A repeat under its key got 200 again.
+**Showed:** with `strikes` at 2^63 - 1, an update that set `banned` and added 1 to `strikes` got 200, and `banned` stayed false. A repeat under its key got 200 again.
 
-**Cause:** by reading, a plain update is answered when it is logged, and is judged only in its epoch, where `Folder` drops all its edits. `Updates.answerAsBefore` looks at the verdict only for a conditional update.
+**Cause:** a plain update was answered when it was logged, and judged only in its epoch, where all its edits were dropped. A retry looked at the verdict only if the update had conditions.
 
-**Fix:** not attempted.
+**Fix:** the owner adds up the sizes of the field's committed value and of the uncommitted updates to it (`SumRisks`). From 2^62 on, the update waits for its epoch's verdict, as a conditional one does.
+If its sum did not fit, the caller gets 412, `UNMET` or `UnmetConditionException`, and so does every retry.
 
-**Test:** [bugs/core-overflow-drops-saved-update](../../bugs/core-overflow-drops-saved-update/run), which is expected to fail.
+**Test:** `OverflowTest` in the simulator.
+
+**Cost:** the protocol thread reads the row for each update that adds to an integer. Adds to a field beyond 2^62 take up to two intervals.
+An account that may only update can learn from the answer whether a sum fitted.
+
+**Still open:** the owner cannot see what the epoch that is running will do. If its events move the field by 2^62 or more, an add that is logged meanwhile is answered as saved, and becomes a dead letter.
+A retry gets the true verdict. The script is [bugs/core-overflow-beside-an-event](../../bugs/core-overflow-beside-an-event/run).
+
+| way out | why not |
+| --- | --- |
+| Every add waits for the running epoch | It is exact, but nearly every add would take hundreds of milliseconds, against a limit of 20. |
+| Abort that epoch, so that the update goes first | The event is then acknowledged and becomes the dead letter. Once both are acknowledged and their sum does not fit, one of them must be lost. |
+| Apply the other edits, and stop the sum at the limit | The update would be applied in part, with a wrong sum, and would still have got 200. |

@@ -37,7 +37,7 @@ final class Lifecycle {
         Duty duty = current == null ? Duty.of(context, partition) : current.duty(context);
         Replica replica = current;
         if (replica == null && duty == Duty.NONE) return null;
-        if (replica == null) replica = new Replica(context.ports().engine().create(partition));
+        if (replica == null) replica = new Replica(context, partition);
         if (replica.serving) {
             if (duty == Duty.OWNER && replica.head == state.head(partition)) return replica;
             replica.serving = false;
@@ -98,7 +98,7 @@ final class Lifecycle {
         departs.accept(spoiled.rows);
         rolesChanged |= spoiled.readable;
         if (duty == Duty.NONE) return null;
-        Replica empty = new Replica(context.ports().engine().create(spoiled.partition()));
+        Replica empty = new Replica(context, spoiled.partition());
         if (spoiled.problem.isEmpty() || spoiled.differedAt == 0 || duty == Duty.OWNER) return empty;
         empty.differedAt = spoiled.differedAt;
         empty.problem = spoiled.problem + "; its standby is dropped until the next checkpoint";

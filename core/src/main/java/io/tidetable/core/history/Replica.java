@@ -23,7 +23,7 @@ public final class Replica {
 
     private final int partition;
     final Rows rows;
-    final RequestLedger ledger = new RequestLedger();
+    final RequestLedger ledger;
     final ReplayDebt debt = new ReplayDebt();
     final Arrivals arrivals = new Arrivals();
 
@@ -76,9 +76,10 @@ public final class Replica {
     private @Nullable Placement dutyIn;
     private Duty duty = Duty.NONE;
 
-    Replica(Rows rows) {
-        this.rows = rows;
-        partition = rows.partition();
+    Replica(Context context, int partition) {
+this.partition = partition;
+rows = context.ports().engine().create(partition);
+ledger = new RequestLedger(context.tuning().beatNanos(context.state().intervalNanos()));
     }
 
     public int partition() {

@@ -1,5 +1,6 @@
 package io.tidetable.core.history;
 
+import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
@@ -183,14 +184,15 @@ public final class Replicas {
 
     /** Frees what no reader, scan or checkpoint can ask for any more. */
     public void retain(long oldest, long[] scans) {
-        for (Replica replica : serving) {
+CommittedEpoch newest = state.recent(1).getFirst();
+for (Replica replica : serving) {
             long[] pinned = scans;
             if (replica.pinned != 0) {
                 pinned = Arrays.copyOf(scans, scans.length + 1);
                 pinned[scans.length] = replica.pinned;
             }
             replica.rows.retain(oldest, pinned, replica.deltaFrom != 0 ? replica.deltaFrom : replica.head);
-            replica.ledger.expire(state.committed());
+            replica.ledger.expire(newest.epoch(), newest.timeMillis());
         }
         for (Replica replica : unserved) replica.rows.retain(oldest, scans, replica.head);
         if (scans.length > 0) tidy();

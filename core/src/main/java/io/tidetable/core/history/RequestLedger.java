@@ -1,5 +1,7 @@
 package io.tidetable.core.history;
 
+import java.util.function.Predicate;
+import io.tidetable.wire.Restoring;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * R7: the request ids that a partition has applied, with their answers. They lie in append-only pages, which expire
  * whole, so nothing is ever rehashed at length and a checkpoint can read them beside the writer.
+ *
+ * <p>An id's life is a number of epochs. But epoch numbers run fast while epochs are aborted, so an id also stays until
+ * batch time has gone on by as many beats.
  */
 public final class RequestLedger {
     /** @param storedPosition as in {@link LogEntry#unapplied} */
@@ -47,18 +52,28 @@ public final class RequestLedger {
 
     public record Entry(long high, long low, Answer answer) {}
 
-    /** The first entries of a page, which never change. */
-    public record Slice(long[] entries, int count) {
-        public void forEach(Consumer<Entry> visitor) {
+    /**
+ * The first entries of a page, which never change.
+ *
+ * @param untilMillis the batch time until which they stay at least
+ */
+public record Slice(long[] entries, int count, long untilMillis) {
+        /** The real time for which they must stay, from that batch time on. */
+public long millisLeft(long timeMillis) {
+return (long) ((untilMillis - timeMillis) / BATCH_TIME_PACE);
+}
+
+public void forEach(Consumer<Entry> visitor) {
             for (int at = 0; at < count * WIDTH; at += WIDTH)
                 visitor.accept(new Entry(entries[at + HIGH], entries[at + LOW], answerAt(entries, at)));
         }
 
-        /** The entries that were applied after that committed epoch. */
+        /** The entries that were applied after that committed epoch, behind a {@link #DATE} if there are any. */
         byte[] encode(long since) {
-            ByteBuffer out = ByteBuffer.allocate(count * WIDTH * Long.BYTES);
+            ByteBuffer out = ByteBuffer.allocate((count + 1) * WIDTH * Long.BYTES);
             for (int at = 0; at < count * WIDTH; at += WIDTH) {
                 if (entries[at + STAMP] <= since) continue;
+if (out.position() == 0) out.putLong(untilMillis).putLong(0).putLong(0).putLong(DATE).putLong(0).putLong(0);
                 for (int field = 0; field < WIDTH; field++) out.putLong(entries[at + field]);
             }
             return Arrays.copyOf(out.array(), out.position());
@@ -72,11 +87,21 @@ public final class RequestLedger {
     private static final int POSITION = 4;
     private static final int EXPIRES = 5;
     private static final int WIDTH = 6;
-    private static final int PAGE_ENTRIES = 1 << 15;
+    /**
+ * In a checkpoint, an entry with this stamp is no id. Its first word is the batch time until which the ids behind it
+ * stay. Checkpoints of earlier releases have none.
+ */
+private static final long DATE = -1;
+
+/** How fast batch time runs at most, against real time. */
+private static final double BATCH_TIME_PACE = 1 + 1.0 / Restoring.GAIN_DIVISOR;
+
+private static final int PAGE_ENTRIES = 1 << 15;
     /** No id that a client made lives longer. */
     private static final int SHORT_LIFE_EPOCHS = 2 * Limits.REQUEST_ID_EPOCHS;
 
-    private final List<Page> pages = new ArrayList<>(0);
+    private final double beatMillis;
+private final List<Page> pages = new ArrayList<>(0);
 
     // Long-lived keys have pages of their own, or one of them would keep a page of short-lived ids from expiring.
     private @Nullable Page openForShort;
@@ -87,17 +112,22 @@ public final class RequestLedger {
     private long expiresBeforeNewest = -1;
     private long earliestExpiry = Long.MAX_VALUE;
 
-    /**
-     * A plain delete is known by its table alone. A checkpoint may keep the hash long after an erasure, and one of the key
+    /** @param beatNanos the time between two epochs that are on time */
+public RequestLedger(long beatNanos) {
+beatMillis = beatNanos / 1e6 * BATCH_TIME_PACE;
+}
+
+/**
+ * A plain delete is known by its table alone. A checkpoint may keep the hash long after an erasure, and one of the key
      * would confirm a guess of it. Two rows never share a request id, so nothing is lost.
      */
     public static long bodyHash(byte[] body) {
         return Partitioning.hash(body, 0, RowUpdate.isPlainDelete(body) ? Integer.BYTES : body.length);
     }
 
-    /** Updates in the ledger's own form. Any thread may make it, and adding it is quick. */
-    public record Applied(long[] entries) {
-        public static Applied of(List<LogEntry> updates) {
+    /** An epoch's updates in the ledger's own form, with its batch time. Any thread may make it, and adding it is quick. */
+    public record Applied(long[] entries, long timeMillis) {
+public static Applied of(List<LogEntry> updates, long timeMillis) {
             int most = updates.size();
             for (LogEntry entry : updates) most += RestoredKeys.most(entry);
             LongBuffer out = LongBuffer.allocate(most * WIDTH);
@@ -106,16 +136,19 @@ public final class RequestLedger {
                 out.put(entry.stamp()).put(entry.position()).put(entry.expires());
                 if (entry.requestHigh() == RestoredKeys.CARRIER) RestoredKeys.unpack(entry, out);
             }
-            return new Applied(out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array());
+            return new Applied(out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array(), timeMillis);
         }
     }
 
     public void add(Applied applied) {
-        for (int at = 0; at < applied.entries.length; at += WIDTH) add(applied.entries, at);
+        for (int at = 0; at < applied.entries.length; at += WIDTH) {
+long life = applied.entries[at + EXPIRES] - applied.entries[at + STAMP];
+add(applied.entries, at, applied.timeMillis + (long) Math.ceil(life * beatMillis));
+}
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void add(long[] source, int at) {
+    private void add(long[] source, int at, long untilMillis) {
         long life = source[at + EXPIRES] - source[at + STAMP];
         Page page = life <= SHORT_LIFE_EPOCHS ? openForShort : openForLong;
         // A page spans a third of its ids' life, so a look-up meets few pages however long keys live.
@@ -129,6 +162,7 @@ public final class RequestLedger {
         if (newest != null && newest != page) expiresBeforeNewest = Math.max(expiresBeforeNewest, newest.expires);
         newest = page;
         page.add(source, at);
+page.untilMillis = Math.max(page.untilMillis, untilMillis);
     }
 
     /** @param leastExpiry the id cannot have been logged with an earlier expiry, so older pages are passed over */
@@ -146,14 +180,15 @@ public final class RequestLedger {
         return newest == null ? 0 : newest.index[newest.home(high, low)];
     }
 
-    public void expire(long committed) {
+    public void expire(long committed, long timeMillis) {
         if (earliestExpiry >= committed) return;
-        pages.removeIf(page -> page.expires < committed);
+        Predicate<Page> over = page -> page.expires < committed && page.untilMillis < timeMillis;
+pages.removeIf(over);
         earliestExpiry = Long.MAX_VALUE;
         for (Page page : pages) earliestExpiry = Math.min(earliestExpiry, page.expires);
-        if (openForShort != null && openForShort.expires < committed) openForShort = null;
-        if (openForLong != null && openForLong.expires < committed) openForLong = null;
-        if (newest != null && newest.expires < committed) newest = pages.isEmpty() ? null : pages.getLast();
+        if (openForShort != null && over.test(openForShort)) openForShort = null;
+        if (openForLong != null && over.test(openForLong)) openForLong = null;
+        if (newest != null && over.test(newest)) newest = pages.isEmpty() ? null : pages.getLast();
     }
 
     private static Answer answerAt(long[] entries, int at) {
@@ -161,13 +196,17 @@ public final class RequestLedger {
     }
 
     public List<Slice> slices() {
-        return pages.stream().map(page -> new Slice(page.entries, page.count)).toList();
+        return pages.stream().map(page -> new Slice(page.entries, page.count, page.untilMillis)).toList();
     }
 
     void restore(byte[] encoded) {
         long[] entries = new long[encoded.length / Long.BYTES];
         ByteBuffer.wrap(encoded).asLongBuffer().get(entries);
-        add(new Applied(entries));
+        long untilMillis = 0;
+for (int at = 0; at < entries.length; at += WIDTH) {
+if (entries[at + STAMP] == DATE) untilMillis = entries[at];
+else add(entries, at, untilMillis);
+}
     }
 
     private static final class Page {
@@ -177,7 +216,8 @@ public final class RequestLedger {
 
         int count;
         long expires;
-        final long firstStamp;
+long untilMillis;
+final long firstStamp;
 
         Page(long firstStamp) {
             this.firstStamp = firstStamp;

@@ -194,6 +194,8 @@ public static final long ANY_TIME = Long.MAX_VALUE;
         }
         RequestLedger.Answer first = replica.ledger().find(id.high(), id.low(), leastExpiry);
         if (first == null) return false;
+// A made-up key ends with its epochs, however long the ledger keeps it.
+if (request.born() < Request.Update.CALLER_KEY && first.expires() < state.committed()) return false;
         if (!first.isFor(request.body(), state.job().catalog().tables().size())) refuseReuse(update);
         else Verdicts.tell(update, first, state.committed());
         return true;

@@ -21,6 +21,8 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
     private static final int WAIT_MILLIS = 1000;
     private static final long MOST_MILLIS_LEFT = 1L << 48;
 
+    private record Stamped(long stamp, UsedKeys.Key key) {}
+
     /** Any thread. */
     static void check(UsedKeys used) {
         if (used.keys().isEmpty() || used.keys().size() > UsedKeys.MOST)
@@ -46,8 +48,8 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
             List<RequestLedger.Slice> slices = ledger.slices();
             double beatMillis = beatMillis();
             long keyEpochs = context.tuning().keyEpochs(context.state().intervalNanos());
-            context.workers()
-                    .run(Workers.Urgency.SCAN, () -> page(request, slices, keyEpochs, beatMillis), caller::reply);
+            long timeMillis = context.state().recent(1).getFirst().timeMillis();
+context.workers().run(Workers.Urgency.SCAN, () -> page(request, slices, keyEpochs, beatMillis, timeMillis), caller::reply);
         });
     }
 
@@ -58,31 +60,25 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
 
     /** Leaves out the ids that clients made for themselves, since such a request names its cluster, and any other refuses it. */
     private static Reply.Keys page(
-            Request.ScanKeys request, List<RequestLedger.Slice> slices, long keyEpochs, double beatMillis) {
-        List<RequestLedger.Entry> found = new ArrayList<>();
+            Request.ScanKeys request, List<RequestLedger.Slice> slices, long keyEpochs, double beatMillis, long timeMillis) {
+List<Stamped> found = new ArrayList<>();
         for (RequestLedger.Slice slice : slices)
             slice.forEach(entry -> {
                 RequestLedger.Answer answer = entry.answer();
                 long life = answer.expires() - answer.stamp();
+long millisLeft = Math.max((long) Math.ceil((answer.expires() - request.epoch()) * beatMillis), slice.millisLeft(timeMillis));
                 if (answer.stamp() > request.after()
                         && answer.stamp() <= request.epoch()
-                        && answer.expires() > request.epoch()
+                        && millisLeft > 0
                         && entry.high() != RestoredKeys.CARRIER
-                        && (life != Limits.REQUEST_ID_EPOCHS || life == keyEpochs)) found.add(entry);
+                        && (life != Limits.REQUEST_ID_EPOCHS || life == keyEpochs)) found.add(new Stamped(answer.stamp(), new UsedKeys.Key(entry.high(), entry.low(), answer.bodyHash(), answer.applied(), millisLeft)));
             });
-        found.sort(Comparator.comparingLong(entry -> entry.answer().stamp()));
+        found.sort(Comparator.comparingLong(Stamped::stamp));
         long through = found.size() <= UsedKeys.MOST
                 ? request.epoch()
-                : found.get(UsedKeys.MOST).answer().stamp();
+                : found.get(UsedKeys.MOST).stamp();
         List<UsedKeys.Key> keys = found.stream()
-                .takeWhile(entry -> entry.answer().stamp() <= through)
-                .map(entry -> new UsedKeys.Key(
-                        entry.high(),
-                        entry.low(),
-                        entry.answer().bodyHash(),
-                        entry.answer().applied(),
-                        (long) Math.ceil((entry.answer().expires() - request.epoch()) * beatMillis)))
-                .toList();
+                .takeWhile(one -> one.stamp <= through).map(Stamped::key).toList();
         return new Reply.Keys(request.id(), new UsedKeys(request.partition(), keys), through);
     }
 }

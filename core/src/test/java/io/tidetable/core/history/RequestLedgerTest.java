@@ -1,5 +1,6 @@
 package io.tidetable.core.history;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.LogEntry;
@@ -11,6 +12,17 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RequestLedgerTest {
+private static final Duration BEAT = Duration.ofMillis(500);
+
+private static RequestLedger.Applied applied(List<LogEntry> entries) {
+return RequestLedger.Applied.of(entries, 0);
+}
+
+/** When batch time has long passed, so that the epoch decides. */
+private static void expire(RequestLedger ledger, long epoch) {
+ledger.expire(epoch, Long.MAX_VALUE);
+}
+
     private static LogEntry entry(long id, long stamp) {
         return new LogEntry(0, id * 7, stamp, id % 3, id, stamp + Limits.REQUEST_ID_EPOCHS, "", new byte[] {(byte) id});
     }
@@ -22,12 +34,12 @@ class RequestLedgerTest {
 
     @Test
     void remembersEveryIdUntilItExpiresAndThenForgets() {
-        RequestLedger ledger = new RequestLedger();
+        RequestLedger ledger = new RequestLedger(BEAT.toNanos());
         List<LogEntry> entries = LongStream.range(0, 200_000)
                 .mapToObj(id -> entry(id, 1 + id / 500))
                 .toList();
-        ledger.add(RequestLedger.Applied.of(entries));
-        ledger.expire(401);
+        ledger.add(applied(entries));
+        expire(ledger, 401);
 
         for (LogEntry entry : entries) {
             RequestLedger.Answer found = ledger.find(entry.requestHigh(), entry.requestLow(), entry.expires());
@@ -40,32 +52,32 @@ class RequestLedgerTest {
 
     @Test
     void idsWithLongAndShortLivesAreAllFoundAsEpochsPass() {
-        RequestLedger ledger = new RequestLedger();
+        RequestLedger ledger = new RequestLedger(BEAT.toNanos());
         List<LogEntry> alive = new ArrayList<>();
         SplittableRandom random = new SplittableRandom(1);
         for (long epoch = 1; epoch < 8_000; epoch += 1 + random.nextInt(epoch % 500 < 20 ? 300 : 3)) {
             long now = epoch;
             long life = random.nextInt(200) == 0 ? Limits.DATED_KEY_EPOCHS : Limits.REQUEST_ID_EPOCHS;
             alive.add(new LogEntry(0, epoch, epoch, 7, epoch, epoch + life, "", new byte[] {1}));
-            ledger.add(RequestLedger.Applied.of(List.of(alive.getLast())));
-            ledger.expire(now);
+            ledger.add(applied(List.of(alive.getLast())));
+            expire(ledger, now);
             alive.removeIf(entry -> entry.expires() < now);
             for (LogEntry entry : alive)
                 assertThat(ledger.find(7, entry.requestLow(), entry.expires())).isEqualTo(answerOf(entry));
         }
-        ledger.expire(10_000);
+        expire(ledger, 10_000);
         assertThat(ledger.slices()).isEmpty();
     }
 
     @Test
     void aDeltaHoldsJustTheIdsAppliedSinceAndASliceIgnoresLaterOnes() {
-        RequestLedger ledger = new RequestLedger();
-        ledger.add(RequestLedger.Applied.of(List.of(entry(1, 5))));
-        ledger.add(RequestLedger.Applied.of(List.of(entry(2, 6))));
+        RequestLedger ledger = new RequestLedger(BEAT.toNanos());
+        ledger.add(applied(List.of(entry(1, 5))));
+        ledger.add(applied(List.of(entry(2, 6))));
         List<RequestLedger.Slice> slices = ledger.slices();
-        ledger.add(RequestLedger.Applied.of(List.of(entry(3, 7))));
+        ledger.add(applied(List.of(entry(3, 7))));
 
-        RequestLedger restored = new RequestLedger();
+        RequestLedger restored = new RequestLedger(BEAT.toNanos());
         slices.forEach(slice -> restored.restore(slice.encode(5)));
 
         assertThat(restored.find(1, 1, 0)).isNull();
@@ -75,16 +87,34 @@ class RequestLedgerTest {
 
     @Test
     void oneLongLivedKeyKeepsNoOtherIdAlive() {
-        RequestLedger ledger = new RequestLedger();
-        ledger.add(RequestLedger.Applied.of(List.of(new LogEntry(0, 0, 1, 7, 7, 100_000, "", new byte[] {1}))));
-        ledger.add(RequestLedger.Applied.of(
+        RequestLedger ledger = new RequestLedger(BEAT.toNanos());
+        ledger.add(applied(List.of(new LogEntry(0, 0, 1, 7, 7, 100_000, "", new byte[] {1}))));
+        ledger.add(applied(
                 LongStream.range(0, 10_000).mapToObj(id -> entry(id, 1)).toList()));
         assertThat(ledger.slices()).extracting(RequestLedger.Slice::count).containsExactly(1, 10_000);
 
-        ledger.expire(1000);
+        expire(ledger, 1000);
         assertThat(ledger.find(7, 7, 0)).isNotNull();
         assertThat(ledger.slices()).extracting(RequestLedger.Slice::count).containsExactly(1);
-        ledger.expire(100_001);
+        expire(ledger, 100_001);
         assertThat(ledger.slices()).isEmpty();
     }
+
+@Test
+void epochNumbersThatRunFastCutNoLifeShortAlsoAfterACheckpoint() {
+long began = 1_800_000_000_000L;
+long lifeMillis = Limits.REQUEST_ID_EPOCHS * BEAT.toMillis();
+RequestLedger owner = new RequestLedger(BEAT.toNanos());
+owner.add(RequestLedger.Applied.of(List.of(entry(1, 5)), began));
+RequestLedger heir = new RequestLedger(BEAT.toNanos());
+owner.slices().forEach(slice -> heir.restore(slice.encode(0)));
+
+for (RequestLedger ledger : List.of(owner, heir)) {
+ledger.expire(10_000, began + lifeMillis);
+assertThat(ledger.find(1, 1, 0)).isEqualTo(answerOf(entry(1, 5)));
+assertThat(ledger.slices()).extracting(RequestLedger.Slice::count).containsExactly(1);
+ledger.expire(10_001, began + 2 * lifeMillis);
+assertThat(ledger.slices()).isEmpty();
+}
+}
 }
