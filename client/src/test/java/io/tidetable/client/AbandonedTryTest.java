@@ -32,7 +32,8 @@ class AbandonedTryTest {
 
     @Test
     void aTryThatIsNeverAnsweredEndsWithItsCall() throws Exception {
-        var saved = cluster.connect().session().withTimeout(Duration.ofSeconds(3)).updateAsync(update);
+        var saved =
+                cluster.connect().session().withTimeout(Duration.ofSeconds(3)).updateAsync(update);
         long limit = limit(cluster.next());
 
         assertThatThrownBy(() -> await(saved)).isInstanceOf(OutcomeUnknownException.class);

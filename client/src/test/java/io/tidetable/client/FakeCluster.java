@@ -101,7 +101,7 @@ public final class FakeCluster implements AutoCloseable {
     volatile int intervalMillis = 500;
     volatile int epochsPerMap;
     volatile String secret = "";
-volatile LongFunction<Reply> welcome = Reply.Done::new;
+    volatile LongFunction<Reply> welcome = Reply.Done::new;
     volatile Catalog catalog = catalog(1, ROW_FIELDS);
     volatile Consumer<Got> script;
 
@@ -224,7 +224,7 @@ volatile LongFunction<Reply> welcome = Reply.Done::new;
             if (paused.contains(node)) continue;
             if (got.request() instanceof Request.Hello hello) {
                 if (hello.secret().equals(secret)) got.reply(welcome);
-else got.refuse(Refusal.UNAUTHENTICATED);
+                else got.refuse(Refusal.UNAUTHENTICATED);
             } else if (got.request() instanceof Request.MeantFor meant) meantFor.add(meant.cluster());
             else if (got.request() instanceof Request.GetMap)
                 got.reply(id -> cutOff.contains(node) ? lastMap(id) : map(id));

@@ -24,6 +24,8 @@ class LateTryTest extends AccountScript {
 
         Reply saved = answerAs("", new Request.UpdateBefore(UPDATE, clock + 10 * SECOND));
         assertThat(saved).isInstanceOf(Reply.Saved.class);
-        assertThat(answerAs("", new Request.UpdateBefore(UPDATE, clock))).as("a retry").isEqualTo(saved);
+        assertThat(answerAs("", new Request.UpdateBefore(UPDATE, clock)))
+                .as("a retry")
+                .isEqualTo(saved);
     }
 }

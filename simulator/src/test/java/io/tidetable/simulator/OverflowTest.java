@@ -39,7 +39,9 @@ class OverflowTest extends AccountScript {
     @Test
     void uncommittedAddsAreAnsweredAsTheyAreApplied() {
         long fifth = Long.MAX_VALUE / 5;
-        List<List<Reply>> replies = List.of(1, 2, 3, 4, 5, 6).stream().map(_ -> askAs("", add(fifth))).toList();
+        List<List<Reply>> replies = List.of(1, 2, 3, 4, 5, 6).stream()
+                .map(_ -> askAs("", add(fifth)))
+                .toList();
         within(5, () -> replies.stream().noneMatch(List::isEmpty));
 
         assertThat(replies.subList(0, 5)).allMatch(reply -> reply.getFirst() instanceof Reply.Saved);
@@ -69,7 +71,10 @@ class OverflowTest extends AccountScript {
     }
 
     private static void assertNotApplied(Reply reply) {
-        assertThat(reply).isInstanceOfSatisfying(Reply.Judged.class, judged -> assertThat(judged.applied()).isFalse());
+        assertThat(reply)
+                .isInstanceOfSatisfying(
+                        Reply.Judged.class,
+                        judged -> assertThat(judged.applied()).isFalse());
     }
 
     private long count() {

@@ -42,18 +42,18 @@ public final class PackedReader {
     }
 
     /** Steps over one value of that type, and returns its size. */
-public int skipValue(FieldType type) {
-int start = at;
-switch (type) {
-case STRING, BYTES -> skip(length());
-case FLOATS -> skip(length() * Float.BYTES);
-case DOUBLE -> skip(Double.BYTES);
-case INTEGER, BOOLEAN, CHOICE -> varint();
-}
-return at - start;
-}
+    public int skipValue(FieldType type) {
+        int start = at;
+        switch (type) {
+            case STRING, BYTES -> skip(length());
+            case FLOATS -> skip(length() * Float.BYTES);
+            case DOUBLE -> skip(Double.BYTES);
+            case INTEGER, BOOLEAN, CHOICE -> varint();
+        }
+        return at - start;
+    }
 
-/** Steps over bytes, and returns where they start. */
+    /** Steps over bytes, and returns where they start. */
     public int skip(int count) {
         if (count < 0 || count > end - at) throw new MalformedException("a value is cut short");
         at += count;

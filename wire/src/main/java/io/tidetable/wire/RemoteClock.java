@@ -29,11 +29,11 @@ public final class RemoteClock {
     }
 
     /** As {@link #remoteAt}, for a moment so long after the last reading that the clocks may have drifted apart. */
-public long surelyAt(long localNanos) {
-return remoteAt(localNanos) - (localNanos - heardNanos) / DRIFT_DIVISOR;
-}
+    public long surelyAt(long localNanos) {
+        return remoteAt(localNanos) - (localNanos - heardNanos) / DRIFT_DIVISOR;
+    }
 
-/** By this local moment, the remote clock had shown that. */
+    /** By this local moment, the remote clock had shown that. */
     public long localAt(long remoteNanos) {
         return remoteNanos - offsetNanos;
     }

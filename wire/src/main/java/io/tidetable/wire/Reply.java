@@ -11,12 +11,12 @@ public sealed interface Reply {
     record Done(long id) implements Reply {}
 
     /** The node's monotonic clock. It welcomes a client, or says that an update came too late and was not logged. */
-record Clock(long id, long nanos) implements Reply {
-/** Earlier clients are welcomed with {@link Done}. */
-public static final int WIRE_VERSION = 5;
-}
+    record Clock(long id, long nanos) implements Reply {
+        /** Earlier clients are welcomed with {@link Done}. */
+        public static final int WIRE_VERSION = 5;
+    }
 
-record AtEpoch(long id, long epoch) implements Reply {}
+    record AtEpoch(long id, long epoch) implements Reply {}
 
     /** @param owners for each partition an index into {@code nodes}, or -1 while it has no owner */
     record ClusterMap(

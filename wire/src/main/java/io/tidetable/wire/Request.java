@@ -89,18 +89,18 @@ public sealed interface Request {
     }
 
     /**
- * An {@link Update} that the node logs only before that moment of its own clock. So a try that its sender has given up
- * cannot turn up later, and overwrite the sender's next update. One that comes too late is answered by {@link Reply.Clock}.
- */
-record UpdateBefore(Update update, long nanos) implements Request {
-@Override
-public long id() {
-return update.id();
-}
-}
+     * An {@link Update} that the node logs only before that moment of its own clock. So a try that its sender has given up
+     * cannot turn up later, and overwrite the sender's next update. One that comes too late is answered by {@link Reply.Clock}.
+     */
+    record UpdateBefore(Update update, long nanos) implements Request {
+        @Override
+        public long id() {
+            return update.id();
+        }
+    }
 
-/**
- * A {@link Packed} batch of {@code count} events that covers offsets {@code from} up to {@code to} of a stream. Any
+    /**
+     * A {@link Packed} batch of {@code count} events that covers offsets {@code from} up to {@code to} of a stream. Any
      * node takes it. Answered by {@link Reply.Committed}, {@link Reply.Uncompared} or {@link Reply.Conflict}.
      * Batches may be pipelined to one node.
      * A batch that covers no offsets asks for the stream's position. One that covers more offsets than it has events

@@ -38,15 +38,15 @@ abstract class Call<T> implements Exchange {
     private String address = "";
     private @Nullable RefusedException lastFailure;
     /** From when on the last try cannot take effect any more, if it was sent with such a limit. */
-private long tryEndNanos;
+    private long tryEndNanos;
 
-/** The same, for all tries that got no answer. */
-private long lostEndNanos;
+    /** The same, for all tries that got no answer. */
+    private long lostEndNanos;
 
-/** The failure that waits for {@link #lostEndNanos}. */
-private @Nullable RefusedException heldFailure;
+    /** The failure that waits for {@link #lostEndNanos}. */
+    private @Nullable RefusedException heldFailure;
 
-private boolean doubtful;
+    private boolean doubtful;
     private boolean awaitsMap;
     private boolean ended;
 
@@ -125,8 +125,8 @@ private boolean doubtful;
 
     final void begin(long now, long deadline) {
         begunNanos = now;
-tryEndNanos = now;
-lostEndNanos = now;
+        tryEndNanos = now;
+        lostEndNanos = now;
         deadlineNanos = deadline;
     }
 
@@ -138,8 +138,8 @@ lostEndNanos = now;
         awaitsMap = false;
         if (ended) return;
         if (dispatcher.closed()) fail(Dispatcher.closedRefusal());
-else if (heldFailure != null) fail(heldFailure);
-else if (deadlineNanos - now <= (lastFailure == null ? 0 : LEAST_RETRY_NANOS)) fail(timedOut());
+        else if (heldFailure != null) fail(heldFailure);
+        else if (deadlineNanos - now <= (lastFailure == null ? 0 : LEAST_RETRY_NANOS)) fail(timedOut());
         else {
             try {
                 send(now);
@@ -178,7 +178,7 @@ else if (deadlineNanos - now <= (lastFailure == null ? 0 : LEAST_RETRY_NANOS)) f
     public final void onLost(boolean written, String why) {
         dispatcher.links().suspect(address, System.nanoTime());
         if (written) lostEndNanos = tryEndNanos;
-if (!ended) onDoubt(written, why);
+        if (!ended) onDoubt(written, why);
     }
 
     @Override
@@ -204,8 +204,8 @@ if (!ended) onDoubt(written, why);
     private boolean admitted(long now) {
         return failures == 0
                 || ended
-|| heldFailure != null
-|| !rationed()
+                || heldFailure != null
+                || !rationed()
                 || remainingNanos(now) <= LEAST_RETRY_NANOS
                 || dispatcher.ration().admitsRetry(nextNode(address), now);
     }
@@ -241,20 +241,20 @@ if (!ended) onDoubt(written, why);
     }
 
     /** Gives the moment from which the try that is being sent must not take effect: after that long, or at the deadline. */
-final long limitTry(long mostNanos) {
-long now = System.nanoTime();
-tryEndNanos = now + Math.min(mostNanos, remainingNanos(now));
-return tryEndNanos;
-}
+    final long limitTry(long mostNanos) {
+        long now = System.nanoTime();
+        tryEndNanos = now + Math.min(mostNanos, remainingNanos(now));
+        return tryEndNanos;
+    }
 
-/** It waits while a lost try may still take effect, since that could overwrite what the caller writes next. */
-final void fail(RefusedException refusal) {
-if (doubtful && !dispatcher.closed() && lostEndNanos - System.nanoTime() > 0) {
-heldFailure = refusal;
-dueNanos = lostEndNanos;
-dispatcher.park(this);
-return;
-}
+    /** It waits while a lost try may still take effect, since that could overwrite what the caller writes next. */
+    final void fail(RefusedException refusal) {
+        if (doubtful && !dispatcher.closed() && lostEndNanos - System.nanoTime() > 0) {
+            heldFailure = refusal;
+            dueNanos = lostEndNanos;
+            dispatcher.park(this);
+            return;
+        }
         finish(Objects.requireNonNullElse(doubtful ? unknown(String.valueOf(refusal.getMessage())) : null, refusal));
     }
 

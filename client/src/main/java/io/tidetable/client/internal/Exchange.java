@@ -8,10 +8,10 @@ import io.tidetable.wire.Request;
 interface Exchange {
     Request request(long id);
 
-/** The same, for a request that names a moment by its node's clock, which may not be known. */
-default Request request(long id, RemoteClock nodeClock) {
-return request(id);
-}
+    /** The same, for a request that names a moment by its node's clock, which may not be known. */
+    default Request request(long id, RemoteClock nodeClock) {
+        return request(id);
+    }
 
     void onReply(Reply reply);
 

@@ -1,6 +1,5 @@
 package io.tidetable.client.internal;
 
-import io.tidetable.wire.RemoteClock;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -17,6 +16,7 @@ import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Credentials;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.RemoteClock;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.net.InetSocketAddress;
@@ -48,7 +48,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     private final Packets packets;
     private final ClusterView view;
     private final RemoteClock nodeClock = new RemoteClock();
-private final Packets.Rate rate = new Packets.Rate();
+    private final Packets.Rate rate = new Packets.Rate();
     /** Not an open-addressed map, in which consecutive ids form one run that each removal walks. */
     private final Map<Long, Pending> pending = new HashMap<>();
 
@@ -213,8 +213,8 @@ private final Packets.Rate rate = new Packets.Rate();
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
         Reply reply = Reply.CODEC.read(frame);
         answered = true;
-if (reply instanceof Reply.Clock clock) nodeClock.heard(clock.nanos(), System.nanoTime());
-if (!ready) {
+        if (reply instanceof Reply.Clock clock) nodeClock.heard(clock.nanos(), System.nanoTime());
+        if (!ready) {
             onHello(reply);
             return;
         }

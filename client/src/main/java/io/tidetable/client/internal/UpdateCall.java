@@ -1,7 +1,5 @@
 package io.tidetable.client.internal;
 
-import java.util.concurrent.TimeUnit;
-import io.tidetable.wire.RemoteClock;
 import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Saved;
@@ -10,12 +8,14 @@ import io.tidetable.client.UnmetConditionException;
 import io.tidetable.client.Update;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
+import io.tidetable.wire.RemoteClock;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +25,9 @@ abstract class UpdateCall extends RowCall<Saved> {
     private static final int TRUSTED_INTERVALS = Limits.REQUEST_ID_EPOCHS / 10;
 
     /** For how long after its sending a try may be logged, at most. */
-private static final long TRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long TRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-private static final long PROCESS_ID = new SecureRandom().nextLong();
+    private static final long PROCESS_ID = new SecureRandom().nextLong();
     private static final AtomicLong LAST_ID = new AtomicLong(new SecureRandom().nextLong());
 
     private final Update update;
@@ -88,12 +88,12 @@ private static final long PROCESS_ID = new SecureRandom().nextLong();
 
     @Override
     public final Request request(long id, RemoteClock nodeClock) {
-if (!nodeClock.known()) return request(id);
-return new Request.UpdateBefore(request(id), nodeClock.surelyAt(limitTry(TRY_NANOS)));
-}
+        if (!nodeClock.known()) return request(id);
+        return new Request.UpdateBefore(request(id), nodeClock.surelyAt(limitTry(TRY_NANOS)));
+    }
 
-@Override
-public final Request.Update request(long id) {
+    @Override
+    public final Request.Update request(long id) {
         Update.Identity same = Objects.requireNonNull(identity);
         byte[] body = RowUpdate.CODEC.encode(Objects.requireNonNull(resolved));
         return new Request.Update(
@@ -103,11 +103,11 @@ public final Request.Update request(long id) {
     @Override
     final void onAnswer(Reply reply) {
         if (reply instanceof Reply.Clock) {
-// The try was held up, or the link's last reading of the node's clock was old. Now it has a new one.
-attempt(System.nanoTime());
-return;
-}
-if (reply instanceof Reply.Judged judged) {
+            // The try was held up, or the link's last reading of the node's clock was old. Now it has a new one.
+            attempt(System.nanoTime());
+            return;
+        }
+        if (reply instanceof Reply.Judged judged) {
             onJudged(judged.epoch());
             if (judged.applied()) succeed(saved(judged.stamp(), judged.position(), judged.remembered()));
             else finish(new UnmetConditionException(judged.epoch()));

@@ -45,7 +45,8 @@ record EpochLineage(CommittedEpoch epoch, int jobVersion, Cut updates) {
             long bytes = piece.bytes()
                     + (change.earlyParts == 0 ? 0 : outcome.inputs().getFirst().length);
             long busyNanos = (1 + change.earlyParts) * PIECE_NANOS + (long) (nanosPerRecord * (outcome.records() + 1));
-            written.add(new Written(change.replica, piece, RequestLedger.Applied.of(applied, epoch.timeMillis()), busyNanos, bytes));
+            written.add(new Written(
+                    change.replica, piece, RequestLedger.Applied.of(applied, epoch.timeMillis()), busyNanos, bytes));
         }
         return written;
     }

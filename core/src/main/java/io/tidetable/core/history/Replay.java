@@ -39,7 +39,7 @@ record Replay(Catalog catalog, Map<Integer, Program> programs, Host host) {
             bytes += part.bytes();
         }
         Lineage lineage = Lineage.of(parts.getLast());
-replica.ledger().expire(parts.getLast().id().from(), lineage.timeMillis());
+        replica.ledger().expire(parts.getLast().id().from(), lineage.timeMillis());
         List<byte[]> updates = new ArrayList<>(lineage.updates().size());
         for (LogEntry entry : lineage.updates()) updates.add(entry.body());
         var task = new Program.Task(replica.rows, updates);
@@ -53,7 +53,12 @@ replica.ledger().expire(parts.getLast().id().from(), lineage.timeMillis());
             if (!lineage.digests().get(table).equals(digests.get(table)))
                 divergence = describe(program, table, replica.partition(), epoch);
         }
-        return new Folded(epoch, RequestLedger.Applied.of(lineage.updates(), lineage.timeMillis()), bytes, host.nanos() - start, divergence);
+        return new Folded(
+                epoch,
+                RequestLedger.Applied.of(lineage.updates(), lineage.timeMillis()),
+                bytes,
+                host.nanos() - start,
+                divergence);
     }
 
     private String describe(Program program, int table, int partition, long epoch) {

@@ -77,9 +77,9 @@ public final class Replica {
     private Duty duty = Duty.NONE;
 
     Replica(Context context, int partition) {
-this.partition = partition;
-rows = context.ports().engine().create(partition);
-ledger = new RequestLedger(context.tuning().beatNanos(context.state().intervalNanos()));
+        this.partition = partition;
+        rows = context.ports().engine().create(partition);
+        ledger = new RequestLedger(context.tuning().beatNanos(context.state().intervalNanos()));
     }
 
     public int partition() {

@@ -1,6 +1,5 @@
 package io.tidetable.core.history;
 
-import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
@@ -8,6 +7,7 @@ import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.Placement;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -184,8 +184,8 @@ public final class Replicas {
 
     /** Frees what no reader, scan or checkpoint can ask for any more. */
     public void retain(long oldest, long[] scans) {
-CommittedEpoch newest = state.recent(1).getFirst();
-for (Replica replica : serving) {
+        CommittedEpoch newest = state.recent(1).getFirst();
+        for (Replica replica : serving) {
             long[] pinned = scans;
             if (replica.pinned != 0) {
                 pinned = Arrays.copyOf(scans, scans.length + 1);

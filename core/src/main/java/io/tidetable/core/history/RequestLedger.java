@@ -1,10 +1,9 @@
 package io.tidetable.core.history;
 
-import java.util.function.Predicate;
-import io.tidetable.wire.Restoring;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Restoring;
 import io.tidetable.wire.RowUpdate;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,17 +53,17 @@ public final class RequestLedger {
     public record Entry(long high, long low, Answer answer) {}
 
     /**
- * The first entries of a page, which never change.
- *
- * @param untilMillis the batch time until which they stay at least
- */
-public record Slice(long[] entries, int count, long untilMillis) {
+     * The first entries of a page, which never change.
+     *
+     * @param untilMillis the batch time until which they stay at least
+     */
+    public record Slice(long[] entries, int count, long untilMillis) {
         /** The real time for which they must stay, from that batch time on. */
-public long millisLeft(long timeMillis) {
-return (long) ((untilMillis - timeMillis) / BATCH_TIME_PACE);
-}
+        public long millisLeft(long timeMillis) {
+            return (long) ((untilMillis - timeMillis) / BATCH_TIME_PACE);
+        }
 
-public void forEach(Consumer<Entry> visitor) {
+        public void forEach(Consumer<Entry> visitor) {
             for (int at = 0; at < count * WIDTH; at += WIDTH)
                 visitor.accept(new Entry(entries[at + HIGH], entries[at + LOW], answerAt(entries, at)));
         }
@@ -73,7 +73,13 @@ public void forEach(Consumer<Entry> visitor) {
             ByteBuffer out = ByteBuffer.allocate((count + 1) * WIDTH * Long.BYTES);
             for (int at = 0; at < count * WIDTH; at += WIDTH) {
                 if (entries[at + STAMP] <= since) continue;
-if (out.position() == 0) out.putLong(untilMillis).putLong(0).putLong(0).putLong(DATE).putLong(0).putLong(0);
+                if (out.position() == 0)
+                    out.putLong(untilMillis)
+                            .putLong(0)
+                            .putLong(0)
+                            .putLong(DATE)
+                            .putLong(0)
+                            .putLong(0);
                 for (int field = 0; field < WIDTH; field++) out.putLong(entries[at + field]);
             }
             return Arrays.copyOf(out.array(), out.position());
@@ -88,20 +94,20 @@ if (out.position() == 0) out.putLong(untilMillis).putLong(0).putLong(0).putLong(
     private static final int EXPIRES = 5;
     private static final int WIDTH = 6;
     /**
- * In a checkpoint, an entry with this stamp is no id. Its first word is the batch time until which the ids behind it
- * stay. Checkpoints of earlier releases have none.
- */
-private static final long DATE = -1;
+     * In a checkpoint, an entry with this stamp is no id. Its first word is the batch time until which the ids behind it
+     * stay. Checkpoints of earlier releases have none.
+     */
+    private static final long DATE = -1;
 
-/** How fast batch time runs at most, against real time. */
-private static final double BATCH_TIME_PACE = 1 + 1.0 / Restoring.GAIN_DIVISOR;
+    /** How fast batch time runs at most, against real time. */
+    private static final double BATCH_TIME_PACE = 1 + 1.0 / Restoring.GAIN_DIVISOR;
 
-private static final int PAGE_ENTRIES = 1 << 15;
+    private static final int PAGE_ENTRIES = 1 << 15;
     /** No id that a client made lives longer. */
     private static final int SHORT_LIFE_EPOCHS = 2 * Limits.REQUEST_ID_EPOCHS;
 
     private final double beatMillis;
-private final List<Page> pages = new ArrayList<>(0);
+    private final List<Page> pages = new ArrayList<>(0);
 
     // Long-lived keys have pages of their own, or one of them would keep a page of short-lived ids from expiring.
     private @Nullable Page openForShort;
@@ -113,12 +119,12 @@ private final List<Page> pages = new ArrayList<>(0);
     private long earliestExpiry = Long.MAX_VALUE;
 
     /** @param beatNanos the time between two epochs that are on time */
-public RequestLedger(long beatNanos) {
-beatMillis = beatNanos / 1e6 * BATCH_TIME_PACE;
-}
+    public RequestLedger(long beatNanos) {
+        beatMillis = beatNanos / 1e6 * BATCH_TIME_PACE;
+    }
 
-/**
- * A plain delete is known by its table alone. A checkpoint may keep the hash long after an erasure, and one of the key
+    /**
+     * A plain delete is known by its table alone. A checkpoint may keep the hash long after an erasure, and one of the key
      * would confirm a guess of it. Two rows never share a request id, so nothing is lost.
      */
     public static long bodyHash(byte[] body) {
@@ -127,7 +133,7 @@ beatMillis = beatNanos / 1e6 * BATCH_TIME_PACE;
 
     /** An epoch's updates in the ledger's own form, with its batch time. Any thread may make it, and adding it is quick. */
     public record Applied(long[] entries, long timeMillis) {
-public static Applied of(List<LogEntry> updates, long timeMillis) {
+        public static Applied of(List<LogEntry> updates, long timeMillis) {
             int most = updates.size();
             for (LogEntry entry : updates) most += RestoredKeys.most(entry);
             LongBuffer out = LongBuffer.allocate(most * WIDTH);
@@ -136,15 +142,16 @@ public static Applied of(List<LogEntry> updates, long timeMillis) {
                 out.put(entry.stamp()).put(entry.position()).put(entry.expires());
                 if (entry.requestHigh() == RestoredKeys.CARRIER) RestoredKeys.unpack(entry, out);
             }
-            return new Applied(out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array(), timeMillis);
+            return new Applied(
+                    out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array(), timeMillis);
         }
     }
 
     public void add(Applied applied) {
         for (int at = 0; at < applied.entries.length; at += WIDTH) {
-long life = applied.entries[at + EXPIRES] - applied.entries[at + STAMP];
-add(applied.entries, at, applied.timeMillis + (long) Math.ceil(life * beatMillis));
-}
+            long life = applied.entries[at + EXPIRES] - applied.entries[at + STAMP];
+            add(applied.entries, at, applied.timeMillis + (long) Math.ceil(life * beatMillis));
+        }
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -162,7 +169,7 @@ add(applied.entries, at, applied.timeMillis + (long) Math.ceil(life * beatMillis
         if (newest != null && newest != page) expiresBeforeNewest = Math.max(expiresBeforeNewest, newest.expires);
         newest = page;
         page.add(source, at);
-page.untilMillis = Math.max(page.untilMillis, untilMillis);
+        page.untilMillis = Math.max(page.untilMillis, untilMillis);
     }
 
     /** @param leastExpiry the id cannot have been logged with an earlier expiry, so older pages are passed over */
@@ -183,7 +190,7 @@ page.untilMillis = Math.max(page.untilMillis, untilMillis);
     public void expire(long committed, long timeMillis) {
         if (earliestExpiry >= committed) return;
         Predicate<Page> over = page -> page.expires < committed && page.untilMillis < timeMillis;
-pages.removeIf(over);
+        pages.removeIf(over);
         earliestExpiry = Long.MAX_VALUE;
         for (Page page : pages) earliestExpiry = Math.min(earliestExpiry, page.expires);
         if (openForShort != null && over.test(openForShort)) openForShort = null;
@@ -196,17 +203,19 @@ pages.removeIf(over);
     }
 
     public List<Slice> slices() {
-        return pages.stream().map(page -> new Slice(page.entries, page.count, page.untilMillis)).toList();
+        return pages.stream()
+                .map(page -> new Slice(page.entries, page.count, page.untilMillis))
+                .toList();
     }
 
     void restore(byte[] encoded) {
         long[] entries = new long[encoded.length / Long.BYTES];
         ByteBuffer.wrap(encoded).asLongBuffer().get(entries);
         long untilMillis = 0;
-for (int at = 0; at < entries.length; at += WIDTH) {
-if (entries[at + STAMP] == DATE) untilMillis = entries[at];
-else add(entries, at, untilMillis);
-}
+        for (int at = 0; at < entries.length; at += WIDTH) {
+            if (entries[at + STAMP] == DATE) untilMillis = entries[at];
+            else add(entries, at, untilMillis);
+        }
     }
 
     private static final class Page {
@@ -216,8 +225,8 @@ else add(entries, at, untilMillis);
 
         int count;
         long expires;
-long untilMillis;
-final long firstStamp;
+        long untilMillis;
+        final long firstStamp;
 
         Page(long firstStamp) {
             this.firstStamp = firstStamp;

@@ -32,7 +32,7 @@ public final class OwnedLogs {
     private final Set<OwnedLog> inactive = new LinkedHashSet<>();
     private final PendingUpdates pending;
     private final PendingRows rows;
-private final SumRisks sums;
+    private final SumRisks sums;
     private @Nullable Layout seen;
     private long toldTakeover;
 
@@ -44,8 +44,8 @@ private final SumRisks sums;
         pending = new PendingUpdates(state.partitions());
         rows = new PendingRows(state.partitions());
         sums = new SumRisks(state);
-toldTakeover = state.takeovers();
-}
+        toldTakeover = state.takeovers();
+    }
 
     @SuppressWarnings("ReferenceEquality")
     public void reconcile() {
@@ -62,7 +62,7 @@ toldTakeover = state.takeovers();
             pending.abandon(lost);
         }
         pending.commit(state.wholeEpoch());
-sums.committed(state.wholeEpoch());
+        sums.committed(state.wholeEpoch());
         advance();
         if (toldTakeover != state.takeovers()) {
             toldTakeover = state.takeovers();
@@ -149,7 +149,10 @@ sums.committed(state.wholeEpoch());
         log.nextPosition = tail.end();
         for (LogEntry entry : tail.entries()) {
             if (entry.stamp() > state.wholeEpoch())
-                add(new PendingUpdate(entry), RowUpdate.CODEC.decode(entry.body()), PendingRows.key(entry.account(), RowUpdate.rowHash(entry.body())));
+                add(
+                        new PendingUpdate(entry),
+                        RowUpdate.CODEC.decode(entry.body()),
+                        PendingRows.key(entry.account(), RowUpdate.rowHash(entry.body())));
         }
         rows.setComplete(log.partition, true);
     }
@@ -187,20 +190,20 @@ sums.committed(state.wholeEpoch());
     }
 
     /**
- * @param change its body
- * @param rowKey its {@link PendingRows#key}
- */
-void add(PendingUpdate update, RowUpdate change, long rowKey) {
-sums.logged(change, update.entry.stamp());
+     * @param change its body
+     * @param rowKey its {@link PendingRows#key}
+     */
+    void add(PendingUpdate update, RowUpdate change, long rowKey) {
+        sums.logged(change, update.entry.stamp());
         pending.add(update, rowKey);
         rows.add(rowKey, update.entry.stamp());
     }
 
     SumRisks sums() {
-return sums;
-}
+        return sums;
+    }
 
-PendingUpdates pending() {
+    PendingUpdates pending() {
         return pending;
     }
 

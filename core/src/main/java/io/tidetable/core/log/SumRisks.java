@@ -73,7 +73,8 @@ final class SumRisks {
         if (row == null) return 0;
         List<Catalog.Field> fields = fields(update);
         PackedReader in = new PackedReader(row, 0, row.length);
-        for (int before = 0; before < field && in.hasMore(); before++) in.skipValue(fields.get(before).type());
+        for (int before = 0; before < field && in.hasMore(); before++)
+            in.skipValue(fields.get(before).type());
         return in.hasMore() ? size(in) : 0;
     }
 

@@ -32,26 +32,30 @@ public final class Updates {
     private static final int MOST_PARKED = 20_000;
 
     /**
- * An update that has been checked against the schema.
- *
- * @param beforeNanos as in {@link Request.UpdateBefore}
- */
+     * An update that has been checked against the schema.
+     *
+     * @param beforeNanos as in {@link Request.UpdateBefore}
+     */
     public record Checked(
             Request.Update request,
             RequestId id,
             int partition,
             RowUpdate change,
-            boolean conditional, long beforeNanos, Caller caller, long rowKey) {
-public static final long ANY_TIME = Long.MAX_VALUE;
+            boolean conditional,
+            long beforeNanos,
+            Caller caller,
+            long rowKey) {
+        public static final long ANY_TIME = Long.MAX_VALUE;
 
-/** @param change the request's body */
+        /** @param change the request's body */
         public Checked(Request.Update request, RowUpdate change, int partitions, long beforeNanos, Caller caller) {
             this(
                     request,
                     RequestId.of(request, caller.account()),
                     Partitioning.of(change.table(), change.key(), partitions),
                     change,
-                    change.isConditional(), beforeNanos,
+                    change.isConditional(),
+                    beforeNanos,
                     caller,
                     PendingRows.key(caller.account(), RowUpdate.rowHash(request.body())));
         }
@@ -194,15 +198,16 @@ public static final long ANY_TIME = Long.MAX_VALUE;
         }
         RequestLedger.Answer first = replica.ledger().find(id.high(), id.low(), leastExpiry);
         if (first == null) return false;
-// A made-up key ends with its epochs, however long the ledger keeps it.
-if (request.born() < Request.Update.CALLER_KEY && first.expires() < state.committed()) return false;
+        // A made-up key ends with its epochs, however long the ledger keeps it.
+        if (request.born() < Request.Update.CALLER_KEY && first.expires() < state.committed()) return false;
         if (!first.isFor(request.body(), state.job().catalog().tables().size())) refuseReuse(update);
         else Verdicts.tell(update, first, state.committed());
         return true;
     }
 
     private void await(Checked update, PendingUpdate pending, Rows rows) {
-if (update.conditional || logs.sums().mayOverflow(update.change, rows)) verdicts.await(update, pending.entry.stamp());
+        if (update.conditional || logs.sums().mayOverflow(update.change, rows))
+            verdicts.await(update, pending.entry.stamp());
         else pending.await(update.caller, update.request.id());
     }
 
@@ -223,8 +228,8 @@ if (update.conditional || logs.sums().mayOverflow(update.change, rows)) verdicts
         Request.Update request = update.request;
         long stamp = Math.max(lastCut + 1, state.nextEpoch());
         if (context.now() >= update.beforeNanos) {
-update.caller.reply(new Reply.Clock(request.id(), context.now()));
-} else if (request.birth() > stamp + Limits.REQUEST_ID_EPOCHS) {
+            update.caller.reply(new Reply.Clock(request.id(), context.now()));
+        } else if (request.birth() > stamp + Limits.REQUEST_ID_EPOCHS) {
             refuse(
                     update,
                     Refusal.UNAVAILABLE,
@@ -257,7 +262,7 @@ update.caller.reply(new Reply.Clock(request.id(), context.now()));
                     request.body()));
             if (log.phase != OwnedLog.Phase.ACTIVE) pending.appendEarly(log.term);
             logs.add(pending, update.change, update.rowKey);
-await(update, pending, rows);
+            await(update, pending, rows);
             groupCommit.add(log, pending);
         }
     }

@@ -1,10 +1,10 @@
 package io.tidetable.core.log;
 
-import io.tidetable.wire.Request;
 import io.tidetable.core.history.Replica;
 import io.tidetable.core.history.Replicas;
 import io.tidetable.core.history.RequestLedger;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,7 +41,10 @@ final class Verdicts {
             // update.
             if (answer != null && answer.bodyHash() == RequestLedger.bodyHash(request.body()))
                 tell(waiter.update, answer, committed);
-            else waiter.update.caller().reply(new Reply.Unknown(request.id(), "the partition moved before the update was judged"));
+            else
+                waiter.update
+                        .caller()
+                        .reply(new Reply.Unknown(request.id(), "the partition moved before the update was judged"));
             return true;
         });
     }
@@ -51,7 +54,9 @@ final class Verdicts {
         long id = update.request().id();
         long remembered = answer.expires() - answer.stamp();
         if (update.conditional() || !answer.applied())
-            update.caller().reply(new Reply.Judged(id, answer.applied(), committed, answer.stamp(), answer.position(), remembered));
+            update.caller()
+                    .reply(new Reply.Judged(
+                            id, answer.applied(), committed, answer.stamp(), answer.position(), remembered));
         else update.caller().saved(id, answer.stamp(), answer.position(), remembered);
     }
 }

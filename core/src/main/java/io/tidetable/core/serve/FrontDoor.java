@@ -75,7 +75,7 @@ public final class FrontDoor {
             case Request.RowRead row -> row.read().cluster();
             case Request.ReadOutput read -> read.cluster();
             case Request.Update update -> update.cluster();
-case Request.UpdateBefore dated -> dated.update().cluster();
+            case Request.UpdateBefore dated -> dated.update().cluster();
             case Request.Produce produce -> produce.cluster();
             case Request.RestoreStream restore -> restore.cluster();
             case Request.Watermark mark -> mark.cluster();
@@ -106,8 +106,8 @@ case Request.UpdateBefore dated -> dated.update().cluster();
                 outputs.read(read, caller);
             } else if (request instanceof Request.Update update) {
                 submit(check(update, Updates.Checked.ANY_TIME, view, caller));
-} else if (request instanceof Request.UpdateBefore(Request.Update update, long nanos)) {
-submit(check(update, nanos, view, caller));
+            } else if (request instanceof Request.UpdateBefore(Request.Update update, long nanos)) {
+                submit(check(update, nanos, view, caller));
             } else if (request instanceof Request.Produce || request instanceof Request.Watermark) {
                 // Producers send hundreds of these a second, and each only waits for the next tick.
                 context.host().executeSoon(checked(request, view, caller));
@@ -194,7 +194,7 @@ submit(check(update, nanos, view, caller));
                     Request.RowRead _,
                     Request.ReadOutput _,
                     Request.Update _,
-Request.UpdateBefore _,
+                    Request.UpdateBefore _,
                     Request.ForController _ ->
                 throw new MalformedException("unexpected " + request.getClass().getSimpleName());
         };
@@ -222,7 +222,12 @@ Request.UpdateBefore _,
         change.check(view.catalog());
         checkNotReplaced(change.table(), view);
         if (view.beingRestored()) throw new BeingRestored();
-        return new Updates.Checked(update, change, view.served().length, beforeNanos, LifetimeInIntervals.of(caller, context.tuning().commitsPerInterval()));
+        return new Updates.Checked(
+                update,
+                change,
+                view.served().length,
+                beforeNanos,
+                LifetimeInIntervals.of(caller, context.tuning().commitsPerInterval()));
     }
 
     private static void checkLive(int source, Catalog catalog) {

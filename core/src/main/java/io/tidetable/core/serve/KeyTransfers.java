@@ -34,8 +34,8 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
     void restore(Request.RestoreKeys request, Caller caller) {
         var state = context.state();
         Request.Update carrier = RestoredKeys.carrier(request.id(), request.used(), state.committed(), beatMillis());
-        updates.submit(
-                new Updates.Checked(carrier, RowUpdate.CODEC.decode(carrier.body()), state.partitions(), Updates.Checked.ANY_TIME, caller));
+        updates.submit(new Updates.Checked(
+                carrier, RowUpdate.CODEC.decode(carrier.body()), state.partitions(), Updates.Checked.ANY_TIME, caller));
     }
 
     void list(Request.ScanKeys request, Caller caller) {
@@ -49,7 +49,11 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
             double beatMillis = beatMillis();
             long keyEpochs = context.tuning().keyEpochs(context.state().intervalNanos());
             long timeMillis = context.state().recent(1).getFirst().timeMillis();
-context.workers().run(Workers.Urgency.SCAN, () -> page(request, slices, keyEpochs, beatMillis, timeMillis), caller::reply);
+            context.workers()
+                    .run(
+                            Workers.Urgency.SCAN,
+                            () -> page(request, slices, keyEpochs, beatMillis, timeMillis),
+                            caller::reply);
         });
     }
 
@@ -60,25 +64,37 @@ context.workers().run(Workers.Urgency.SCAN, () -> page(request, slices, keyEpoch
 
     /** Leaves out the ids that clients made for themselves, since such a request names its cluster, and any other refuses it. */
     private static Reply.Keys page(
-            Request.ScanKeys request, List<RequestLedger.Slice> slices, long keyEpochs, double beatMillis, long timeMillis) {
-List<Stamped> found = new ArrayList<>();
+            Request.ScanKeys request,
+            List<RequestLedger.Slice> slices,
+            long keyEpochs,
+            double beatMillis,
+            long timeMillis) {
+        List<Stamped> found = new ArrayList<>();
         for (RequestLedger.Slice slice : slices)
             slice.forEach(entry -> {
                 RequestLedger.Answer answer = entry.answer();
                 long life = answer.expires() - answer.stamp();
-long millisLeft = Math.max((long) Math.ceil((answer.expires() - request.epoch()) * beatMillis), slice.millisLeft(timeMillis));
+                long millisLeft = Math.max(
+                        (long) Math.ceil((answer.expires() - request.epoch()) * beatMillis),
+                        slice.millisLeft(timeMillis));
                 if (answer.stamp() > request.after()
                         && answer.stamp() <= request.epoch()
                         && millisLeft > 0
                         && entry.high() != RestoredKeys.CARRIER
-                        && (life != Limits.REQUEST_ID_EPOCHS || life == keyEpochs)) found.add(new Stamped(answer.stamp(), new UsedKeys.Key(entry.high(), entry.low(), answer.bodyHash(), answer.applied(), millisLeft)));
+                        && (life != Limits.REQUEST_ID_EPOCHS || life == keyEpochs))
+                    found.add(new Stamped(
+                            answer.stamp(),
+                            new UsedKeys.Key(
+                                    entry.high(), entry.low(), answer.bodyHash(), answer.applied(), millisLeft)));
             });
         found.sort(Comparator.comparingLong(Stamped::stamp));
         long through = found.size() <= UsedKeys.MOST
                 ? request.epoch()
                 : found.get(UsedKeys.MOST).stamp();
         List<UsedKeys.Key> keys = found.stream()
-                .takeWhile(one -> one.stamp <= through).map(Stamped::key).toList();
+                .takeWhile(one -> one.stamp <= through)
+                .map(Stamped::key)
+                .toList();
         return new Reply.Keys(request.id(), new UsedKeys(request.partition(), keys), through);
     }
 }

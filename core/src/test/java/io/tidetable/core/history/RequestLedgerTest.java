@@ -1,10 +1,10 @@
 package io.tidetable.core.history;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.wire.Limits;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -12,16 +12,16 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RequestLedgerTest {
-private static final Duration BEAT = Duration.ofMillis(500);
+    private static final Duration BEAT = Duration.ofMillis(500);
 
-private static RequestLedger.Applied applied(List<LogEntry> entries) {
-return RequestLedger.Applied.of(entries, 0);
-}
+    private static RequestLedger.Applied applied(List<LogEntry> entries) {
+        return RequestLedger.Applied.of(entries, 0);
+    }
 
-/** When batch time has long passed, so that the epoch decides. */
-private static void expire(RequestLedger ledger, long epoch) {
-ledger.expire(epoch, Long.MAX_VALUE);
-}
+    /** When batch time has long passed, so that the epoch decides. */
+    private static void expire(RequestLedger ledger, long epoch) {
+        ledger.expire(epoch, Long.MAX_VALUE);
+    }
 
     private static LogEntry entry(long id, long stamp) {
         return new LogEntry(0, id * 7, stamp, id % 3, id, stamp + Limits.REQUEST_ID_EPOCHS, "", new byte[] {(byte) id});
@@ -89,8 +89,8 @@ ledger.expire(epoch, Long.MAX_VALUE);
     void oneLongLivedKeyKeepsNoOtherIdAlive() {
         RequestLedger ledger = new RequestLedger(BEAT.toNanos());
         ledger.add(applied(List.of(new LogEntry(0, 0, 1, 7, 7, 100_000, "", new byte[] {1}))));
-        ledger.add(applied(
-                LongStream.range(0, 10_000).mapToObj(id -> entry(id, 1)).toList()));
+        ledger.add(
+                applied(LongStream.range(0, 10_000).mapToObj(id -> entry(id, 1)).toList()));
         assertThat(ledger.slices()).extracting(RequestLedger.Slice::count).containsExactly(1, 10_000);
 
         expire(ledger, 1000);
@@ -100,21 +100,21 @@ ledger.expire(epoch, Long.MAX_VALUE);
         assertThat(ledger.slices()).isEmpty();
     }
 
-@Test
-void epochNumbersThatRunFastCutNoLifeShortAlsoAfterACheckpoint() {
-long began = 1_800_000_000_000L;
-long lifeMillis = Limits.REQUEST_ID_EPOCHS * BEAT.toMillis();
-RequestLedger owner = new RequestLedger(BEAT.toNanos());
-owner.add(RequestLedger.Applied.of(List.of(entry(1, 5)), began));
-RequestLedger heir = new RequestLedger(BEAT.toNanos());
-owner.slices().forEach(slice -> heir.restore(slice.encode(0)));
+    @Test
+    void epochNumbersThatRunFastCutNoLifeShortAlsoAfterACheckpoint() {
+        long began = 1_800_000_000_000L;
+        long lifeMillis = Limits.REQUEST_ID_EPOCHS * BEAT.toMillis();
+        RequestLedger owner = new RequestLedger(BEAT.toNanos());
+        owner.add(RequestLedger.Applied.of(List.of(entry(1, 5)), began));
+        RequestLedger heir = new RequestLedger(BEAT.toNanos());
+        owner.slices().forEach(slice -> heir.restore(slice.encode(0)));
 
-for (RequestLedger ledger : List.of(owner, heir)) {
-ledger.expire(10_000, began + lifeMillis);
-assertThat(ledger.find(1, 1, 0)).isEqualTo(answerOf(entry(1, 5)));
-assertThat(ledger.slices()).extracting(RequestLedger.Slice::count).containsExactly(1);
-ledger.expire(10_001, began + 2 * lifeMillis);
-assertThat(ledger.slices()).isEmpty();
-}
-}
+        for (RequestLedger ledger : List.of(owner, heir)) {
+            ledger.expire(10_000, began + lifeMillis);
+            assertThat(ledger.find(1, 1, 0)).isEqualTo(answerOf(entry(1, 5)));
+            assertThat(ledger.slices()).extracting(RequestLedger.Slice::count).containsExactly(1);
+            ledger.expire(10_001, began + 2 * lifeMillis);
+            assertThat(ledger.slices()).isEmpty();
+        }
+    }
 }

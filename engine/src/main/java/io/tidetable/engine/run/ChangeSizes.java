@@ -37,7 +37,8 @@ final class ChangeSizes {
                 Objects.requireNonNullElse(rows.read(update.table(), update.key(), epoch, timeMillis), new byte[0]);
         PackedReader in = new PackedReader(row, 0, row.length);
         for (int position = 0; position < fieldBytes.length; position++)
-            fieldBytes[position] = in.hasMore() ? in.skipValue(shape.field(position).type()) : 0;
+            fieldBytes[position] =
+                    in.hasMore() ? in.skipValue(shape.field(position).type()) : 0;
         for (RowUpdate.Edit edit : update.edits())
             if (!edit.isCondition() && edit.field() < fieldBytes.length)
                 fieldBytes[edit.field()] = Math.max(fieldBytes[edit.field()], edit.value().length);

@@ -246,10 +246,13 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
             case Greeting.Welcomed(Account known) -> {
                 account = known;
                 mayRead = known.may(Right.READ);
-                write(wireVersion >= Reply.Clock.WIRE_VERSION ? new Reply.Clock(request.id(), System.nanoTime()) : new Reply.Done(request.id()));
-}
-}
-}
+                write(
+                        wireVersion >= Reply.Clock.WIRE_VERSION
+                                ? new Reply.Clock(request.id(), System.nanoTime())
+                                : new Reply.Done(request.id()));
+            }
+        }
+    }
 
     private boolean isAllowed(Account caller, Request request) {
         Right right = Right.neededFor(request).orElse(null);
