@@ -14,5 +14,5 @@ Lineage from earlier releases must still wrap and saturate, or its replay gives 
 The trap in that choice is a fold that catches the `ArithmeticException`. It would commit one thing live, and another in a replay that does not throw.
 So the overflow is remembered beside the exception, and fails the record whatever the fold does next.
 
-An update cannot be refused for overflow: it is answered when it is on three disks, before the epoch that decides what it is added to.
+An update is answered when it is on three disks, before the epoch that decides what it is added to. So [one whose sum may not fit waits for that epoch](bugs/core-overflow-drops-saved-update.md).
 The cost in a fold is one branch for each `add`; it was not measured by itself.

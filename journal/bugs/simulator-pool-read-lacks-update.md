@@ -1,6 +1,6 @@
 # A standby gave a pool a row that lacked the pool's acknowledged update
 
-Found by a model running the simulator: seed 658 on 49c5984f, one of 1,500. It has not been seen on real processes.
+Found by a model running the simulator: seed 658 on 49c5984f, one of 1,500. A model testing the core then showed it on real processes, with two short one-way cuts.
 
 **Showed:** "a pool read epoch 24, which lacks its acknowledged Update" of epoch 26. One connection to the standby was half a second late, and its other lanes were not.
 
