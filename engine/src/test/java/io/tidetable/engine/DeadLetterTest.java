@@ -366,7 +366,7 @@ class DeadLetterTest {
         };
     }
 
-    private static Rig resend(Rig rig) {
+    static Rig resend(Rig rig) {
         return rig.send(
                 "import:dead_letters",
                 rig.scan("dead_letters", rig.committed).entrySet().stream()

@@ -39,7 +39,7 @@ public final class DeclaredOrder {
         // Those of fields that the job has dropped stay, for a rollback.
         Stream<String> fields = Stream.concat(
                 before.places.keySet().stream().filter(entry -> entry.startsWith(FIELD)), fieldEntries(job));
-        Catalog catalog = ChangeLetters.deploy(job, Catalogs.extend(job, previous));
+        Catalog catalog = SourceFields.deploy(job, ChangeLetters.deploy(job, Catalogs.extend(job, previous)), previous);
         var order = new Catalog.Source(
                 SOURCE,
                 Stream.concat(stageEntries(job).stream(), fields.distinct())

@@ -98,12 +98,12 @@ class DeclaredSchema implements Schema {
     }
 
     /** Places this schema's handles among the given fields, by name. */
-    Shape shape(List<Catalog.Field> placed) {
+    Shape shape(List<Catalog.Field> placed, Catalog catalog) {
         int[] positionOfId = new int[job.fieldCount];
         Arrays.fill(positionOfId, Shape.FOREIGN);
         List<String> names = placed.stream().map(Catalog.Field::name).toList();
         for (Field handle : handles) positionOfId[handle.id()] = names.indexOf(handle.name());
-        return new Shape(name, placed, positionOfId);
+        return new Shape(name, placed, positionOfId, SourceFields.everDropped(this, catalog));
     }
 
     <F extends Field> F add(Catalog.Field field, F handle) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A job's timers, event times and stages in event time, as it declared them. */
 final class DeclaredTiming {
-    private static final String HELD_PREFIX = Catalog.RETRY_PREFIX + "held:";
+    static final String HELD_PREFIX = Catalog.RETRY_PREFIX + "held:";
 
     final List<DeclaredTimer> timers = new ArrayList<>();
     final List<EventClock> clocks = new ArrayList<>();

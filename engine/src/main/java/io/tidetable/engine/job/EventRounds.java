@@ -64,8 +64,8 @@ record EventRounds(int version, Map<String, Integer> byStage) {
         Definition.require(
                 apart.stream().allMatch(stage -> previous != null && isKnown(stage, previous)),
                 "stages " + apart.stream().map(stage -> stage.name).toList()
-                        + " are in event time and share a table, but one gets its records through another, so a row"
-                        + " cannot have them in the order of their times: give the later stage a table of its own");
+                        + " are in event time and share a table, but one gets its records through another, or through a stage on a"
+ + " table that another feeds, so a row cannot have them in the order of their times: give the later stage a table of its own");
     }
 
     private static boolean isKnown(DeclaredSequence stage, Catalog previous) {

@@ -51,7 +51,7 @@ public final class Planner {
     }
 
     Shape shape(DeclaredSchema schema) {
-        return shapes.computeIfAbsent(schema, _ -> schema.shape(placed(schema, catalog)));
+        return shapes.computeIfAbsent(schema, _ -> schema.shape(placed(schema, catalog), catalog));
     }
 
     List<Step> steps(DeclaredFlow flow) {

@@ -21,6 +21,8 @@ public final class Conversion {
     /** A schema that has both lost and gained fields may have renamed one, whose value would be dropped in silence. */
     private final boolean mayBeRenamed;
 
+    private final Renaming renaming;
+
     public Conversion(Shape from, Shape to) {
         old = new Slots(new Shape(
                 from.name(),
@@ -37,6 +39,17 @@ public final class Conversion {
                 .toArray();
         long shared = IntStream.of(positions).filter(position -> position >= 0).count();
         mayBeRenamed = shared < from.width() && shared < to.width();
+        renaming = new Renaming(old.shape(), to);
+    }
+
+    /** Whether the record has a value in a source's field that may have been renamed. A malformed one has none. */
+    public boolean mayLoseValue(long from, long end) {
+        try {
+            old.decodeChecked(from, end);
+        } catch (MalformedException _) {
+            return false;
+        }
+        return renaming.mayHaveRobbed(old, from, end);
     }
 
     /**
@@ -45,7 +58,7 @@ public final class Conversion {
      * @throws MalformedException if the new schema cannot hold this record
      */
     public Slots of(long from, long end) {
-        if (mayBeRenamed) throw new MalformedException("fields have been renamed");
+        if (mayBeRenamed || mayLoseValue(from, end)) throw new MalformedException("fields have been renamed");
         old.decodeChecked(from, end);
         converted.clear();
         for (int i = 0; i < positions.length; i++) if (positions[i] >= 0) copy(i, positions[i]);

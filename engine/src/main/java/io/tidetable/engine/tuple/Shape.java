@@ -1,5 +1,6 @@
 package io.tidetable.engine.tuple;
 
+import java.util.Set;
 import io.tidetable.api.Field;
 import io.tidetable.engine.memory.Varints;
 import io.tidetable.wire.Catalog;
@@ -19,6 +20,7 @@ public final class Shape {
     private final Catalog.Field[] fields;
     private final int[] slots;
     private final int[] positionOfId;
+    private final Set<String> everDropped;
     private final int mostPackedBytes;
 
     // Made on first use, since most shapes need few of them. A race only makes one twice.
@@ -27,8 +29,12 @@ public final class Shape {
     private @Nullable FieldLoop packing;
     private @Nullable FieldLoop copying;
 
-    /** @param positionOfId for each field that the job declares its position here, or {@link #FOREIGN} */
-    public Shape(String name, List<Catalog.Field> fields, int[] positionOfId) {
+    /**
+     * @param positionOfId for each field that the job declares its position here, or {@link #FOREIGN}
+     * @param everDropped the fields of a source that this job or an earlier one has left out
+     */
+    public Shape(String name, List<Catalog.Field> fields, int[] positionOfId, Set<String> everDropped) {
+        this.everDropped = everDropped;
         this.name = name;
         this.fields = fields.toArray(Catalog.Field[]::new);
         this.positionOfId = positionOfId;
@@ -41,7 +47,7 @@ public final class Shape {
 
     /** A shape that no user code sees. */
     public Shape(String name, List<Catalog.Field> fields) {
-        this(name, fields, new int[0]);
+        this(name, fields, new int[0], Set.of());
     }
 
     /** The same fields, for records that are past the rules for events: that a key is given, and an integer's lowest value. */
@@ -52,7 +58,11 @@ public final class Shape {
                         .map(field -> new Catalog.Field(
                                 field.name(), field.type(), field.size(), field.choices(), Long.MIN_VALUE, false))
                         .toList(),
-                positionOfId);
+                positionOfId, everDropped);
+    }
+
+    Set<String> everDropped() {
+        return everDropped;
     }
 
     public String name() {

@@ -1,0 +1,109 @@
+package io.tidetable.engine;
+
+import static io.tidetable.engine.DeadLetterTest.resend;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.api.EventTime;
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.Job;
+import io.tidetable.api.KeyedFlow;
+import io.tidetable.api.Source;
+import io.tidetable.api.StringField;
+import io.tidetable.api.Table;
+import io.tidetable.wire.Catalog;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A deploy renames a source's field while records that were packed before it are still about. */
+class RenamedFieldTest {
+    private enum Kind {
+        SOUND,
+        FOLD_THROWS,
+        LATER_FOLD_THROWS,
+        IN_EVENT_TIME
+    }
+
+    /** Sums the fields of those names. */
+    private static Job spending(Kind kind, String... names) {
+        return job -> {
+            Source orders = job.source("orders");
+            StringField customer = orders.key("customer");
+            IntegerField at = orders.integer("at");
+            List<IntegerField> amounts = Stream.of(names).map(orders::integer).toList();
+            Table customers = job.table("customers");
+            IntegerField spent = customers.integer("spent");
+            KeyedFlow keyed = orders.keyBy(customer)
+                    .lookUp("pass", job.table("other"), (order, _, context) -> {
+                        failIf(kind == Kind.FOLD_THROWS);
+                        context.emit(order);
+                    })
+                    .keyBy(customer);
+            if (kind == Kind.IN_EVENT_TIME) {
+                EventTime clock = orders.eventTime(at, Duration.ofMillis(50)).waitForStreams(Duration.ZERO);
+                keyed = keyed.inEventTime(clock, at);
+            }
+            keyed.fold("spend", customers, (order, row, _) -> {
+                failIf(kind == Kind.LATER_FOLD_THROWS);
+                for (IntegerField amount : amounts) row.add(spent, order.get(amount));
+            });
+        };
+    }
+
+    private static void failIf(boolean broken) {
+        if (broken) throw new IllegalStateException("not mended");
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = ".*THROWS")
+    void aLetterStaysUntilTheJobReadsItsValue(Kind broken) {
+        try (Rig rig = new Rig(spending(broken, "amount"), 2, 1)) {
+            rig.send("orders", Packing.pack("a", 1L, 250L), Packing.pack("free", 1L, 0L)).commit();
+            rig.deploy(spending(Kind.SOUND, "cents"));
+            assertThat(rig.scan("customers", resend(rig).commit())).containsOnlyKeys("free");
+
+            rig.deploy(spending(Kind.SOUND, "cents", "amount"));
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, resend(rig).commit())).isEmpty();
+            assertThat(rig.read("customers", "a")).containsExactly(250L);
+        }
+    }
+
+    @Test
+    void soDoesOneAfterTheRenameIsRolledBack() {
+        try (Rig rig = new Rig(spending(Kind.SOUND, "amount"), 2, 1)) {
+            rig.deploy(spending(Kind.FOLD_THROWS, "cents"));
+            rig.send("orders", Packing.pack("a", 1L, 0L, 250L)).commit();
+            rig.deploy(spending(Kind.SOUND, "amount"));
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, resend(rig).commit())).hasSize(1);
+        }
+    }
+
+    @Test
+    void aFieldThatIsOnlyDroppedHoldsNoLetterBack() {
+        try (Rig rig = new Rig(spending(Kind.FOLD_THROWS, "tip", "amount", "fee"), 2, 1)) {
+            rig.send("orders", Packing.pack("a", 1L, 7L, 250L, 9L)).commit();
+            rig.deploy(spending(Kind.SOUND, "amount"));
+            resend(rig).commit();
+            assertThat(rig.read("customers", "a")).containsExactly(250L);
+        }
+    }
+
+    @Test
+    void itIsRefusedWhereRecordsMayWaitForEventTime() {
+        try (Rig rig = new Rig(spending(Kind.IN_EVENT_TIME, "amount"), 2, 1)) {
+            rig.send("orders", Packing.pack("a", 100L, 250L)).commit();
+            assertThatThrownBy(() -> rig.deploy(spending(Kind.IN_EVENT_TIME, "cents")))
+                    .hasMessageContaining("stage 'spend' have [amount] and lack [cents]");
+
+            rig.deploy(spending(Kind.IN_EVENT_TIME, "amount", "cents"));
+            rig.send("orders", Packing.pack("b", 900L)).commit();
+            assertThat(rig.read("customers", "a")).containsExactly(250L);
+            rig.deploy(spending(Kind.IN_EVENT_TIME, "cents"));
+            rig.deploy(spending(Kind.IN_EVENT_TIME, "cents", "tip"));
+        }
+    }
+}
