@@ -23,7 +23,8 @@ class ChainedEventTimeTest {
         Job job = builder -> {
             Source events = builder.source("events");
             events.key("key");
-            EventTime clock = events.eventTime(events.integer("at"), Duration.ZERO).waitForStreams(Duration.ZERO);
+            EventTime clock =
+                    events.eventTime(events.integer("at"), Duration.ZERO).waitForStreams(Duration.ZERO);
             Timer due = builder.table("alarms").timer("due");
             Table rings = builder.table("rings");
             IntegerField times = rings.integer("times");
@@ -37,7 +38,8 @@ class ChainedEventTimeTest {
             rig.update("alarms", "a", new RowUpdate.Edit(0, false, Packing.pack(5L)));
             assertThat(rig.scan(Catalog.DEAD_LETTERS, rig.commit())).hasSize(1);
 
-            assertThat(rig.scan(Catalog.DEAD_LETTERS, DeadLetterTest.resend(rig).commit())).isEmpty();
+            assertThat(rig.scan(Catalog.DEAD_LETTERS, DeadLetterTest.resend(rig).commit()))
+                    .isEmpty();
             assertThat(rig.read("rings", "a")).containsExactly(1L);
         }
     }

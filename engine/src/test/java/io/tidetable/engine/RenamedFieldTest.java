@@ -62,7 +62,8 @@ class RenamedFieldTest {
     @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = ".*THROWS")
     void aLetterStaysUntilTheJobReadsItsValue(Kind broken) {
         try (Rig rig = new Rig(spending(broken, "amount"), 2, 1)) {
-            rig.send("orders", Packing.pack("a", 1L, 250L), Packing.pack("free", 1L, 0L)).commit();
+            rig.send("orders", Packing.pack("a", 1L, 250L), Packing.pack("free", 1L, 0L))
+                    .commit();
             rig.deploy(spending(Kind.SOUND, "cents"));
             assertThat(rig.scan("customers", resend(rig).commit())).containsOnlyKeys("free");
 

@@ -65,7 +65,7 @@ record EventRounds(int version, Map<String, Integer> byStage) {
                 apart.stream().allMatch(stage -> previous != null && isKnown(stage, previous)),
                 "stages " + apart.stream().map(stage -> stage.name).toList()
                         + " are in event time and share a table, but one gets its records through another, or through a stage on a"
- + " table that another feeds, so a row cannot have them in the order of their times: give the later stage a table of its own");
+                        + " table that another feeds, so a row cannot have them in the order of their times: give the later stage a table of its own");
     }
 
     private static boolean isKnown(DeclaredSequence stage, Catalog previous) {

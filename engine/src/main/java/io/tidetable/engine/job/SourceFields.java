@@ -59,7 +59,9 @@ final class SourceFields {
     private static Catalog.Source listing(String source, Set<String> names) {
         return new Catalog.Source(
                 source,
-                names.stream().map(name -> DeclaredSchema.plain(name, FieldType.BOOLEAN, 0)).toList(),
+                names.stream()
+                        .map(name -> DeclaredSchema.plain(name, FieldType.BOOLEAN, 0))
+                        .toList(),
                 false);
     }
 

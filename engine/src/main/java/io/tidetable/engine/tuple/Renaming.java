@@ -58,6 +58,7 @@ final class Renaming {
         int slot = record.shape().slot(position);
         if (!record.shape().isRun(position)) return record.number(slot) == 0;
         return record.length(slot) == 0
-                || (record.shape().type(position) == FieldType.FLOATS && Memory.isZero(record.address(slot), record.length(slot)));
+                || (record.shape().type(position) == FieldType.FLOATS
+                        && Memory.isZero(record.address(slot), record.length(slot)));
     }
 }

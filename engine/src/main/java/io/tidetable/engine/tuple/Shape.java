@@ -1,12 +1,12 @@
 package io.tidetable.engine.tuple;
 
-import java.util.Set;
 import io.tidetable.api.Field;
 import io.tidetable.engine.memory.Varints;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -58,7 +58,8 @@ public final class Shape {
                         .map(field -> new Catalog.Field(
                                 field.name(), field.type(), field.size(), field.choices(), Long.MIN_VALUE, false))
                         .toList(),
-                positionOfId, everDropped);
+                positionOfId,
+                everDropped);
     }
 
     Set<String> everDropped() {
