@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A deploy renames a source's field while records that were packed before it are still about. */
 class RenamedFieldTest {
-    private enum Kind {
+    enum Kind {
         SOUND,
         FOLD_THROWS,
         LATER_FOLD_THROWS,

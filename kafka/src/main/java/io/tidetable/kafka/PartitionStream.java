@@ -44,6 +44,11 @@ final class PartitionStream {
 
     private record Stored(long position, long mark) {}
 
+    private record Jump(Position to, String why) {}
+
+    /** A move in the log that waits for room in the producer. */
+    private @Nullable Jump jump;
+
     private @Nullable CompletableFuture<Stored> position;
     private @Nullable Producer producer;
     private long resumeNanos = System.nanoTime();
@@ -68,10 +73,10 @@ final class PartitionStream {
     }
 
     /** Takes the next step towards reading, without blocking. Whether the partition may be fetched now. */
-    boolean prepare(Consumer<Position> seek) {
+    boolean prepare(Consumer<Position> seek, RecordDecoder events) {
         marks.store();
         if (producer != null && broken.get()) rewindAfter(RETRY);
-        if (producer != null) return !(inEventTime && progress.stalled(System.nanoTime()));
+        if (producer != null) return finishJump(events) && !(inEventTime && progress.stalled(System.nanoTime()));
         if (System.nanoTime() - resumeNanos < 0) return false;
         if (position == null) position = positions.apply(options.stream()).thenCombine(marks.load(), Stored::new);
         if (!position.isDone()) return false;
@@ -130,9 +135,22 @@ final class PartitionStream {
     /** Goes on elsewhere in the log. The dead letter that says why commits with the move, so exactly once. */
     void jump(Position to, String why, RecordDecoder events) {
         LOG.warn("Kafka source '{}': {}", options.source(), why);
-        events.addGap(why);
         check.startFrom(null);
-        hand(events, to);
+        jump = new Jump(to, why);
+        var _ = finishJump(events);
+    }
+
+    /** Whether no move is left to hand over. */
+    private boolean finishJump(RecordDecoder events) {
+        if (jump == null) return true;
+        events.addGap(jump.why);
+        if (inEventTime && producer != null && !producer.hasRoomFor(events.batch())) {
+            events.clear();
+            return false;
+        }
+        hand(events, jump.to);
+        jump = null;
+        return true;
     }
 
     private void hand(RecordDecoder events, Position next) {
@@ -153,10 +171,23 @@ final class PartitionStream {
         events.clear();
     }
 
-    /** Lets what was read commit, which may be the last chance for it, and then tries again now and then. */
-    void stop(String why, Duration retry) {
+    /**
+     * As {@link #stop}, while the other partitions go on. In event time what was read may commit only once this thread has read
+     * those, so it does not wait: the reader meets the cause again, and stops the partition then.
+     */
+    void stopAlone(String why, Duration retry) {
+        if (inEventTime && producer != null && progress.hasUncommitted()) report(why);
+        else stop(why, retry);
+    }
+
+    private void report(String why) {
         if (!why.equals(problem)) LOG.warn("Kafka source '{}': {}", options.source(), why);
         problem = why;
+    }
+
+    /** Lets what was read commit, which may be the last chance for it, and then tries again now and then. */
+    void stop(String why, Duration retry) {
+        report(why);
         try {
             if (producer != null) producer.flush();
         } catch (TidetableException e) {
@@ -173,6 +204,7 @@ final class PartitionStream {
     void rewindAfter(Duration pause) {
         if (producer != null) producer.abort();
         producer = null;
+        jump = null;
         position = null;
         resumeNanos = System.nanoTime() + pause.toNanos();
     }

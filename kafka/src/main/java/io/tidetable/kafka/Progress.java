@@ -118,6 +118,10 @@ final class Progress {
         notifyAll();
     }
 
+    synchronized boolean hasUncommitted() {
+        return !uncommitted.isEmpty();
+    }
+
     /** Whether the cluster has stopped taking this partition's batches, as it does while they run ahead of event time. */
     synchronized boolean stalled(long now) {
         return !uncommitted.isEmpty() && now - awaitedNanos > patienceNanos;

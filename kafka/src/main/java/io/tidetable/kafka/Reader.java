@@ -105,7 +105,7 @@ final class Reader implements Runnable {
             throws InterruptedException {
         List<PartitionStream> ready = new ArrayList<>();
         for (PartitionStream stream : streams.values()) {
-            if (stream.prepare(at -> consumer.seek(stream.partition, at.forSeek()))) {
+            if (stream.prepare(at -> consumer.seek(stream.partition, at.forSeek()), events)) {
                 stream.check
                         .begin(stream.progress.silences(System.nanoTime()))
                         .ifPresent(mark -> consumer.seek(stream.partition, mark));
@@ -197,7 +197,7 @@ final class Reader implements Runnable {
         else {
             String cure = "; to go on without them, deploy with kafka."
                     + settings.source().name() + ".expired=skip";
-            stream.stop(expired + cure, RETRY_MISSING);
+            stream.stopAlone(expired + cure, RETRY_MISSING);
         }
     }
 
