@@ -2,20 +2,20 @@ package io.tidetable.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.wire.JobSpec;
-import io.tidetable.core.port.Sources;
-import java.util.function.LongConsumer;
-import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Producer;
+import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.Tidetable;
+import io.tidetable.core.port.Sources;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.JobSpec;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,8 +26,11 @@ class PushedBackPartitionTest {
             List.of(new Catalog.Field("at", FieldType.INTEGER, 0, List.of(), Long.MIN_VALUE, false));
 
     private static final SourceSettings SETTINGS = SourceSettings.parseAll(
-            List.of(new JobSpec.Parameter("kafka.events.topic", "clicks"), new JobSpec.Parameter("kafka.events.bootstrap.servers", "localhost:1")),
-            new Catalog(1, List.of(), List.of(new Catalog.Source("events", FIELDS, true)))).getFirst();
+                    List.of(
+                            new JobSpec.Parameter("kafka.events.topic", "clicks"),
+                            new JobSpec.Parameter("kafka.events.bootstrap.servers", "localhost:1")),
+                    new Catalog(1, List.of(), List.of(new Catalog.Source("events", FIELDS, true))))
+            .getFirst();
 
     private final RecordDecoder events = new RecordDecoder(SETTINGS.format(), new FieldCensus(FIELDS));
     private final List<CompletableFuture<Long>> sent = new ArrayList<>();
