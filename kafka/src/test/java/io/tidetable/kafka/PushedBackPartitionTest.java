@@ -44,7 +44,10 @@ class PushedBackPartitionTest {
         Producer producer = fake(Producer.class, (_, method, arguments) -> switch (method.getName()) {
             case "nextOffset" -> nextOffset;
             case "hasRoomFor" -> !full;
-            case "abort" -> aborted = true;
+            case "abort" -> {
+aborted = true;
+yield null;
+}
             default -> {
                 assertThat(full).as("%s would block", method.getName()).isFalse();
                 if (arguments == null) yield null;
