@@ -45,9 +45,9 @@ class PushedBackPartitionTest {
             case "nextOffset" -> nextOffset;
             case "hasRoomFor" -> !full;
             case "abort" -> {
-aborted = true;
-yield null;
-}
+                aborted = true;
+                yield null;
+            }
             default -> {
                 assertThat(full).as("%s would block", method.getName()).isFalse();
                 if (arguments == null) yield null;
