@@ -112,7 +112,7 @@ final class Trial implements AutoCloseable {
     /** Safety, over the whole history. */
     void judge() {
         History history = clients.history;
-        Model model = new Model(history);
+        Model model = new Model(history, epochs.storedBatches());
         for (Invariant invariant : invariants) invariant.atEnd(history, model);
         long judged = history.reads.stream()
                 .filter(read -> model.certain(read.key(), read.epoch()))

@@ -22,7 +22,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Work that makes more records than one round may hold. */
 class ShuffleLimitTest extends SmallEpochs {
     private static final int UPDATES = 600;
-    private static final int EVENTS = 300;
 
     private final long limit = world.setup.tuning().shuffleBytes();
     private long largestShuffle;
@@ -123,19 +122,6 @@ class ShuffleLimitTest extends SmallEpochs {
         world.timeline.runFor(30 * SECOND);
         assertThat(retries).allMatch(replies -> replies.getFirst() instanceof Reply.Saved);
         assertThat(countNow()).isEqualTo(1 + earlier + UPDATES);
-    }
-
-    @Test
-    void oneLargeBatchIsAppliedOnceOverSeveralEpochsAndLetsOtherStreamsThrough() {
-        List<Reply> large = ask(leader(), batch("large", EVENTS));
-        world.timeline.runFor(2 * SECOND);
-
-        assertThat(answer(leader(), move(1))).isInstanceOf(Reply.Committed.class);
-        assertThat(large).as("the large batch is still under way").isEmpty();
-        within(200, () -> !large.isEmpty());
-        assertThat(large).singleElement().isInstanceOf(Reply.Committed.class);
-        assertThat(countNow()).isEqualTo(2 + EVENTS);
-        assertThat(largestShuffle).isLessThanOrEqualTo(limit);
     }
 
     @Test

@@ -4,101 +4,150 @@ import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.Allowance.Work;
+import io.tidetable.core.state.Arrears;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.StoredBatch;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps what epochs shuffle within the nodes' memory. An epoch that overflows is aborted. Its updates, what had fallen due
  * in it and its input are then tried apart, each under a {@link Quota} of its own, so that only the one at fault is slowed.
+ * An epoch that leaves some of its work behind is partial; see {@link Arrears}.
  *
  * <pre>
- * an overflow -> UPDATES, if there are any, until none is left -> DUE, if the job has timers or expiry -> ALL
+ * an overflow -> UPDATES, until none is left -> DUE, if the job has timers or expiry, until none is left -> ALL
+ * ALL -> DUE, if its quota has left timers behind
+ * ALL -> STORE, if a batch is too large for an epoch -> PIECE, until none is left -> UPDATES
  * </pre>
  */
 final class Allowances {
+    /** What one epoch is to do. */
+    record Plan(Allowance allowance, Predicate<ToController.Range> admissible, ToRunner.Portion portion) {}
+
     /** More than an epoch takes of its own accord. */
     private static final long USUAL_DUE_RECORDS = 1 << 18;
 
-    /** At this part of its usual quota, epochs take one range of input, and if that overflows, its batch is split. */
-    private static final int LEAST_INPUT_DIVISOR = 4096;
+    /** Timers may set themselves again for the same time. So after this many pieces the rest is spread, as any burst is. */
+    private static final int MOST_DUE_PIECES = 64;
 
     private final ClusterState state;
     private final long mostBytes;
-    private final Quota input;
-    private final Quota batch;
+    private final InputAllowance input;
     private final Quota due = new Quota(USUAL_DUE_RECORDS);
     private final Quota changes;
+    private @Nullable Portions portions;
 
     /** The work of the epoch that opened last, and the first that the next may have. */
     private Work opened = Work.ALL;
 
     private Work next = Work.ALL;
 
+    /** The stored batch as it will be once the open epoch has committed, if that has to do with one. */
+    private @Nullable StoredBatch stored;
+
+    /** Stored batches and all other input take turns. */
+    private boolean mayStore = true;
+
+    private int duePieces;
+
     Allowances(ClusterState state, long mostBytes) {
         this.state = state;
         this.mostBytes = mostBytes;
-        var usual = ToRunner.InputQuota.usual(mostBytes);
-        input = new Quota(usual.bytes());
-        batch = new Quota(usual.batchBytes());
+        input = new InputAllowance(state, mostBytes);
         changes = new Quota(mostBytes / 2);
     }
 
     /** For the nodes' read tasks. */
     ToRunner.InputQuota inputQuota() {
-        return new ToRunner.InputQuota(input.amount(), batch.amount());
+        return input.quota();
     }
 
-    /** Which of the offered ranges an epoch may admit. A batch gets an epoch to itself before it is taken to be too large for one. */
-    Predicate<ToController.Range> admissible(Collection<ToController.Report> reports) {
-        if (!takesOneRange()) return _ -> true;
-        Optional<ToController.Range> oldest = reports.stream()
-                .flatMap(report -> report.ranges().stream())
-                .filter(range ->
-                        range.span().from() == state.stream(range.stream()).next())
-                .max(Comparator.comparingLong(ToController.Range::ageNanos));
-        // The manifest chooses among rival ranges at that offset.
-        return range -> oldest.filter(first -> first.stream().equals(range.stream())
-                        && first.span().from() == range.span().from())
-                .isPresent();
-    }
-
-    private boolean takesOneRange() {
-        return input.amount() <= Math.ceilDiv(mostBytes, LEAST_INPUT_DIVISOR);
-    }
-
-    /** Whether a tick needs an epoch even if there is nothing new. Nodes refuse some updates until one with all work begins. */
-    boolean needsEpoch() {
+    /** Whether the last epoch to open had only a part of the work. Input and some updates wait until one with all work begins. */
+    boolean heldWorkBack() {
         return opened != Work.ALL;
     }
 
-    /** Whether the next epoch does a part of the work of one that overflowed. */
+    /** Whether the next epoch does a part of the work of an earlier one. */
     boolean catchingUp() {
         return next != Work.ALL || state.arrears().any();
     }
 
     /** For the epoch that is about to open. */
-    Allowance open(boolean hasUpdates, boolean needsTime) {
-        if (state.arrears().any() || (next == Work.UPDATES && hasUpdates)) opened = Work.UPDATES;
-        else opened = next != Work.ALL && needsTime ? Work.DUE : Work.ALL;
+    Plan open(Reports reports, boolean needsTime) {
+        stored = null;
+        Optional<StoredBatch> batch = state.arrears().batch();
+        if (batch.isPresent()) return piece(batch.get());
+        // A new controller does not know how far the run has got.
+        if (state.arrears().any() && next == Work.ALL) next = Work.UPDATES;
         // Nothing may fall due ahead of an update that was acknowledged before its time.
-        if (opened == Work.UPDATES) return new Allowance(opened, limit(changes.isUnbounded()), 0, changes.amount());
-        boolean unbounded = due.isUnbounded() || (opened == Work.ALL && batch.isUnbounded());
-        return new Allowance(opened, limit(unbounded), due.isReduced() ? due.amount() : Allowance.ANY, Allowance.ANY);
+        if (next == Work.UPDATES && reports.hasUpdates())
+            return plan(new Allowance(Work.UPDATES, limit(changes), 0, changes.amount()), _ -> false);
+        long dueRecords = due.isReduced() ? due.amount() : Allowance.ANY;
+        if (next != Work.ALL && (needsTime || state.arrears().any()))
+            return plan(new Allowance(Work.DUE, limit(due), dueRecords, Allowance.ANY), _ -> false);
+        Collection<ToController.Report> offers =
+                reports.full().isEmpty() ? reports.byMember().values() : List.of();
+        Optional<ToController.Range> toStore = mayStore ? input.toStore(offers) : Optional.empty();
+        if (toStore.isPresent()) return store(toStore.get());
+        mayStore = true;
+        return plan(
+                new Allowance(Work.ALL, mostBytes, due.isUnbounded() ? 0 : dueRecords, Allowance.ANY),
+                offers.isEmpty() ? _ -> false : input.admissible(offers));
     }
 
-    private long limit(boolean unbounded) {
-        return unbounded ? Allowance.ANY : mostBytes;
+    private Plan store(ToController.Range range) {
+        stored = new StoredBatch(range.stream(), range.span().from(), range.events(), 0);
+        return plan(new Allowance(Work.STORE, mostBytes, 0, Allowance.ANY), range::equals);
     }
 
-    void overflowed(boolean hadInput) {
+    private Plan piece(StoredBatch batch) {
+        if (portions == null) portions = new Portions(batch, mostBytes);
+        ToRunner.Portion portion = portions.next(batch);
+        stored = batch.after(portion.events());
+        opened = Work.PIECE;
+        return new Plan(new Allowance(opened, portions.limitBytes(), 0, Allowance.ANY), _ -> false, portion);
+    }
+
+    private Plan plan(Allowance allowance, Predicate<ToController.Range> admissible) {
+        opened = allowance.work();
+        return new Plan(allowance, admissible, ToRunner.Portion.NONE);
+    }
+
+    private long limit(Quota quota) {
+        return quota.isUnbounded() ? Allowance.ANY : mostBytes;
+    }
+
+    void overflowed(List<ToController.Range> admitted) {
         next = Work.UPDATES;
-        if (opened == Work.UPDATES) changes.overflowed();
-        else if (opened == Work.DUE) due.overflowed();
-        else if (hadInput) (takesOneRange() ? batch : input).overflowed();
+        switch (opened) {
+            case STORE -> {}
+            case PIECE -> Objects.requireNonNull(portions).overflowed();
+            case UPDATES -> changes.overflowed();
+            case DUE -> due.overflowed();
+            case ALL -> input.overflowed(admitted);
+        }
+    }
+
+    /** What goes before the commit of the open epoch, if that is a partial one. */
+    List<Decision> deferral(Collection<ToController.Prepared> reports) {
+        boolean dueLeft = duePieces < MOST_DUE_PIECES && reports.stream().anyMatch(ToController.Prepared::dueLeft);
+        if (stored == null && !dueLeft && !updatesLeft(reports)) return List.of();
+        List<Decision> decisions = new ArrayList<>();
+        decisions.add(new Decision.Defer(
+                reports.stream().flatMap(report -> report.applied().stream()).toList()));
+        if (stored != null) decisions.add(new Decision.Stored(stored));
+        return decisions;
+    }
+
+    private static boolean updatesLeft(Collection<ToController.Prepared> reports) {
+        return reports.stream().anyMatch(ToController.Prepared::updatesLeft);
     }
 
     void committed(Collection<ToController.Prepared> reports) {
@@ -107,22 +156,43 @@ final class Allowances {
                 .max()
                 .orElse(0);
         double fill = (double) peak / (double) mostBytes;
-        next = opened == Work.UPDATES ? Work.DUE : Work.ALL;
-        if (opened == Work.UPDATES) changes.committed(fill);
-        else due.committed(fill);
-        if (opened == Work.ALL) (batch.isReduced() ? batch : input).committed(fill);
+        switch (opened) {
+            case STORE -> mayStore = false;
+            case PIECE -> pieceCommitted(peak);
+            case UPDATES -> changes.committed(fill);
+            case DUE -> due.committed(fill);
+            case ALL -> grow(fill);
+        }
+        if (stored != null || updatesLeft(reports)) next = Work.UPDATES;
+        else next = opened == Work.UPDATES || state.arrears().any() ? Work.DUE : Work.ALL;
+        duePieces = opened == Work.DUE && state.arrears().any() ? duePieces + 1 : 0;
     }
 
-    /** What goes before the commit of an epoch that has left updates behind. */
-    static Optional<Decision> deferral(Collection<ToController.Prepared> reports) {
-        if (reports.stream().noneMatch(ToController.Prepared::updatesLeft)) return Optional.empty();
-        return Optional.of(new Decision.Defer(
-                reports.stream().flatMap(report -> report.applied().stream()).toList()));
+    private void pieceCommitted(long peakBytes) {
+        Objects.requireNonNull(portions).committed(peakBytes);
+        if (Objects.requireNonNull(stored).left() > 0) return;
+        if (portions.wereSmall()) input.fitsAgain(stored.stream());
+        portions = null;
+    }
+
+    /** A tick has needed no epoch. */
+    void idled() {
+        next = Work.ALL;
+        grow(0);
+    }
+
+    private void grow(double fill) {
+        input.committed(fill);
+        due.committed(fill);
+        changes.committed(fill);
     }
 
     Optional<String> problem() {
         if (!state.arrears().any()) return Optional.empty();
-        return Optional.of(
-                "saved updates make more changes than an epoch can hold; they are being applied in pieces, and input waits");
+        String work = state.arrears()
+                .batch()
+                .map(batch -> "a batch of stream '" + batch.stream().name() + "' makes")
+                .orElse("saved updates or timers make");
+        return Optional.of(work + " more than an epoch can hold; that is being applied in pieces, and input waits");
     }
 }

@@ -151,16 +151,13 @@ final class Barrier {
         }
         reports.close();
         full = reports.full();
-        boolean needsEpoch = allowances.needsEpoch();
+        boolean needsEpoch = allowances.heldWorkBack();
         Catalog catalog = state.job().catalog();
         boolean needsTime =
                 catalog.hasTimers() || catalog.tables().stream().anyMatch(table -> table.expiryMillis() != 0);
-        Allowance allowance = allowances.open(reports.hasUpdates(), needsTime);
-        admitsInput = full.isEmpty() && allowance.work() == Allowance.Work.ALL;
-        manifest = Manifest.admitting(
-                reports.byMember(),
-                state,
-                admitsInput ? allowances.admissible(reports.byMember().values()) : _ -> false);
+        Allowances.Plan plan = allowances.open(reports, needsTime);
+        admitsInput = full.isEmpty() && plan.allowance().work() == Allowance.Work.ALL;
+        manifest = Manifest.admitting(reports.byMember(), state, plan.admissible());
         // A late member may hold updates. Expiry and timers need batch time to pass, and accepted state a new epoch.
         // Only an epoch frees the memory of rows that were deleted.
         boolean onlyInput = admitsInput
@@ -175,6 +172,7 @@ final class Barrier {
             context.tally().hotKeys = List.of();
             timerNotes = List.of();
             alignment.clear();
+            allowances.idled();
             finish();
             return;
         }
@@ -193,7 +191,7 @@ final class Barrier {
         epoch = new CommittedEpoch(state.nextEpoch(), Math.max(earliestMillis, clock.millis()));
         behind = BehindStreams.of(reports.byMember().values());
         var message = ToRunner.Opening.of(
-                new ToRunner.Open(state.version(), epoch, manifest.attempts(), behind.holds(), allowance),
+                new ToRunner.Open(state.version(), epoch, manifest.attempts(), behind.holds(), plan.allowance(), plan.portion()),
                 state.layout().owners());
         state.layout().owners().forEach(owner -> context.send(owner, message));
         leases.renewOwed();
@@ -237,7 +235,7 @@ final class Barrier {
     void overflowed(ToController.Overflowed report) {
         if (phase != Phase.OPEN || report.epoch() != epoch.epoch()) return;
         phase = Phase.OVERFLOWED;
-        allowances.overflowed(!manifest.attempts().isEmpty());
+        allowances.overflowed(manifest.ranges());
     }
 
     /** The abort of an epoch that has overflowed, or the commit to propose, once every owner has prepared and every segment is active. */
@@ -250,7 +248,7 @@ final class Barrier {
         BitSet touched = new BitSet();
         prepared.values().forEach(report -> report.touched().forEach(partition -> touched.set(partition.partition())));
         var commit = new Decision.Commit(epoch, touched.toByteArray(), manifest.consumed());
-        return Stream.concat(Allowances.deferral(prepared.values()).stream(), Stream.of(commit))
+        return Stream.concat(allowances.deferral(prepared.values()).stream(), Stream.of(commit))
                 .toList();
     }
 
@@ -258,9 +256,12 @@ final class Barrier {
     void decided(Proposal proposal) {
         if (proposal.decisions().stream().noneMatch(Decision.Commit.class::isInstance)) return;
         finish();
-        tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
+        // One owner reads all of a stored batch, so a piece says nothing of who is slow.
+        if (!allowances.heldWorkBack()) tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
         costs.committed(prepared.values());
         allowances.committed(prepared.values());
+        // Reads and input wait for the rest of the work, so that does not wait for the beat.
+        if (allowances.heldWorkBack() || allowances.catchingUp()) dueNanos = context.now();
         timerNotes = TimerNotes.of(prepared.values(), behind.missingFrom(manifest), alignment);
         alignment.committed(prepared.values());
         Tally tally = context.tally();

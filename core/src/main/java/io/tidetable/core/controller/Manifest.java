@@ -23,12 +23,14 @@ import java.util.function.Predicate;
  * R1: the attempts that an epoch admits. Each continues its stream from the committed offset, and no two overlap.
  *
  * @param attempts in the order of R4
+ * @param ranges what those attempts hold
  * @param leftBehindNanos for each reporting member, the age of its oldest input that is not admitted
  * @param leftOut the members that offered input which is not admitted
  * @param discarded attempts that lost to another of the same range
  */
 record Manifest(
         List<ToRunner.AttemptId> attempts,
+        List<ToController.Range> ranges,
         List<Decision.Consumed> consumed,
         long events,
         Map<Peer, Long> leftBehindNanos,
@@ -55,6 +57,7 @@ record Manifest(
                             .add(new Offer(reader, range)));
         });
         List<ToRunner.AttemptId> attempts = new ArrayList<>();
+        List<ToController.Range> ranges = new ArrayList<>();
         List<Decision.Consumed> consumed = new ArrayList<>();
         Set<Peer> leftOut = new HashSet<>();
         long events = 0;
@@ -65,12 +68,13 @@ record Manifest(
             List<Span> spans = new ArrayList<>();
             List<Offer> passedOver = new ArrayList<>(0);
             stream.getValue().sort(BY_OFFSET);
-            Peer reader = furthestReader(stream.getValue(), next);
+            Peer reader = furthestReader(stream.getValue(), next, admissible);
             for (Offer offer : stream.getValue()) {
                 if (admissible.test(offer.range)
                         && offer.reader.equals(reader)
                         && offer.range.span().from() == next) {
                     attempts.add(new ToRunner.AttemptId(offer.reader.incarnation(), offer.range.attempt()));
+                    ranges.add(offer.range);
                     spans.addAll(offer.range.parts());
                     spans.add(offer.range.span());
                     events += offer.range.events();
@@ -90,19 +94,19 @@ record Manifest(
             if (whole.checked() && !whole.equals(spans.getLast())) spans.add(whole);
             consumed.add(new Decision.Consumed(stream.getKey(), spans));
         }
-        return new Manifest(attempts, consumed, events, leftBehind, leftOut, discarded);
+        return new Manifest(attempts, ranges, consumed, events, leftBehind, leftOut, discarded);
     }
 
     /**
-     * The node whose ranges lead furthest from that offset. A producer that changes nodes leaves a short attempt at the old
+     * The node whose admissible ranges lead furthest from that offset. A producer that changes nodes leaves a short attempt at the old
      * one, which would make all that it has sent since wait for another epoch. Ranges of two nodes are never joined, since
      * they may be those of two senders.
      */
-    private static Peer furthestReader(List<Offer> byOffset, long from) {
+    private static Peer furthestReader(List<Offer> byOffset, long from, Predicate<ToController.Range> admissible) {
         Map<Peer, Long> reach = new LinkedHashMap<>();
         for (Offer offer : byOffset) {
             Span span = offer.range.span();
-            if (span.from() == reach.computeIfAbsent(offer.reader, _ -> from)) reach.put(offer.reader, span.to());
+            if (span.from() == reach.computeIfAbsent(offer.reader, _ -> from) && admissible.test(offer.range)) reach.put(offer.reader, span.to());
         }
         return Collections.max(reach.entrySet(), Map.Entry.comparingByValue()).getKey();
     }

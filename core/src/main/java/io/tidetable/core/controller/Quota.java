@@ -34,7 +34,7 @@ final class Quota {
         return amount < usual;
     }
 
-    /** Whether the least that an epoch can take has overflowed. That cannot be parted, so it must run whatever it makes. */
+    /** Whether the least that an epoch can take has overflowed. That cannot be parted, so it needs a higher limit. */
     boolean isUnbounded() {
         return unbounded;
     }

@@ -24,6 +24,9 @@ final class Attempt {
     final long from;
     final boolean bulk;
 
+    /** Whether its one batch is too large for an epoch, and so is only stored. */
+    final boolean stores;
+
     private final List<byte[]> batches = new ArrayList<>();
     private final List<Submission> sources = new ArrayList<>();
     /** When the first batch arrived that holds any of its events. */
@@ -50,7 +53,8 @@ final class Attempt {
     /** Committed, or overtaken by another attempt. */
     boolean over;
 
-    Attempt(StreamId stream, long from, boolean bulk, long arrivalNanos) {
+    Attempt(StreamId stream, long from, boolean bulk, boolean stores, long arrivalNanos) {
+        this.stores = stores;
         this.bulk = bulk;
         this.stream = stream;
         this.from = from;
@@ -71,34 +75,23 @@ final class Attempt {
         return sources.getLast().sequence == sequence;
     }
 
-    /** Whether those first events are less than all, and end at a known offset. Inside a batch that skips offsets, none is known. */
-    boolean canEndAfter(int count) {
-        int end = 0;
-        for (int i = 0; i < sources.size() && end < count; i++) {
-            end += countOf(i);
-            if (end > count && !sources.get(i).dense()) return false;
-        }
-        return count < events;
-    }
-
-    /** Leaves all but those first events to later attempts; see {@link #canEndAfter}. */
+    /** Leaves the batches after those first events to later attempts. */
     void endAfter(int count) {
         while (events > count) {
-            int last = batches.size() - 1;
-            int excess = events - count;
-            int inLast = countOf(last);
-            byte[] batch = batches.removeLast();
-            bytes -= batch.length;
-            events -= Math.min(excess, inLast);
-            if (excess >= inLast) {
-                sources.removeLast();
-                to = sources.isEmpty() ? from : sources.getLast().to();
-            } else {
-                batches.add(Arrays.copyOf(batch, Packed.skipRecords(batch, 0, inLast - excess)));
-                bytes += batches.getLast().length;
-                to -= excess;
-            }
+            events -= countOf(batches.size() - 1);
+            bytes -= batches.removeLast().length;
+            sources.removeLast();
+            to = sources.isEmpty() ? from : sources.getLast().to();
         }
+    }
+
+    int batches() {
+        return batches.size();
+    }
+
+    /** Has that batch stored when it is next taken. */
+    void foundTooLarge(int batch) {
+        sources.get(batch).tooLarge = true;
     }
 
     /** How many events it took of that batch. */
@@ -120,7 +113,7 @@ final class Attempt {
         for (int i = 0; i < batches.size(); i++)
             all.add(new Events(
                     i == 0 ? from : all.getLast().to(),
-                    Math.min(to, sources.get(i).to()),
+                    sources.get(i).to(),
                     batches.get(i)));
         return all;
     }
@@ -150,13 +143,11 @@ final class Attempt {
 
     /** On a worker, after the last batch was added. */
     Routed route(Program program, Routing routing, Program.Room room) {
-        Program.Routed routed =
-                program.route(new Program.Input(stream.source(), stream.name(), from, batches), routing, room);
+        Program.Routed routed = stores
+                ? new Program.Routed(program.store(batches.getFirst(), routing), events)
+                : program.route(new Program.Input(stream.source(), stream.name(), from, batches), routing, room);
         CRC32C checksum = new CRC32C();
-        for (int i = 0, left = routed.events(); left > 0; left -= countOf(i++)) {
-            byte[] batch = batches.get(i);
-            checksum.update(batch, 0, left >= countOf(i) ? batch.length : Packed.skipRecords(batch, 0, left));
-        }
+        for (int i = 0, left = routed.events(); left > 0 && i < batches.size(); left -= countOf(i++)) checksum.update(batches.get(i));
         return new Routed(routed.blocks(), routed.events(), checksum.getValue());
     }
 

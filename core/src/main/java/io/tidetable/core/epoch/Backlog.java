@@ -1,5 +1,6 @@
 package io.tidetable.core.epoch;
 
+import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
@@ -30,6 +31,10 @@ final class Backlog {
     private final int rangeBytes;
     private final Share share;
     private boolean bulk;
+
+    /** Whether the controller wants all its batches stored. */
+    private boolean storing;
+
     private long committed;
 
     /** The offset that this node's attempts reach. */
@@ -75,8 +80,11 @@ final class Backlog {
                 && (taken != committed || !submission.dense() || submission.differs() || submission.inDoubt(committed)))
             return false;
         if (submission.follows() && !followsOwnEvents(submission)) return false;
+        boolean stores = (storing || submission.tooLarge) && submission.request().count() > 0;
+        // A batch that is stored gets an epoch to itself.
+        if (!attempts.isEmpty() && (stores || attempts.getLast().stores)) return false;
         if (unrouted.isEmpty() || unrouted.getLast().bytes >= rangeBytes || unrouted.getLast().bulk != bulk) {
-            Attempt attempt = new Attempt(id, taken, bulk, submission.arrivalNanos());
+            Attempt attempt = new Attempt(id, taken, bulk, stores, submission.arrivalNanos());
             unrouted.add(attempt);
             attempts.add(attempt);
         }
@@ -106,7 +114,7 @@ final class Backlog {
 
     /** What it has in the report that has just been made. */
     Optional<ToController.Demand> demand() {
-        if (attempts.isEmpty()) return Optional.empty();
+        if (attempts.isEmpty() || storesNext()) return Optional.empty();
         long all = 0;
         long offered = 0;
         boolean capped = false;
@@ -168,7 +176,7 @@ final class Backlog {
         dropAttempts();
     }
 
-    /** Its read task had room for only so many events. The attempts behind it continue nothing any more, and are made anew. */
+    /** Its read task had room for only the batches with so many events. The attempts behind it continue nothing any more, and are made anew. */
     void cutShort(Attempt attempt, int events) {
         while (!attempts.getLast().equals(attempt)) attempts.removeLast().over = true;
         unrouted.clear();
@@ -186,6 +194,18 @@ final class Backlog {
     /** Whether it has input that no read task has begun with. */
     boolean hasUnrouted() {
         return !unrouted.isEmpty();
+    }
+
+    /** Whether its one attempt is a batch that is too large for an epoch. */
+    boolean storesNext() {
+        return !attempts.isEmpty() && attempts.getFirst().stores;
+    }
+
+    /** Call between epochs, or before any of it has been routed. */
+    void follow(ToRunner.InputQuota quota) {
+        boolean was = storing;
+        storing = quota.storing().contains(id);
+        if (storing && !was) startOver();
     }
 
     /** Voids what has been routed, so that it is routed again. */
@@ -231,6 +251,8 @@ final class Backlog {
 
     private boolean answer(
             Submission submission, StreamPosition position, long epoch, boolean upToDate, boolean gapsAreFinal) {
+        // A partial epoch has moved the stream, and nobody can read its events yet.
+        if (position.movedAfter(epoch)) return false;
         boolean asksPosition = submission.from() == submission.to();
         if (submission.sequence.conflictsBefore(submission.from())) submission.overlap.earlierBatchDiffered();
         if (position.closed() && !submission.request().closes()) {

@@ -1,5 +1,7 @@
 package io.tidetable.core.epoch;
 
+import java.util.function.Consumer;
+import java.util.Objects;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.ToRunner;
@@ -34,15 +36,22 @@ final class ReadTasks {
         this.ended = ended;
         state = context.state();
         blocks = new BlockSender(context);
-        quota = ToRunner.InputQuota.usual(context.tuning().shuffleBytes());
+        quota = new ToRunner.InputQuota(context.tuning().shuffleBytes(), List.of());
     }
 
     /** Starts the stream's attempts that can grow no more, or every one if {@code all}, as far as there is room for their blocks. */
     void start(Backlog stream, boolean all) {
+        stream.follow(quota);
         if (!state.layout().routable() || !programs.ready() || !stream.hasUnrouted()) return;
-        if (room == null) room = new RoutingRoom(state.layout().routing().nodes(), quota);
+        if (room == null) room = new RoutingRoom(state.layout().routing().nodes(), quota.bytes(), context.tuning().shuffleBytes() / 2);
         RoutingTurn turn = stream.turn;
         turn.seen(nextNumber);
+        if (stream.storesNext()) {
+            // Such a batch may wait through many epochs. So it takes none of the room, and there is one at a time.
+            if (started.stream().noneMatch(attempt -> attempt.stores && !attempt.over))
+                start(stream, Objects.requireNonNull(stream.seal(true)), Program.Room.UNLIMITED, _ -> {});
+            return;
+        }
         turn.overdue |= all;
         boolean heavy = turn.isHeavy(state.committed());
         // A heavy stream's task is likely to be cut short, which would void those that ran beside it.
@@ -52,29 +61,24 @@ final class ReadTasks {
                 turn.overdue = false;
                 return;
             }
-            start(stream, attempt, room.claim(attempt, heavy));
+            RoutingRoom.Claim claim = room.claim(attempt, heavy);
+            start(stream, attempt, claim, routed -> settle(stream, attempt, claim, routed));
         }
         turn.overdue &= stream.hasUnrouted();
     }
 
-    private void start(Backlog stream, Attempt attempt, RoutingRoom.Claim claim) {
+    /** @param review may shorten or void the attempt before its blocks are sent */
+    private void start(Backlog stream, Attempt attempt, Program.Room limit, Consumer<Attempt.Routed> review) {
         attempt.number = nextNumber++;
         started.add(attempt);
         running.add(attempt);
         Layout layout = state.layout();
         Program program = programs.current();
         Workers.Urgency urgency = attempt.bulk ? Workers.Urgency.BACKGROUND : Workers.Urgency.INPUT;
-        context.workers().run(urgency, () -> attempt.route(program, layout.routing(), claim), routed -> {
+        context.workers().run(urgency, () -> attempt.route(program, layout.routing(), limit), routed -> {
             running.remove(attempt);
-            if (!attempt.over && routed.events() < attempt.events) {
-                cutShort(stream, attempt, claim.gaveUp ? 0 : routed.events());
-                if (routed.events() > 0) stream.turn.filledRoom(state.committed());
-            }
-            if (attempt.over) {
-                claim.release();
-            } else {
-                claim.settle(routed.blocks());
-                attempt.claim = claim;
+            review.accept(routed);
+            if (!attempt.over) {
                 blocks.send(attempt, layout.owners(), routed.blocks());
                 attempt.sent = attempt.span(routed);
                 stream.turn.servedAt = nextNumber;
@@ -84,11 +88,20 @@ final class ReadTasks {
         });
     }
 
-    private void cutShort(Backlog stream, Attempt attempt, int events) {
-        stream.cutShort(attempt, events);
-        stream.turn.overdue = true;
-
-        forgetEnded();
+    private void settle(Backlog stream, Attempt attempt, RoutingRoom.Claim claim, Attempt.Routed routed) {
+        if (!attempt.over && (claim.gaveUp || routed.events() < attempt.events)) {
+            claim.tooLarge().ifPresent(attempt::foundTooLarge);
+            stream.cutShort(attempt, claim.gaveUp ? 0 : routed.events());
+            stream.turn.overdue = true;
+            if (claim.gaveUp || routed.events() > 0) stream.turn.filledRoom(state.committed());
+            forgetEnded();
+        }
+        if (attempt.over) {
+            claim.release();
+        } else {
+            claim.settle(routed.blocks());
+            attempt.claim = claim;
+        }
     }
 
     private void forgetEnded() {
@@ -105,9 +118,9 @@ final class ReadTasks {
 
     /** Takes the controller's quota, and returns whether that is less than what the attempts were routed under. */
     boolean follow(ToRunner.InputQuota next) {
-        boolean less = next.bytes() < quota.bytes() || next.batchBytes() < quota.batchBytes();
+        boolean less = next.bytes() < quota.bytes();
         quota = next;
-        if (room != null) room.setQuota(next);
+        if (room != null) room.setQuota(next.bytes());
         return less;
     }
 

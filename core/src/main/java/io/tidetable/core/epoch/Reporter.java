@@ -101,8 +101,9 @@ final class Reporter {
         if (tasks.follow(tick.quota())) {
             streams.forEach(Backlog::startOver);
             tasks.startOver();
-            tasks.reconcile();
         }
+        streams.forEach(stream -> stream.follow(tick.quota()));
+        tasks.reconcile();
         long now = context.now();
         controllersClock.heard(tick.sentNanos(), now);
         this.tick = tick;
@@ -191,12 +192,12 @@ final class Reporter {
         for (Attempt attempt : tasks.started()) {
             if (attempt.bulk != bulk) continue;
             long room = streamRoom.getOrDefault(attempt.stream, 2 * next.bytes(bulk));
-            attempt.offered = attempt.sent != null && room > 0 && nodeRoom > 0;
+            attempt.offered = attempt.sent != null && room > 0 && (nodeRoom > 0 || attempt.stores);
             // Live input is routed while the epoch before runs. Bulk input waits for the commit, so as not to slow it.
             attempt.holdsShare = !attempt.offered || (bulk && !next.bulkAlone());
             streamRoom.put(attempt.stream, attempt.offered ? room - attempt.bytes : 0);
             if (attempt.sent == null || !attempt.offered) continue;
-            nodeRoom -= attempt.bytes;
+            if (!attempt.stores) nodeRoom -= attempt.bytes;
             ranges.add(new ToController.Range(
                     attempt.stream,
                     attempt.sent,
@@ -204,7 +205,7 @@ final class Reporter {
                     attempt.number,
                     attempt.events,
                     attempt.bytes,
-                    now - attempt.arrivalNanos));
+                    now - attempt.arrivalNanos, attempt.batches(), attempt.stores));
         }
     }
 }

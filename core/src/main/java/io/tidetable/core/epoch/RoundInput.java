@@ -1,5 +1,7 @@
 package io.tidetable.core.epoch;
 
+import io.tidetable.core.state.StoredBatch;
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.Parcel;
 import io.tidetable.core.message.ToRunner;
@@ -42,12 +44,17 @@ final class RoundInput {
     private boolean passedOn;
     private long passedOnNanos;
 
-    /** R2: the first round takes the admitted attempts, and no others. */
+    /** R2: the first round takes the admitted attempts, or a piece of the stored batch, and nothing else. */
     static RoundInput first(Context context, Grid grid, ToRunner.Open open) {
+        long epoch = open.epoch().epoch();
+        if (open.allowance().work() == Allowance.Work.PIECE) {
+            long reader = context.state().placement(StoredBatch.PARTITION).assigned().owner().incarnation();
+            return new RoundInput(context, grid, epoch, 0, List.of(new Task(reader, new Staging.OfRound(reader, epoch, 0))));
+        }
         List<Task> tasks = open.manifest().stream()
                 .map(id -> new Task(id.reader(), new Staging.OfAttempt(id)))
                 .toList();
-        return new RoundInput(context, grid, open.epoch().epoch(), 0, tasks);
+        return new RoundInput(context, grid, epoch, 0, tasks);
     }
 
     RoundInput next() {

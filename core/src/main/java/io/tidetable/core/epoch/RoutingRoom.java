@@ -1,5 +1,6 @@
 package io.tidetable.core.epoch;
 
+import java.util.OptionalInt;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Program;
 import java.util.Arrays;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Each owner gets an equal part of the quota, so that it holds about one quota from all nodes together.
  *
  * <p>A batch commits whole. So one task at a time may overdraw the room to finish its batch, and any other that finds it full
- * inside a batch gives up its work. A batch is split only if it alone makes more than an epoch can take.
+ * inside a batch gives up its work. So does one whose batch alone makes more than an epoch can take, and that batch is stored.
  */
 final class RoutingRoom {
     private static final int STEPS = 16;
@@ -32,8 +33,10 @@ final class RoutingRoom {
         private int begunEvents;
         private long bytesBeforeBatch;
 
-        /** Whether the task has stopped where no range may end, so that its blocks are void. */
+        /** Whether the task has stopped inside a batch, so that its blocks are void. */
         boolean gaveUp;
+
+        private boolean tooLarge;
 
         private Claim(Attempt attempt, boolean heavy) {
             this.attempt = attempt;
@@ -46,17 +49,25 @@ final class RoutingRoom {
         }
 
         @Override
-        public boolean allowsMore(int events, long[] bytesByNode) {
+        public boolean allowsBatch(long[] bytesByNode) {
             set(bytesByNode);
-            long made = Arrays.stream(bytesByNode).sum();
-            while (begunEvents < events) begunEvents += attempt.countOf(begun++);
-            if (begunEvents == events) {
-                bytesBeforeBatch = made;
-                return !isFull(heavy) || !attempt.canEndAfter(events);
-            }
-            if (made - bytesBeforeBatch >= batchBytes && attempt.canEndAfter(events)) return false;
-            gaveUp = isFull(heavy) && !equals(overdrawn.updateAndGet(first -> first == null ? this : first));
+            if (begunEvents < attempt.events && isFull(heavy)) return false;
+            bytesBeforeBatch = Arrays.stream(bytesByNode).sum();
+            begunEvents += attempt.countOf(begun++);
+            return true;
+        }
+
+        @Override
+        public boolean allowsMore(long[] bytesByNode) {
+            set(bytesByNode);
+            tooLarge = Arrays.stream(bytesByNode).sum() - bytesBeforeBatch >= batchBytes;
+            gaveUp = tooLarge || (isFull(heavy) && !equals(overdrawn.updateAndGet(first -> first == null ? this : first)));
             return !gaveUp;
+        }
+
+        /** The place among the attempt's batches of one that made more than an epoch can take. */
+        OptionalInt tooLarge() {
+            return tooLarge ? OptionalInt.of(begun - 1) : OptionalInt.empty();
         }
 
         /** Replaces the task's estimates with the sizes of its blocks. */
@@ -78,16 +89,17 @@ final class RoutingRoom {
     private final AtomicLongArray held;
     private final AtomicReference<@Nullable Claim> overdrawn = new AtomicReference<>();
     private volatile long bytesPerOwner;
-    private volatile long batchBytes;
+    private final long batchBytes;
 
-    RoutingRoom(int owners, ToRunner.InputQuota quota) {
+    /** @param batchBytes the most that one batch may make */
+    RoutingRoom(int owners, long quotaBytes, long batchBytes) {
         held = new AtomicLongArray(owners);
-        setQuota(quota);
+        this.batchBytes = batchBytes;
+        setQuota(quotaBytes);
     }
 
-    void setQuota(ToRunner.InputQuota quota) {
-        bytesPerOwner = Math.ceilDiv(quota.bytes(), held.length());
-        batchBytes = quota.batchBytes();
+    void setQuota(long bytes) {
+        bytesPerOwner = Math.ceilDiv(bytes, held.length());
     }
 
     /** @param heavy whether its stream has lately filled the room */

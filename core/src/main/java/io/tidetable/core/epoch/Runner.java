@@ -1,5 +1,7 @@
 package io.tidetable.core.epoch;
 
+import io.tidetable.core.state.StoredBatch;
+import io.tidetable.core.port.Rows;
 import io.tidetable.core.history.Keeper;
 import io.tidetable.core.history.Replica;
 import io.tidetable.core.history.Replicas;
@@ -49,8 +51,10 @@ public final class Runner {
         final List<Runnable> onCommit = new ArrayList<>();
         RoundInput input;
         long firstInputBytes;
+        long pieceBytes;
         long waitedNanos;
         int round;
+        boolean readingPiece;
         boolean running;
         boolean overflowed;
         boolean aborting;
@@ -170,6 +174,10 @@ public final class Runner {
         if (ending.aborting) return;
         ending.aborting = true;
         replicas.prepared();
+        if (!ending.readingPiece) takeBack(ending);
+    }
+
+    private void takeBack(Run ending) {
         ending.work.abort(() -> context.host().execute(() -> {
             release(ending);
             released.run();
@@ -190,19 +198,36 @@ public final class Runner {
             takeoverNanos = awaitsTakeover ? context.now() - openedNanos : 0;
             if (opened.epoch().epoch() == state.nextEpoch()) run = begin(opened);
             opened = null;
+            if (run != null && run.open.allowance().work() == Allowance.Work.PIECE) readPiece(run);
         }
         Run current = run;
         if (current == null || current.aborting || hasOverflowed(current)) return;
         if (current.running || current.round == current.rounds) return;
         Optional<List<byte[]>> input = current.input.take(staging);
         if (input.isEmpty()) return;
-        if (current.round == 0)
+        // A batch that is only stored is no larger than when it came.
+        if (current.round == 0 && current.open.allowance().work() != Allowance.Work.STORE)
             current.firstInputBytes =
                     input.get().stream().mapToLong(block -> block.length).sum();
         if (hasOverflowed(current)) return;
         current.waitedNanos = takeoverNanos + current.input.waitedNanos();
         current.running = true;
         current.work.round(input.get(), output -> ran(current, output));
+    }
+
+    private void readPiece(Run current) {
+        Replica holder = replicas.serving(StoredBatch.PARTITION);
+        if (holder == null) return;
+        var task = new PieceTask(state, current.open);
+        Program program = programs.current();
+        Rows rows = holder.rows();
+        current.readingPiece = true;
+        context.workers().run(Workers.Urgency.BARRIER, () -> task.run(program, rows), blocks -> {
+            current.readingPiece = false;
+            current.pieceBytes = task.madeBytes();
+            if (current.aborting) takeBack(current);
+            else if (!hasOverflowed(current)) sender.shuffle(current.grid, current.epoch(), 0, blocks);
+        });
     }
 
     /** Tells the controller, once, if a round has made or brought more than the epoch allows. */
@@ -218,12 +243,14 @@ public final class Runner {
         // The first round may bring twice as much: the senders' quotas fill one round, and each may overdraw by a
         // batch.
         return Math.max(
-                current.firstInputBytes / 2, Math.max(current.work.peakBytes(), staging.peakBytes(current.epoch())));
+                Math.max(current.pieceBytes, current.firstInputBytes / 2), Math.max(current.work.peakBytes(), staging.peakBytes(current.epoch())));
     }
 
     private Run begin(ToRunner.Open open) {
         long epoch = open.epoch().epoch();
         Cut cut = updates.cut(epoch, open.allowance().work());
+        // An update must not fall between two events of one batch.
+        if (open.allowance().work() == Allowance.Work.PIECE) cut = Cut.none(state.partitions());
         List<Replica> owned = replicas.serving();
         Layout layout = state.layout();
         int self = layout.owners().indexOf(context.self());
@@ -273,7 +300,7 @@ public final class Runner {
         for (EpochRun.Outcome outcome : result.outcomes()) {
             int partition = outcome.partition();
             taken += outcome.updates();
-            if (outcome.updates() > 0 && current.open.allowance().updatesOnly())
+            if (outcome.updates() > 0 && current.open.allowance().mayLeaveWork())
                 applied.add(new Decision.Applied(
                         partition,
                         current.updates
@@ -299,6 +326,7 @@ public final class Runner {
                 result.hotKeys(),
                 peakBytes(current),
                 taken < current.updates.size(),
+                result.dueLeft(),
                 applied);
         var lineage = new EpochLineage(current.open.epoch(), current.jobVersion, current.updates);
         context.workers().run(Workers.Urgency.BARRIER, () -> lineage.write(changes), written -> {

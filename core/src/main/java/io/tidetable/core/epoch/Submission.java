@@ -25,6 +25,9 @@ final class Submission {
     /** A backup's checksums of the offsets that it skips. */
     List<Span> restored = List.of();
 
+    /** Whether a read task has found that it makes more than an epoch can take. */
+    boolean tooLarge;
+
     /** Whether the members are being asked what they remember of its offsets. */
     boolean inquiring;
 

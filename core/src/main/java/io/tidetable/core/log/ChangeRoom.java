@@ -31,7 +31,7 @@ final class ChangeRoom {
 
     private long usedBytes;
 
-    /** The generation in which the last epoch to begin took no input because of an overflow, or -1. */
+    /** The generation in which the last epoch to begin was one of those that follow an overflow, or -1. */
     private long catchingUpIn = -1;
 
     ChangeRoom(Context context, Programs programs) {
@@ -45,7 +45,7 @@ final class ChangeRoom {
         // Without its job a node runs no epoch, and what it takes meanwhile is applied in pieces if need be.
         if (!programs.ready() || !programs.current().watches(update)) return true;
         // Otherwise new updates would keep the arrears from ever ending, or make every epoch with input overflow.
-        if (state.arrears().any() || catchingUpIn == state.generation()) return false;
+        if ((state.arrears().any() && state.arrears().batch().isEmpty()) || catchingUpIn == state.generation()) return false;
         long row = RowUpdate.rowHash(update.table(), update.key());
         Long known = large.get(row);
         long bytes = known != null ? known : sizeOfChange(update, rows);
@@ -65,9 +65,10 @@ final class ChangeRoom {
         }
     }
 
-    /** An epoch has taken the updates so far. */
+    /** An epoch has begun. Unless it is a piece of a stored batch, it has taken the updates so far. */
     void cut(Allowance.Work work) {
-        catchingUpIn = work == Allowance.Work.ALL ? -1 : state.generation();
+        catchingUpIn = work == Allowance.Work.UPDATES || work == Allowance.Work.DUE ? state.generation() : -1;
+        if (work == Allowance.Work.PIECE) return;
         usedBytes = 0;
         large.clear();
     }

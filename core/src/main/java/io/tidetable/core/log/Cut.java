@@ -32,6 +32,10 @@ public final class Cut {
         return new Cut(entries, starts);
     }
 
+    public static Cut none(int partitions) {
+        return of(List.of(), _ -> false, partitions);
+    }
+
     public int size() {
         return entries.length;
     }

@@ -124,8 +124,9 @@ public sealed interface ToController extends Message {
      *
      * @param parts checksums of some of its batches or events alone, in order
      * @param bytes the size of its packed events
+     * @param stores whether its blocks only store its one batch, which is too large for an epoch
      */
-    record Range(StreamId stream, Span span, List<Span> parts, long attempt, int events, long bytes, long ageNanos) {}
+    record Range(StreamId stream, Span span, List<Span> parts, long attempt, int events, long bytes, long ageNanos, int batches, boolean stores) {}
 
     /**
      * The first round is done. Its timing shows who is slow.
@@ -140,7 +141,8 @@ public sealed interface ToController extends Message {
      * @param crowded whether the records that wait for event time are running out of room on this node
      * @param peakBytes the most that this node has sent or got in one round
      * @param updatesLeft whether it has left updates to a later epoch
-     * @param applied how far it has got in the logs that it took updates from, if the epoch only applies updates
+     * @param dueLeft whether its allowance has left timers, or records in event time, to a later epoch
+     * @param applied how far it has got in the logs that it took updates from, if the epoch may be a partial one
      */
     record Prepared(
             long epoch,
@@ -152,6 +154,7 @@ public sealed interface ToController extends Message {
             List<Status.HotKey> hotKeys,
             long peakBytes,
             boolean updatesLeft,
+            boolean dueLeft,
             List<Decision.Applied> applied)
             implements ToController {}
 

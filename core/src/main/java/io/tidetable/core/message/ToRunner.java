@@ -25,31 +25,37 @@ public sealed interface ToRunner extends Message {
             CommittedEpoch epoch,
             List<AttemptId> manifest,
             List<EpochRun.StreamHash> holds,
-            Allowance allowance) {}
+            Allowance allowance,
+            Portion portion) {}
 
     /** An {@link Open} on its way, with a {@link PackedManifest}. */
     record Opening(
-            long version, CommittedEpoch epoch, byte[] manifest, List<EpochRun.StreamHash> holds, Allowance allowance)
+            long version, CommittedEpoch epoch, byte[] manifest, List<EpochRun.StreamHash> holds, Allowance allowance, Portion portion)
             implements ToRunner {
         public static Opening of(Open open, List<Peer> owners) {
             return new Opening(
-                    open.version, open.epoch, PackedManifest.pack(open.manifest, owners), open.holds, open.allowance);
+                    open.version, open.epoch, PackedManifest.pack(open.manifest, owners), open.holds, open.allowance, open.portion);
         }
 
         public Open unpack(List<Peer> owners) {
-            return new Open(version, epoch, PackedManifest.unpack(manifest, owners), holds, allowance);
+            return new Open(version, epoch, PackedManifest.unpack(manifest, owners), holds, allowance, portion);
         }
     }
 
     /**
-     * @param bytes how much a node's read tasks may have made that no epoch has consumed
-     * @param batchBytes how much one batch may make before it is split
+     * How many more events of the stored batch an epoch takes.
+     *
+     * @param givenUp whether they become dead letters
      */
-    record InputQuota(long bytes, long batchBytes) {
-        public static InputQuota usual(long shuffleBytes) {
-            return new InputQuota(shuffleBytes, shuffleBytes / 2);
-        }
+    record Portion(int events, boolean givenUp) {
+        public static final Portion NONE = new Portion(0, false);
     }
+
+    /**
+     * @param bytes how much a node's read tasks may have made that no epoch has consumed
+     * @param storing the streams whose batches have lately been too large for an epoch, and are to be stored without a try
+     */
+    record InputQuota(long bytes, List<StreamId> storing) {}
 
     record AttemptId(long reader, long attempt) {}
 
@@ -67,7 +73,7 @@ public sealed interface ToRunner extends Message {
 
     record TaskParcel(Origin origin, Parcel parcel) {}
 
-    /** One owner's large input to a later round, from another. */
+    /** One owner's large input to a round, from another. Only a piece of a stored batch comes so in the first round. */
     record Shuffle(long epoch, int round, byte[] records) implements Records {}
 
     /** What an owner made for a later round of the receiver's column. */

@@ -12,13 +12,22 @@ public record Allowance(Work work, long mostBytes, long dueRecords, long changeB
     public static final long ANY = Long.MAX_VALUE;
     public static final Allowance UNLIMITED = new Allowance(Work.ALL, ANY, ANY, ANY);
 
-    /** After an overflow, each kind of work gets an epoch to itself, in this order. That shows which kind is too large. */
+    /** After an overflow, each kind of work gets epochs to itself. That shows which kind is too large. */
     public enum Work {
+        /** All updates, and the storing of one batch that no epoch can hold. */
+        STORE,
+        /** Only some events of that batch. */
+        PIECE,
         /** Only updates, and perhaps not all. */
         UPDATES,
         /** All updates, and what has fallen due, but no input. */
         DUE,
         ALL
+    }
+
+    /** Whether the epoch may turn out to be a partial one. */
+    public boolean mayLeaveWork() {
+        return work != Work.ALL || dueRecords != ANY;
     }
 
     public boolean updatesOnly() {

@@ -15,7 +15,7 @@ public interface Program {
     /** The number of shuffles in an epoch, one at least. Read tasks feed the first. */
     int rounds();
 
-    /** Decides how far a read task goes. The task asks before each batch, and between two events after each {@link #stepBytes}. */
+    /** Decides how far a read task goes. Each question tells it about how many bytes the task has made for each node. */
     interface Room {
         Room UNLIMITED = new Room() {
             @Override
@@ -24,16 +24,30 @@ public interface Program {
             }
 
             @Override
-            public boolean allowsMore(int events, long[] bytesByNode) {
+            public boolean allowsMore(long[] bytesByNode) {
                 return true;
             }
         };
 
         long stepBytes();
 
-        /** Whether the task is to go on, after so many events have made about so many bytes for each node. */
-        boolean allowsMore(int events, long[] bytesByNode);
+        /** Asked before each batch. */
+        default boolean allowsBatch(long[] bytesByNode) {
+            return true;
+        }
+
+        /** Asked inside a batch, after each {@link #stepBytes}. The blocks of a task that stops there must not be used. */
+        boolean allowsMore(long[] bytesByNode);
     }
+
+    /**
+     * Some events of the batch that has been {@linkplain #store stored}.
+     *
+     * @param offset that of the batch's first event
+     * @param last whether the batch is to be removed with them
+     * @param givenUp whether they are to become dead letters, since they make more than any epoch can hold
+     */
+    record Piece(int source, String stream, long offset, int skipped, int events, boolean last, boolean givenUp) {}
 
     /** A block for each node, made of so many of the input's first events. */
     record Routed(List<byte[]> blocks, int events) {}
@@ -45,6 +59,12 @@ public interface Program {
     default List<byte[]> route(Input input, Routing routing) {
         return route(input, routing, Room.UNLIMITED).blocks();
     }
+
+    /** In place of a read task: blocks that only put the packed batch into rows of the first partition. Any thread. */
+    List<byte[]> store(byte[] batch, Routing routing);
+
+    /** A read task for a piece of that batch, which it finds in the partition's rows as of a committed epoch. Any thread. */
+    List<byte[]> route(Piece piece, Rows rows, long epoch, long timeMillis, Routing routing, Room room);
 
     /** Starts an epoch over all of this node's partitions. Nothing runs until its first round. */
     EpochRun begin(long epoch, long timeMillis, List<Task> tasks, Routing routing, Workers workers);

@@ -1,5 +1,6 @@
 package io.tidetable.core.state;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -7,9 +8,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Acknowledged updates whose changes are too much for one epoch are applied by a run of <em>partial</em> epochs, which take
- * no input and fire no timers. The run ends with the first epoch that leaves nothing behind. An update's stamp promises
- * that every readable epoch from there on holds it, so a partial epoch is never read, and the logs forget nothing for it.
+ * Work that is too much for one epoch is done by a run of <em>partial</em> epochs: a {@link StoredBatch} if there is one,
+ * then saved updates, and then what has fallen due. The run ends with the first epoch that leaves nothing behind. Every
+ * readable epoch must hold whole batches, and all updates with a stamp up to its number. So a partial epoch is never read,
+ * and the logs forget nothing for it.
  */
 public final class Arrears {
     /** @param lastWhole the epoch before the run, while one is under way */
@@ -18,10 +20,16 @@ public final class Arrears {
     private final Map<Integer, Long> applied = new TreeMap<>();
     private long lastPartial;
     private @Nullable CommittedEpoch lastWhole;
+    private @Nullable StoredBatch batch;
 
     /** Whether the newest committed epoch is a partial one. */
     public boolean any() {
         return lastWhole != null;
+    }
+
+    /** The batch that has events left to apply. */
+    public Optional<StoredBatch> batch() {
+        return Optional.ofNullable(batch);
     }
 
     /** Whether a partial epoch of this run has applied the update at that position of the partition's log. */
@@ -47,6 +55,10 @@ public final class Arrears {
         note(defer.applied());
     }
 
+    void stored(StoredBatch stored) {
+        batch = stored.left() > 0 ? stored : null;
+    }
+
     void committed(long epoch) {
         if (epoch == lastPartial) return;
         lastWhole = null;
@@ -66,7 +78,8 @@ public final class Arrears {
         return List.of(new Image(lastPartial, Stream.ofNullable(lastWhole).toList(), positions));
     }
 
-    void restore(List<Image> images) {
+    void restore(List<Image> images, List<StoredBatch> stored) {
+        batch = stored.isEmpty() ? null : stored.getFirst();
         Image image = images.isEmpty() ? new Image(0, List.of(), List.of()) : images.getFirst();
         lastPartial = image.lastPartial;
         lastWhole = image.lastWhole.isEmpty() ? null : image.lastWhole.getFirst();

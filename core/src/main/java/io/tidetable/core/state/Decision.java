@@ -70,8 +70,11 @@ public sealed interface Decision {
     /** The node has removed its files of that epoch and the earlier ones. */
     record Purged(String node, long epoch) implements Decision {}
 
-    /** The {@link Commit} that follows leaves some of its updates to later epochs; see {@link Arrears}. */
+    /** The {@link Commit} that follows leaves some of its work to later epochs; see {@link Arrears}. */
     record Defer(List<Applied> applied) implements Decision {}
+
+    /** Goes with a {@link Defer}: that epoch has stored a batch, or has applied a piece of it. */
+    record Stored(StoredBatch batch) implements Decision {}
 
     /** Lineage holds the partition's updates up to that position of its log. */
     record Applied(int partition, long position) {}

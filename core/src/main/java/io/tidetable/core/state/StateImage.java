@@ -35,12 +35,13 @@ record StateImage(
         List<StandIn> standIns,
         List<Purges.Image> purges,
         List<Moves.Move> moves,
-        List<Arrears.Image> arrears) {
-    static final int FORMAT = 5;
+        List<Arrears.Image> arrears,
+        List<StoredBatch> stored) {
+    static final int FORMAT = 6;
     static final int FORMAT_WITH_MOVES = 4;
 
     /** By format, from 1 on: how many lists at the end it lacks. An empty list is one zero. */
-    private static final int[] LISTS_LACKING = {7, 5, 2, 1, 0};
+    private static final int[] LISTS_LACKING = {8, 6, 3, 2, 1, 0};
 
     private static final Codec<StateImage> CODEC = Codec.of(StateImage.class);
 
@@ -71,7 +72,8 @@ record StateImage(
                 state.partitions.standIns.all(),
                 state.purges.image(),
                 state.partitions.moves.all(),
-                state.arrears.image());
+                state.arrears.image(),
+ state.arrears.batch().stream().toList());
     }
 
     void restore(ClusterState state) {
@@ -88,7 +90,7 @@ record StateImage(
         state.streams.restore(streams);
         state.nodes.restore(this);
         state.purges.restore(purges);
-        state.arrears.restore(arrears);
+        state.arrears.restore(arrears, stored);
         state.partitions = new Partitions(this);
     }
 

@@ -77,6 +77,10 @@ public record StreamPosition(StreamId stream, long next, List<Reply.Mark> marks,
         return new StreamPosition(stream, next, List.copyOf(latest), List.copyOf(kept.reversed()));
     }
 
+    public boolean movedAfter(long epoch) {
+        return !marks.isEmpty() && marks.getLast().epoch() > epoch;
+    }
+
     /** The stream's offset as of a recent epoch. A closure counts at once, since the streams that it ended are gone. */
     public long nextAt(long epoch) {
         if (closed()) return next;

@@ -16,4 +16,8 @@ final class Ration {
     boolean take() {
         return unlimited || left.getAndDecrement() > 0;
     }
+
+    boolean heldAnyBack() {
+        return left.get() < 0;
+    }
 }

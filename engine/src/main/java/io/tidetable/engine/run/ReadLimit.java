@@ -23,23 +23,27 @@ final class ReadLimit {
         sorted = new long[routing.nodes()];
     }
 
-    /** Whether the task has made enough since it last asked to {@link #ask} again. */
-    boolean isDue() {
-        return shuffle.bytes() - askedAtBytes >= stepBytes;
+    /** Call before each batch. Returns whether the task must stop there. */
+    boolean stopsBeforeBatch() {
+        reached = reached || !room.allowsBatch(made());
+        return reached;
     }
 
-    /** Call between two events. Returns whether the task must stop there. */
-    boolean ask(int events) {
-        askedAtBytes = shuffle.bytes();
-        talliedRecords = shuffle.outbox.tally(talliedRecords, routing, sorted);
-        // Records that are being combined have no partition yet. They have one key each, so they spread evenly.
-        long combined = Math.ceilDiv(askedAtBytes - shuffle.outbox.bytes(), sorted.length);
-        reached = !room.allowsMore(
-                events, Arrays.stream(sorted).map(bytes -> bytes + combined).toArray());
+    /** Call before each event, also of a bundle. Returns whether the task must stop there. */
+    boolean stopsBeforeEvent() {
+        if (!reached && shuffle.bytes() - askedAtBytes >= stepBytes) reached = !room.allowsMore(made());
         return reached;
     }
 
     boolean reached() {
         return reached;
+    }
+
+    private long[] made() {
+        askedAtBytes = shuffle.bytes();
+        talliedRecords = shuffle.outbox.tally(talliedRecords, routing, sorted);
+        // Records that are being combined have no partition yet. They have one key each, so they spread evenly.
+        long combined = Math.ceilDiv(askedAtBytes - shuffle.outbox.bytes(), sorted.length);
+        return Arrays.stream(sorted).map(bytes -> bytes + combined).toArray();
     }
 }

@@ -33,6 +33,7 @@ final class ReadTask {
     private final Map<String, Plan.Stage> restoringBySource = new HashMap<>();
     private final Map<Integer, Slots> restoredRows = new HashMap<>();
     private final ResentLetters resent;
+    private final BatchRows stored;
     private boolean inBundle;
     private boolean inLetter;
 
@@ -43,6 +44,7 @@ final class ReadTask {
         this.letters = letters;
         this.activity = activity;
         resent = new ResentLetters(plan, shuffle);
+        stored = new BatchRows(plan, shuffle, resent);
         for (int table = 0; table < plan.tables().size(); table++)
             restoringBySource.put(plan.restoring(table).name(), plan.restoring(table));
         events = plan.inlets().stream().map(inlet -> new Slots(inlet.shape())).toArray(Slots[]::new);
@@ -52,26 +54,57 @@ final class ReadTask {
     }
 
     Program.Routed route(Program.Input input, Routing routing, Program.Room room) {
-        ReadLimit limit = new ReadLimit(room, routing, shuffle);
         shuffle.sendFromReadTask();
+        int taken = read(input, new ReadLimit(room, routing, shuffle));
+        return new Program.Routed(shuffle.seal(routing), taken);
+    }
+
+    List<byte[]> store(byte[] batch, Routing routing) {
+        shuffle.sendFromReadTask();
+        stored.put(batch);
+        return shuffle.seal(routing);
+    }
+
+    List<byte[]> route(Program.Piece piece, List<byte[]> parts, Routing routing, Program.Room room) {
+        shuffle.sendFromReadTask();
+        byte[] batch = BatchRows.events(parts, piece.skipped(), piece.events());
+        var input = new Program.Input(piece.source(), piece.stream(), piece.offset() + piece.skipped(), List.of(batch));
+        if (piece.givenUp()) giveUp(input, batch);
+        else read(input, new ReadLimit(room, routing, shuffle));
+        if (piece.last()) stored.remove(parts.size());
+        return shuffle.seal(routing);
+    }
+
+    /** Returns how many events it took. */
+    private int read(Program.Input input, ReadLimit limit) {
         activity.reading(input.stream());
         long offset = input.offset();
         for (byte[] batch : input.batches()) {
-            if (limit.reached() || limit.ask((int) (offset - input.offset()))) break;
+            if (limit.stopsBeforeBatch()) break;
             copy.fill(batch, 0, batch.length);
             PackedReader in = new PackedReader(batch, 0, batch.length);
             while (in.hasMore() && !limit.reached()) offset = routeSome(input, offset, batch, in, limit);
         }
         shuffle.progress.report(input.stream(), shuffle);
-        return new Program.Routed(shuffle.seal(routing), (int) (offset - input.offset()));
+        return (int) (offset - input.offset());
     }
 
-    /**
-     * Returns the offset after the events that it took.
-     *
-     * @param limit null in a bundle or a resent letter, whose events share one offset and so cannot be parted
-     */
-    private long routeSome(Program.Input input, long first, byte[] batch, PackedReader in, @Nullable ReadLimit limit) {
+    private void giveUp(Program.Input input, byte[] batch) {
+        PackedReader in = new PackedReader(batch, 0, batch.length);
+        for (long offset = input.offset(); in.hasMore(); offset++) {
+            int from = in.skip(in.length());
+            // A letter that was sent again stays as it is.
+            if (!isLetter(input, batch, from, in.position()))
+                reject(input, offset, batch, from, in.position(), "the job makes more of it than an epoch can hold");
+        }
+    }
+
+    private boolean isLetter(Program.Input input, byte[] batch, int from, int end) {
+        return Resent.isAt(batch, from, end) && sourceName(input).equals(Catalog.LETTER_SOURCE);
+    }
+
+    /** Returns the offset after the events that it took. */
+    private long routeSome(Program.Input input, long first, byte[] batch, PackedReader in, ReadLimit limit) {
         activity.progress();
         int source = input.source();
         boolean live = source >= 0
@@ -82,7 +115,7 @@ final class ReadTask {
         long start = copy.start();
         long offset = first;
         for (; offset < first + ProbeBatch.SIZE && in.hasMore(); offset++) {
-            if (limit != null && limit.isDue() && limit.ask((int) (offset - input.offset()))) break;
+            if (limit.stopsBeforeEvent()) break;
             int from = in.position();
             int end = in.end();
             activity.atOffset(offset);
@@ -92,13 +125,13 @@ final class ReadTask {
                 from = in.skip(length);
                 end = from + length;
                 if (event == null || steps == null) throw new MalformedException("the job does not read this source");
-                if (Memory.getByte(start + from) == -1 && routeFlagged(input, offset, batch, from, end)) continue;
+                if (Memory.getByte(start + from) == -1 && routeFlagged(input, offset, batch, from, end, limit)) continue;
                 event.decodeChecked(start + from, start + end);
                 steps.accept(event);
             } catch (Throwable e) {
                 shuffle.rollBack();
                 in.skip(end - in.position());
-                reject(input, offset, batch, from, end, e);
+                reject(input, offset, batch, from, end, DeadLetters.describe(e));
             }
         }
         shuffle.combine();
@@ -106,7 +139,7 @@ final class ReadTask {
     }
 
     /** Takes what stands in a packed event's place, and returns whether it was such. */
-    private boolean routeFlagged(Program.Input input, long offset, byte[] batch, int from, int end) {
+    private boolean routeFlagged(Program.Input input, long offset, byte[] batch, int from, int end, ReadLimit limit) {
         if (Rejected.isAt(batch, from, end)) {
             Rejected bad = Rejected.unpack(batch, from, end);
             String source = bad.input().length == 0 ? "" : Catalog.UNDECODED_PREFIX + sourceName(input);
@@ -120,27 +153,27 @@ final class ReadTask {
             shuffle.send(restoring, row);
             return true;
         }
-        if (!inLetter && Resent.isAt(batch, from, end) && sourceName(input).equals(Catalog.LETTER_SOURCE)) {
-            routeLetter(input, offset, batch, new PackedReader(batch, from, end));
+        if (!inLetter && isLetter(input, batch, from, end)) {
+            routeLetter(input, offset, batch, new PackedReader(batch, from, end), limit);
             return true;
         }
         if (inBundle || !Bundle.isAt(batch, from, end)) return false;
         inBundle = true;
         PackedReader events = new PackedReader(batch, from + Bundle.FLAG_BYTES, end);
-        while (events.hasMore()) routeSome(input, offset, batch, events, null);
+        while (events.hasMore() && !limit.reached()) routeSome(input, offset, batch, events, limit);
         inBundle = false;
         return true;
     }
 
     /** A letter that this job cannot take stays as it is. */
-    private void routeLetter(Program.Input carrier, long offset, byte[] batch, PackedReader in) {
+    private void routeLetter(Program.Input carrier, long offset, byte[] batch, PackedReader in, ReadLimit limit) {
         Resent letter = Resent.read(batch, in);
         ResentLetters.Taker taker = resent.takerOf(letter).orElse(null);
         if (taker == null) return;
         var input = new Program.Input(taker.source(), carrier.stream(), offset, List.of());
         if (taker.conversion().isEmpty()) {
             inLetter = true;
-            while (in.hasMore()) routeSome(input, offset, batch, in, null);
+            while (in.hasMore() && !limit.reached()) routeSome(input, offset, batch, in, limit);
             inLetter = false;
         } else {
             int from = in.skip(in.length());
@@ -152,7 +185,7 @@ final class ReadTask {
             }
             routeRecord(input, offset, record);
         }
-        resent.remove(letter);
+        resent.remove(letter.key());
     }
 
     private void routeRecord(Program.Input input, long offset, Slots record) {
@@ -162,7 +195,7 @@ final class ReadTask {
             shuffle.rollBack();
             packed.truncate(0);
             record.encode(packed);
-            reject(input, offset, packed.toArray(), 0, packed.size(), e);
+            reject(input, offset, packed.toArray(), 0, packed.size(), DeadLetters.describe(e));
         }
     }
 
@@ -171,8 +204,8 @@ final class ReadTask {
         return source >= 0 && source < pipes.length ? plan.inlets().get(source).name() : "";
     }
 
-    private void reject(Program.Input input, long offset, byte[] batch, int from, int end, Throwable thrown) {
-        String cause = "offset " + offset + " of stream '" + input.stream() + "': " + DeadLetters.describe(thrown);
+    private void reject(Program.Input input, long offset, byte[] batch, int from, int end, String why) {
+        String cause = "offset " + offset + " of stream '" + input.stream() + "': " + why;
         post(input, offset, letters.of(cause, Resent.READING, sourceName(input), batch, from, end - from));
     }
 

@@ -52,8 +52,8 @@ final class ResentLetters {
         return takers.computeIfAbsent(new Origin(letter.stage(), letter.source()), this::find);
     }
 
-    void remove(Resent letter) {
-        removal.clear().setRun(removal.shape().slot(0), letter.key(), 0, letter.key().length);
+    void remove(byte[] key) {
+        removal.clear().setRun(removal.shape().slot(0), key, 0, key.length);
         removal.setNumber(removal.shape().slot(1), LONG_AGO);
         shuffle.send(plan.restoring(0), removal);
     }

@@ -1,5 +1,7 @@
 package io.tidetable.simulator.check;
 
+import io.tidetable.core.state.StoredBatch;
+import java.util.NavigableMap;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
@@ -21,9 +23,6 @@ import java.util.TreeSet;
 
 /** The truth about epochs, taken from the control log itself and from the first message that opened each. */
 public final class Epochs implements Watcher {
-    /** For so many epochs after an overflow, timers may be rationed. Later ones must fire all that are due, whatever they declare. */
-    private static final int EXCUSED_EPOCHS = 32;
-
     /** The name under which a run counts them. */
     public static final String PASSED_OVER = "records that pass a node over";
 
@@ -34,11 +33,10 @@ public final class Epochs implements Watcher {
     /** These are committed too, but may not be read, and so count for no promise. */
     private final Set<Long> partial = new HashSet<>();
 
-    /** After an overflow: the epochs that may leave timers to later ones. */
-    private final Set<Long> rationed = new HashSet<>();
+    /** For each epoch that has stored a batch, the last one that has applied a piece of it. */
+    private final TreeMap<Long, Long> storedBatches = new TreeMap<>();
 
-    /** The number of readable epochs from which on the last overflow excuses nothing. */
-    private int excusedUntil;
+    private boolean anyTooLarge;
 
     private final TreeMap<Long, Long> committedByTime = new TreeMap<>();
     private final TreeMap<Long, Long> committedByOpening = new TreeMap<>();
@@ -51,29 +49,41 @@ public final class Epochs implements Watcher {
     public void sent(Server from, Server to, Message message) {
         if (message instanceof ToController.Overflowed) {
             world.trace.count("overflows", 1);
-            excusedUntil = committed.size() + EXCUSED_EPOCHS;
+            anyTooLarge = true;
         }
         if (!(message instanceof ToRunner.Opening open)) return;
         openedAt.putIfAbsent(open.epoch().epoch(), world.now());
-        if (open.allowance().dueRecords() != Allowance.ANY && committed.size() < excusedUntil)
-            rationed.add(open.epoch().epoch());
     }
 
     @Override
     public void committed(byte[] controlRecord) {
         Proposal proposal = Proposal.CODEC.decode(controlRecord);
-        if (state.apply(proposal) && proposal.decisions().stream().anyMatch(Decision.PassOver.class::isInstance))
+        if (!state.apply(proposal)) return;
+        if (proposal.decisions().stream().anyMatch(Decision.PassOver.class::isInstance))
             world.trace.count(PASSED_OVER, 1);
+        proposal.decisions().forEach(this::note);
         if (state.arrears().any()) {
-            if (excusedUntil == 0)
-                throw new Violation("P5NextBatch", "an epoch left updates behind, though none had overflowed");
+            if (!anyTooLarge)
+                throw new Violation("P5NextBatch", "an epoch left work behind, though nothing had been too large");
             if (partial.add(state.committed())) world.trace.count("partial epochs", 1);
             return;
         }
+        if (state.arrears().batch().isPresent()) throw new Violation("P3Whole", "a part of a batch can be read");
         if (!committed.add(state.committed())) return;
         committedByOpening.put(Objects.requireNonNull(openedAt.get(state.committed())), state.committed());
         committedByTime.put(state.recent(1).getFirst().timeMillis(), state.committed());
         world.trace.count("epochs", 1);
+    }
+
+    private void note(Decision decision) {
+        if (!(decision instanceof Decision.Stored(StoredBatch batch))) return;
+        anyTooLarge = true;
+        if (batch.applied() == 0) world.trace.count("stored batches", 1);
+        storedBatches.put(batch.applied() == 0 ? state.committed() : storedBatches.lastKey(), state.committed());
+    }
+
+    public NavigableMap<Long, Long> storedBatches() {
+        return storedBatches;
     }
 
     public ClusterState state() {
@@ -96,14 +106,6 @@ public final class Epochs implements Watcher {
     long firstCommittedAtTime(long timeMillis) {
         var first = committedByTime.ceilingEntry(timeMillis);
         return first == null ? Long.MAX_VALUE : first.getValue();
-    }
-
-    /** The first committed one from there on that had room for all its timers. */
-    long firstUnrationedFrom(long epoch) {
-        return committed.tailSet(epoch).stream()
-                .filter(one -> !rationed.contains(one))
-                .findFirst()
-                .orElse(Long.MAX_VALUE);
     }
 
     long firstCommittedOpenedAfter(long nanos) {

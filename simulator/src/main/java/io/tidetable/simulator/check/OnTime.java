@@ -9,7 +9,7 @@ import io.tidetable.simulator.time.Trace;
 import java.util.Arrays;
 
 /**
- * Each timer fires once, in the first committed epoch whose batch time has reached it, unless an overflow has rationed that epoch. In event time, each event is
+ * Each timer fires once, in the first committed epoch whose batch time has reached it. In event time, each event is
  * folded once and in turn, or still waits for the clock, or is a dead letter.
  */
 public final class OnTime implements Invariant {
@@ -27,7 +27,7 @@ public final class OnTime implements Invariant {
             long events =
                     scan.offsets().values().stream().mapToLong(Long::longValue).sum();
             checkAlarms(scan.timed(), scan.epoch(), events);
-            checkDiaries(scan.timed(), events, epochs.firstUnrationedFrom(scan.epoch()) != scan.epoch());
+            checkDiaries(scan.timed(), events);
         }
         if (history.scans.isEmpty()) return;
         TimedRows last = history.scans.getLast().timed();
@@ -39,15 +39,16 @@ public final class OnTime implements Invariant {
     private void checkAlarms(TimedRows rows, long epoch, long events) {
         require(rows.alarms.size() == events, () -> rows.alarms.size() + " alarms for " + events + " events");
         rows.alarms.forEach((id, alarm) -> {
-            long[] rings = rows.rings.getOrDefault(id, Ledger.blankRow());
-            long earliest = epochs.firstCommittedAtTime(alarm[Alarms.SET_FOR]);
-            long latest = epochs.firstUnrationedFrom(earliest);
-            long dueIn = rings[Alarms.TIMES] == 0 ? latest : Math.clamp(rings[Alarms.RUNG_IN], earliest, latest);
+            long dueIn = epochs.firstCommittedAtTime(alarm[Alarms.SET_FOR]);
             long[] expected = Ledger.blankRow();
             if (dueIn <= epoch) {
                 expected[Alarms.TIMES] = 1;
                 expected[Alarms.RUNG_IN] = dueIn;
             }
+            long[] rings = rows.rings.getOrDefault(id, Ledger.blankRow()).clone();
+            // What a partial epoch does is first seen in the readable one that ends its run.
+            if (epochs.isPartial(rings[Alarms.RUNG_IN]))
+                rings[Alarms.RUNG_IN] = epochs.firstCommittedFrom(rings[Alarms.RUNG_IN]);
             require(
                     Arrays.equals(rings, expected) && alarm[Alarms.DUE] == (dueIn <= epoch ? 0 : alarm[Alarms.SET_FOR]),
                     () -> "at epoch %d, alarm %s is %s and has rung %s, not %s"
@@ -60,18 +61,18 @@ public final class OnTime implements Invariant {
         });
     }
 
-    private void checkDiaries(TimedRows rows, long events, boolean rationed) {
+    private void checkDiaries(TimedRows rows, long events) {
         require(
                 entries(rows) + rows.heldRecords + rows.lateRecords == events,
                 () -> "of %d events, %d were folded, %d wait and %d were late"
                         .formatted(events, entries(rows), rows.heldRecords, rows.lateRecords));
         require(
-                rationed || rows.earliestHeld > rows.eventTime,
+                rows.earliestHeld > rows.eventTime,
                 () -> "a record of " + rows.earliestHeld + " still waits at " + rows.eventTime);
         rows.diaries.forEach((account, diary) -> require(
                 diary[Alarms.OUT_OF_TURN] == 0
                         && diary[Alarms.LATEST] <= rows.eventTime
-                        && (rationed || diary[Alarms.DUE] == 0 || diary[Alarms.DUE] > rows.eventTime),
+                        && (diary[Alarms.DUE] == 0 || diary[Alarms.DUE] > rows.eventTime),
                 () -> "at event time " + rows.eventTime + ", the diary of " + account + " is "
                         + Arrays.toString(diary)));
     }

@@ -94,6 +94,16 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
+        public List<byte[]> store(byte[] batch, Routing routing) {
+            return real.store(batch, routing);
+        }
+
+        @Override
+        public List<byte[]> route(Piece piece, Rows rows, long epoch, long timeMillis, Routing routing, Room room) {
+            return real.route(piece, rows, epoch, timeMillis, routing, room);
+        }
+
+        @Override
         public EpochRun begin(long epoch, long timeMillis, List<Task> tasks, Routing routing, Workers workers) {
             return new SteadyRun(real.begin(epoch, timeMillis, tasks, routing, hangs ? new StuckWorkers() : workers));
         }
@@ -162,7 +172,7 @@ final class SteadyEngine implements Engine {
                     result.outcomes().stream().map(SteadyRun::steady).toList(),
                     result.deadLetters(),
                     result.timers(),
-                    result.hotKeys());
+                    result.hotKeys(), result.dueLeft());
         }
 
         @Override

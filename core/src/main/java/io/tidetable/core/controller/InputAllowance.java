@@ -1,0 +1,83 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.StreamId;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.function.Predicate;
+
+/**
+ * How much input an epoch takes. After each overflow it takes less, until it fits or one batch is left. That batch is then
+ * stored, and so are its stream's next ones, until one of them turns out to be small.
+ */
+final class InputAllowance {
+    /** At this part of the usual quota, epochs take one range each. */
+    private static final int ONE_RANGE_DIVISOR = 4096;
+
+    /** Every tick names them. One that is forgotten is found again by another overflow. */
+    private static final int MOST_STORING_STREAMS = 16;
+
+    private final ClusterState state;
+    private final long mostBytes;
+    private final SequencedSet<StreamId> storing = new LinkedHashSet<>();
+    private Quota bytes;
+
+    InputAllowance(ClusterState state, long mostBytes) {
+        this.state = state;
+        this.mostBytes = mostBytes;
+        bytes = new Quota(mostBytes);
+    }
+
+    /** For the nodes' read tasks. */
+    ToRunner.InputQuota quota() {
+        return new ToRunner.InputQuota(bytes.amount(), List.copyOf(storing));
+    }
+
+    /** Which of the offered ranges an ordinary epoch may admit. */
+    Predicate<ToController.Range> admissible(Collection<ToController.Report> reports) {
+        if (bytes.amount() > Math.ceilDiv(mostBytes, ONE_RANGE_DIVISOR)) return range -> !range.stores();
+        Optional<ToController.Range> oldest = oldest(reports, false);
+        return range -> oldest.filter(range::equals).isPresent();
+    }
+
+    /** The batch that has waited longest to be stored. */
+    Optional<ToController.Range> toStore(Collection<ToController.Report> reports) {
+        return oldest(reports, true);
+    }
+
+    private Optional<ToController.Range> oldest(Collection<ToController.Report> reports, boolean stores) {
+        return reports.stream()
+                .flatMap(report -> report.ranges().stream())
+                .filter(range -> range.stores() == stores
+                        && range.span().from() == state.stream(range.stream()).next())
+                .max(Comparator.comparingLong(ToController.Range::ageNanos));
+    }
+
+    void overflowed(List<ToController.Range> admitted) {
+        if (admitted.isEmpty()) return;
+        // At a quota of one byte, only one of a range's batches has made anything.
+        if (admitted.size() > 1 || (admitted.getFirst().batches() > 1 && bytes.amount() > 1)) {
+            bytes.overflowed();
+            return;
+        }
+        storing.addLast(admitted.getFirst().stream());
+        if (storing.size() > MOST_STORING_STREAMS) storing.removeFirst();
+        bytes = new Quota(mostBytes);
+    }
+
+    /** As {@link Quota#committed}. */
+    void committed(double fill) {
+        bytes.committed(fill);
+    }
+
+    /** One of the stream's stored batches would have fitted an epoch with ease. */
+    void fitsAgain(StreamId stream) {
+        storing.remove(stream);
+    }
+}

@@ -1,0 +1,49 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.state.StoredBatch;
+
+/**
+ * Cuts one {@link StoredBatch} into pieces that fit an epoch. An event that overflows an epoch of its own gets one with the
+ * highest limit there is. If it overflows that too, it becomes a dead letter, where running it would end the nodes.
+ */
+final class Portions {
+    /** The highest limit that any setting gives a round. */
+    private static final long HIGHEST_LIMIT_BYTES = 256 << 20;
+
+    private final long mostBytes;
+    private final Quota events;
+    private boolean givenUp;
+    private long madeBytes;
+
+    Portions(StoredBatch batch, long mostBytes) {
+        this.mostBytes = mostBytes;
+        events = new Quota(batch.events());
+        events.overflowed();
+    }
+
+    ToRunner.Portion next(StoredBatch batch) {
+        return new ToRunner.Portion((int) Math.min(events.amount(), batch.left()), givenUp);
+    }
+
+    long limitBytes() {
+        return events.isUnbounded() ? HIGHEST_LIMIT_BYTES : mostBytes;
+    }
+
+    void overflowed() {
+        givenUp = events.isUnbounded();
+        events.overflowed();
+    }
+
+    /** @param peakBytes the piece's largest round */
+    void committed(long peakBytes) {
+        madeBytes += givenUp ? HIGHEST_LIMIT_BYTES : peakBytes;
+        givenUp = false;
+        events.committed((double) peakBytes / (double) mostBytes);
+    }
+
+    /** Whether all pieces so far would have fitted one epoch with ease. */
+    boolean wereSmall() {
+        return madeBytes < mostBytes / 2;
+    }
+}
