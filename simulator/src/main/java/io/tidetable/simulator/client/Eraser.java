@@ -89,8 +89,10 @@ public final class Eraser {
     private void askForPurge() {
         awaited = "the purge is not taken";
         long epoch = epoch();
+        int covered = deletes.size();
         connections.call(clients.anyServer(), id -> new Request.Purge(id, epoch), answer -> {
-            purging |= answer.reply() instanceof Reply.Done && epoch == epoch();
+            // A deploy may have added a table meanwhile, whose delete needs a later purge.
+            purging |= answer.reply() instanceof Reply.Done && deletes.size() == covered;
         });
     }
 
