@@ -1,5 +1,8 @@
 package io.tidetable.client;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tidetable.wire.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.wire.Packed;
@@ -44,6 +47,24 @@ class ListingTest {
         } while (cursor != Listing.NO_CURSOR);
 
         assertThat(listed).containsExactlyElementsOf(keys);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"EPOCH_GONE", "NOT_OWNER"})
+    void aPartitionThatHasMovedIsListedByTheNodeThatKeepsItsRows(Refusal ofTheOwner) {
+        byte[] key = "key".getBytes(StandardCharsets.UTF_8);
+        Tidetable client = cluster.connect();
+        cluster.script = got -> {
+            if (got.request() instanceof Request.Pin) got.reply(Reply.Done::new);
+            else if (!(got.request() instanceof Request.ScanFrom scan)) got.reply(id -> new Reply.AtEpoch(id, 10));
+            else if (scan.partition() == 1) got.reply(id -> slice(id, List.of(), 0));
+            else if (got.node() == 2) got.reply(id -> slice(id, List.of(key), scan.rank()));
+            else got.refuse(got.node() == 0 ? ofTheOwner : Refusal.NOT_OWNER);
+        };
+
+        assertThat(client.list("t", entry -> true, 10, Listing.NO_CURSOR).rows())
+                .extracting(Listing.Entry::key)
+                .containsExactly(key);
     }
 
     /** All the rows from that rank on. Their fields are never read. */

@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import java.util.concurrent.CompletionException;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
 import io.tidetable.client.RefusedException;
@@ -190,9 +191,31 @@ final class Lister {
     }
 
     private CompletableFuture<Reply.Slice> ask(int partition, long from) {
+        Topology topology = dispatcher.view().topology();
+        String owner = topology.owner(partition);
+        return ask(owner, partition, from).exceptionallyCompose(refusal -> {
+            if (!lacksRows(refusal)) return CompletableFuture.failedFuture(refusal);
+            // The partition may have moved since the listing began. Its old owner then keeps the rows of this epoch.
+            var found = new CompletableFuture<Reply.Slice>();
+            var unused = CompletableFuture.allOf(topology.addresses().stream()
+                            .filter(node -> !node.equals(owner))
+                            .map(node -> ask(node, partition, from).thenAccept(found::complete))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .whenComplete((done, failure) -> found.completeExceptionally(refusal));
+            return found;
+        });
+    }
+
+    private static boolean lacksRows(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof RefusedException refused
+                && (refused.reason() == Refusal.EPOCH_GONE || refused.reason() == Refusal.NOT_OWNER);
+    }
+
+    private CompletableFuture<Reply.Slice> ask(String node, int partition, long from) {
         return PinnedSnapshot.ask(
                 dispatcher,
-                dispatcher.view().topology().owner(partition),
+                node,
                 Reply.Slice.class,
                 id -> new Request.ScanFrom(id, Request.Pin.ofListings(epoch), table.number(), partition, from));
     }
