@@ -47,10 +47,11 @@ final class Transitions {
                         group, (partition, term) -> activate(new Decision.Activate(partition, term, group.whole())));
             case Decision.Checkpoint checkpoint -> state.partitions.checkpoint(checkpoint);
             case Decision.Defer defer -> state.arrears.defer(state.nextEpoch, state.recent.getLast(), defer);
+            case Decision.Stored stored -> state.arrears.stored(stored.batch());
             case Decision.Commit commit -> commit(commit);
             case Decision.Deploy deploy -> deploy(deploy);
             case Decision.AcceptReplay _ -> state.acceptedEpoch = state.nextEpoch++;
-            case Decision.Purge _ -> state.purges.want(state.committed());
+            case Decision.Purge _ -> state.purges.want(state.wholeEpoch());
             case Decision.Purged done -> state.purges.nodePurged(done);
         }
     }

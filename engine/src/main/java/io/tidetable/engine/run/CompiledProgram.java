@@ -73,6 +73,17 @@ public final class CompiledProgram implements Program {
     }
 
     @Override
+    public List<byte[]> store(byte[] batch, Routing routing) {
+        return inLane(lane -> lane.reader.store(batch, routing));
+    }
+
+    @Override
+    public List<byte[]> route(Piece piece, Rows rows, long epoch, long timeMillis, Routing routing, Room room) {
+        List<byte[]> parts = BatchRows.parts(rows, epoch, timeMillis);
+        return inLane(lane -> lane.reader.route(piece, parts, routing, room));
+    }
+
+    @Override
     public EpochRun begin(long epoch, long timeMillis, List<Task> tasks, Routing routing, Workers workers) {
         watchdog.nowRunning(plan.version());
         lastTimeMillis = timeMillis;
