@@ -8,16 +8,17 @@
 
 **Fix.** A round may make, and a node may get for one round, at most `Tuning.shuffleBytes`: 128 MiB by default. Past that the engine drops what it makes (`RoundBudget`), the node tells the controller, and the epoch is aborted.
 Its updates, what had fallen due, and its input are then tried apart (`Allowances`), and the one that overflows gets an eighth of its `Quota`. Quotas grow back towards rounds that are half full.
-Read tasks [keep to the input's quota](stress-burst-stops-input-for-good.md), down to one batch an epoch. A batch that overflows alone is split, down to one event. If even that overflows, it runs without a limit.
+Read tasks [keep to the input's quota](stress-burst-stops-input-for-good.md), down to one batch an epoch. A batch that overflows alone is [stored, and applied in pieces](memory-split-post-409-half-applied.md), down to one event.
+If even that overflows, it is tried with a limit of 256 MiB a round, and past that it is a dead letter.
 A record that alone makes over 256 MiB is a dead letter, since no epoch could send it.
 
 **Also considered.** Learning the ratio from committed epochs comes too late for the first large one. Spilling to disk would take any size, but changes lineage, links and standbys at once.
 One quota for all work was simpler, but the simulator showed timers firing late because of input.
 
-**Tests.** `AllowanceTest` and `ShuffleLimitTest`. The simulator's small `epochBytes` make about one overflow a run.
+**Tests.** `AllowanceTest`, `ShuffleLimitTest`, `StoredBatchTest` and `PortionsTest`. The simulator's small `epochBytes` make about one overflow a run.
 
-**Cost.** A burst that fans out meets up to four aborted epochs, or about eight if its batches must be split, before its size is found, and during them timers may be an epoch late and updates of watched tables are refused as busy.
-Each record that is sent costs a few comparisons more. `OnTime` lets a timer wait for as long as epochs are rationed.
+**Cost.** A burst that fans out meets about four aborted epochs before its size is found, and during them updates of watched tables are refused as busy.
+Each record that is sent costs a few comparisons more.
 
-**Left.** A batch that skips offsets, and a Kafka record that holds an array, cannot be cut. One event whose records multiply over several stages still takes what it takes.
+**Left.** One update or timer whose records multiply over several stages still takes what it takes.
 All senders' blocks for one round may be on their way to one owner before it can say that they are too many.

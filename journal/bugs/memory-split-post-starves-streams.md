@@ -1,11 +1,14 @@
-# While a post is committed in pieces, other streams wait (open)
+# While a post was committed in pieces, other streams waited
 
-Found by a model attacking the fixes to memory.
+**Found by** a model attacking the fixes to memory.
 
-**Shows:** a post of 12,000 events fanned out and was split. One event of another stream waited 36 epochs, and got 504. Reads were stale meanwhile.
+**How it showed.** A post of 12,000 events fanned out and was split. One event of another stream waited 36 epochs, and got 504. Reads were stale meanwhile.
 
-**Cause:** `Allowances` admits only the oldest range while batches are split, and each piece has the arrival time of its batch.
+**Cause.** Only the oldest range was admitted while batches were split, each piece had the arrival time of its batch, and each waited for the next tick.
 
-**Fix:** tried, and not kept. A range's age counted from its stream's last commit. With that and two other changes the script passed once, but four simulator seeds failed on liveness. It came with [split batches](engine-shuffle-outgrows-memory.md), which ended a crash.
+**Fix.** Such a batch is now [stored, and applied in pieces](memory-split-post-409-half-applied.md) that follow one another at once. Stored batches and all other input take turns, so another stream waits for one such batch at most.
+Once the batch at fault has been found, the other streams get their usual quota back. Quotas also grow back while the cluster is idle, where they used to stay small until the next input.
 
-**Test:** [bugs/memory-split-post-starves-streams](../../bugs/memory-split-post-starves-streams/run), which is expected to fail.
+**Test.** `StoredBatchTest.anotherStreamWaitsForOneSuchBatchAtMost`.
+
+**Cost.** A post must show whole or not at all, so no later epoch can be read before all its work is done. Other input waits for that long: 11 s for a post that made 450 MB, with five nodes on four cores.

@@ -15,7 +15,7 @@ A read task that finds the room full stops before its next batch. Inside a batch
 
 The first version stopped after any event, which split ordinary posts under load.
 
-**Tests.** `batchesThatFitAnEpochCommitWholeHoweverManyCompete`, `ShuffleLimitTest.theBacklogsOfAllNodesForOneKeyDoNotPileUpAtItsOwner` and `oneLargeBatchIsAppliedOnceOverSeveralEpochsAndLetsOtherStreamsThrough`.
+**Tests.** `ShuffleLimitTest.theBacklogsOfAllNodesForOneKeyDoNotPileUpAtItsOwner` and `batchesThatFitAnEpochCommitWholeHoweverManyCompete`.
 
-**Cost.** One node can send one owner at most 128 MiB over the number of owners in an epoch, or half of that for one stream. A batch that alone makes over 64 MiB is committed over several epochs, and is answered after the last.
+**Cost.** One node can send one owner at most 128 MiB over the number of owners in an epoch, or half of that for one stream. A batch that alone makes over 64 MiB is [stored, and applied in pieces](memory-split-post-409-half-applied.md).
 Streams that have their share are pushed back on at three quarters of `backlog-size`.

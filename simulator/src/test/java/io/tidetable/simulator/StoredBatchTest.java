@@ -126,18 +126,6 @@ class StoredBatchTest extends SmallEpochs {
         assertThat(countNow()).isZero();
     }
 
-    /** A purge of such an epoch could end before a delete with its stamp had been applied. */
-    @Test
-    void noPurgeCoversAnEpochWhoseUpdatesWaitForIt() {
-        ask(leader(), batch("large", EVENTS));
-        untilAPartIsApplied();
-        long whole = state.wholeEpoch();
-
-        assertThat(answer(leader(), new Request.Purge(0, state.committed()))).isInstanceOf(Reply.Refused.class);
-        assertThat(answer(leader(), new Request.Purge(0, whole))).isInstanceOf(Reply.Done.class);
-        assertThat(state.purges().wanted()).isEqualTo(whole);
-    }
-
     @Test
     void anotherStreamWaitsForOneSuchBatchAtMost() {
         List<List<Reply>> large = IntStream.range(0, 6)

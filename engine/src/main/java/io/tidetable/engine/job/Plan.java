@@ -29,6 +29,11 @@ public record Plan(
         return stages.get(firstRestoringStage + table);
     }
 
+    /** The stage that takes a table's rows whole, each with a new lifetime. */
+    public Stage importing(int table) {
+        return stages.get(1 + table);
+    }
+
     public boolean isWatched(int table) {
         for (Watch watch : watches) if (watch.table() == table) return true;
         return false;
