@@ -1,12 +1,10 @@
 package io.tidetable.client;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidetable.wire.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.ByteArrayOutputStream;
@@ -17,6 +15,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ListingTest {
     private static final int ROW_BYTES = 900_000;

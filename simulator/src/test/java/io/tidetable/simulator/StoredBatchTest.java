@@ -89,7 +89,8 @@ class StoredBatchTest extends SmallEpochs {
         assertThat(countNow()).isEqualTo(1 + EVENTS);
         byte[] key = new Ledger.Key(0, "0-stored-batch-0").bytes();
         var stored = new Request.Read(0, 0, 0, key, state.committed(), false, 5000);
-        assertThat(((Reply.Row) answer(owner(StoredBatch.PARTITION), stored)).found()).isFalse();
+        assertThat(((Reply.Row) answer(owner(StoredBatch.PARTITION), stored)).found())
+                .isFalse();
     }
 
     @Test

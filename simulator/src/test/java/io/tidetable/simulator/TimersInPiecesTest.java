@@ -32,7 +32,8 @@ class TimersInPiecesTest extends SmallEpochs {
         long epoch = readable().epoch();
         List<List<Reply>> rings = IntStream.range(0, TIMERS)
                 .mapToObj(timer -> key(Alarms.RINGS, timer))
-                .map(key -> ask(owner(partition(key)), new Request.Read(0, 0, key.table(), key.bytes(), epoch, true, 1000)))
+                .map(key ->
+                        ask(owner(partition(key)), new Request.Read(0, 0, key.table(), key.bytes(), epoch, true, 1000)))
                 .toList();
         world.timeline.runFor(SECOND);
 

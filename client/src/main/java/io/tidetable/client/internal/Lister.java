@@ -1,6 +1,5 @@
 package io.tidetable.client.internal;
 
-import java.util.concurrent.CompletionException;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
 import io.tidetable.client.RefusedException;
@@ -18,6 +17,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 
 /**

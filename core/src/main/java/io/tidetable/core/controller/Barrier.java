@@ -191,7 +191,8 @@ final class Barrier {
         epoch = new CommittedEpoch(state.nextEpoch(), Math.max(earliestMillis, clock.millis()));
         behind = BehindStreams.of(reports.byMember().values());
         var message = ToRunner.Opening.of(
-                new ToRunner.Open(state.version(), epoch, manifest.attempts(), behind.holds(), plan.allowance(), plan.portion()),
+                new ToRunner.Open(
+                        state.version(), epoch, manifest.attempts(), behind.holds(), plan.allowance(), plan.portion()),
                 state.layout().owners());
         state.layout().owners().forEach(owner -> context.send(owner, message));
         leases.renewOwed();

@@ -106,7 +106,8 @@ record Manifest(
         Map<Peer, Long> reach = new LinkedHashMap<>();
         for (Offer offer : byOffset) {
             Span span = offer.range.span();
-            if (span.from() == reach.computeIfAbsent(offer.reader, _ -> from) && admissible.test(offer.range)) reach.put(offer.reader, span.to());
+            if (span.from() == reach.computeIfAbsent(offer.reader, _ -> from) && admissible.test(offer.range))
+                reach.put(offer.reader, span.to());
         }
         return Collections.max(reach.entrySet(), Map.Entry.comparingByValue()).getKey();
     }

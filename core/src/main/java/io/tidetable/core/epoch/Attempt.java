@@ -5,9 +5,7 @@ import io.tidetable.core.port.Routing;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
-import io.tidetable.wire.Packed;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -112,9 +110,7 @@ final class Attempt {
         List<Events> all = new ArrayList<>(batches.size());
         for (int i = 0; i < batches.size(); i++)
             all.add(new Events(
-                    i == 0 ? from : all.getLast().to(),
-                    sources.get(i).to(),
-                    batches.get(i)));
+                    i == 0 ? from : all.getLast().to(), sources.get(i).to(), batches.get(i)));
         return all;
     }
 
@@ -147,7 +143,8 @@ final class Attempt {
                 ? new Program.Routed(program.store(batches.getFirst(), routing), events)
                 : program.route(new Program.Input(stream.source(), stream.name(), from, batches), routing, room);
         CRC32C checksum = new CRC32C();
-        for (int i = 0, left = routed.events(); left > 0 && i < batches.size(); left -= countOf(i++)) checksum.update(batches.get(i));
+        for (int i = 0, left = routed.events(); left > 0 && i < batches.size(); left -= countOf(i++))
+            checksum.update(batches.get(i));
         return new Routed(routed.blocks(), routed.events(), checksum.getValue());
     }
 

@@ -1,7 +1,7 @@
 package io.tidetable.core.epoch;
 
-import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.message.ToController;
+import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
 import io.tidetable.wire.Reply;
@@ -80,7 +80,8 @@ final class Backlog {
                 && (taken != committed || !submission.dense() || submission.differs() || submission.inDoubt(committed)))
             return false;
         if (submission.follows() && !followsOwnEvents(submission)) return false;
-        boolean stores = (storing || submission.tooLarge) && submission.request().count() > 0;
+        boolean stores =
+                (storing || submission.tooLarge) && submission.request().count() > 0;
         // A batch that is stored gets an epoch to itself.
         if (!attempts.isEmpty() && (stores || attempts.getLast().stores)) return false;
         if (unrouted.isEmpty() || unrouted.getLast().bytes >= rangeBytes || unrouted.getLast().bulk != bulk) {

@@ -39,7 +39,8 @@ final class PieceTask implements Program.Room {
     /** On a worker. Returns a block for each owner, which must not be used if {@link #madeBytes} is over the epoch's limit. */
     List<byte[]> run(Program program, Rows rows) {
         List<byte[]> blocks = program.route(piece, rows, committed.epoch(), committed.timeMillis(), routing, this);
-        madeBytes = Math.max(madeBytes, blocks.stream().mapToLong(block -> block.length).sum());
+        madeBytes = Math.max(
+                madeBytes, blocks.stream().mapToLong(block -> block.length).sum());
         return blocks;
     }
 

@@ -1,7 +1,5 @@
 package io.tidetable.core.epoch;
 
-import java.util.function.Consumer;
-import java.util.Objects;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.ToRunner;
@@ -12,7 +10,9 @@ import io.tidetable.core.state.Layout;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs attempts on the workers, and has their blocks sent. */
@@ -43,7 +43,11 @@ final class ReadTasks {
     void start(Backlog stream, boolean all) {
         stream.follow(quota);
         if (!state.layout().routable() || !programs.ready() || !stream.hasUnrouted()) return;
-        if (room == null) room = new RoutingRoom(state.layout().routing().nodes(), quota.bytes(), context.tuning().shuffleBytes() / 2);
+        if (room == null)
+            room = new RoutingRoom(
+                    state.layout().routing().nodes(),
+                    quota.bytes(),
+                    context.tuning().shuffleBytes() / 2);
         RoutingTurn turn = stream.turn;
         turn.seen(nextNumber);
         if (stream.storesNext()) {

@@ -205,7 +205,9 @@ final class Reporter {
                     attempt.number,
                     attempt.events,
                     attempt.bytes,
-                    now - attempt.arrivalNanos, attempt.batches(), attempt.stores));
+                    now - attempt.arrivalNanos,
+                    attempt.batches(),
+                    attempt.stores));
         }
     }
 }

@@ -1,11 +1,11 @@
 package io.tidetable.core.epoch;
 
-import io.tidetable.core.state.StoredBatch;
-import io.tidetable.core.port.Allowance;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.message.Parcel;
 import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.Lane;
+import io.tidetable.core.state.StoredBatch;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -48,8 +48,13 @@ final class RoundInput {
     static RoundInput first(Context context, Grid grid, ToRunner.Open open) {
         long epoch = open.epoch().epoch();
         if (open.allowance().work() == Allowance.Work.PIECE) {
-            long reader = context.state().placement(StoredBatch.PARTITION).assigned().owner().incarnation();
-            return new RoundInput(context, grid, epoch, 0, List.of(new Task(reader, new Staging.OfRound(reader, epoch, 0))));
+            long reader = context.state()
+                    .placement(StoredBatch.PARTITION)
+                    .assigned()
+                    .owner()
+                    .incarnation();
+            return new RoundInput(
+                    context, grid, epoch, 0, List.of(new Task(reader, new Staging.OfRound(reader, epoch, 0))));
         }
         List<Task> tasks = open.manifest().stream()
                 .map(id -> new Task(id.reader(), new Staging.OfAttempt(id)))

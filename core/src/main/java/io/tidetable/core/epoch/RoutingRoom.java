@@ -1,10 +1,9 @@
 package io.tidetable.core.epoch;
 
-import java.util.OptionalInt;
-import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Program;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +60,8 @@ final class RoutingRoom {
         public boolean allowsMore(long[] bytesByNode) {
             set(bytesByNode);
             tooLarge = Arrays.stream(bytesByNode).sum() - bytesBeforeBatch >= batchBytes;
-            gaveUp = tooLarge || (isFull(heavy) && !equals(overdrawn.updateAndGet(first -> first == null ? this : first)));
+            gaveUp = tooLarge
+                    || (isFull(heavy) && !equals(overdrawn.updateAndGet(first -> first == null ? this : first)));
             return !gaveUp;
         }
 

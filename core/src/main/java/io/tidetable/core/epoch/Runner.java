@@ -1,7 +1,5 @@
 package io.tidetable.core.epoch;
 
-import io.tidetable.core.state.StoredBatch;
-import io.tidetable.core.port.Rows;
 import io.tidetable.core.history.Keeper;
 import io.tidetable.core.history.Replica;
 import io.tidetable.core.history.Replicas;
@@ -16,10 +14,12 @@ import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.Program;
+import io.tidetable.core.port.Rows;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Layout;
+import io.tidetable.core.state.StoredBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -243,7 +243,8 @@ public final class Runner {
         // The first round may bring twice as much: the senders' quotas fill one round, and each may overdraw by a
         // batch.
         return Math.max(
-                Math.max(current.pieceBytes, current.firstInputBytes / 2), Math.max(current.work.peakBytes(), staging.peakBytes(current.epoch())));
+                Math.max(current.pieceBytes, current.firstInputBytes / 2),
+                Math.max(current.work.peakBytes(), staging.peakBytes(current.epoch())));
     }
 
     private Run begin(ToRunner.Open open) {

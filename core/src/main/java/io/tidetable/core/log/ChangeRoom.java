@@ -45,7 +45,8 @@ final class ChangeRoom {
         // Without its job a node runs no epoch, and what it takes meanwhile is applied in pieces if need be.
         if (!programs.ready() || !programs.current().watches(update)) return true;
         // Otherwise new updates would keep the arrears from ever ending, or make every epoch with input overflow.
-        if ((state.arrears().any() && state.arrears().batch().isEmpty()) || catchingUpIn == state.generation()) return false;
+        if ((state.arrears().any() && state.arrears().batch().isEmpty()) || catchingUpIn == state.generation())
+            return false;
         long row = RowUpdate.rowHash(update.table(), update.key());
         Long known = large.get(row);
         long bytes = known != null ? known : sizeOfChange(update, rows);

@@ -126,7 +126,16 @@ public sealed interface ToController extends Message {
      * @param bytes the size of its packed events
      * @param stores whether its blocks only store its one batch, which is too large for an epoch
      */
-    record Range(StreamId stream, Span span, List<Span> parts, long attempt, int events, long bytes, long ageNanos, int batches, boolean stores) {}
+    record Range(
+            StreamId stream,
+            Span span,
+            List<Span> parts,
+            long attempt,
+            int events,
+            long bytes,
+            long ageNanos,
+            int batches,
+            boolean stores) {}
 
     /**
      * The first round is done. Its timing shows who is slow.

@@ -30,11 +30,21 @@ public sealed interface ToRunner extends Message {
 
     /** An {@link Open} on its way, with a {@link PackedManifest}. */
     record Opening(
-            long version, CommittedEpoch epoch, byte[] manifest, List<EpochRun.StreamHash> holds, Allowance allowance, Portion portion)
+            long version,
+            CommittedEpoch epoch,
+            byte[] manifest,
+            List<EpochRun.StreamHash> holds,
+            Allowance allowance,
+            Portion portion)
             implements ToRunner {
         public static Opening of(Open open, List<Peer> owners) {
             return new Opening(
-                    open.version, open.epoch, PackedManifest.pack(open.manifest, owners), open.holds, open.allowance, open.portion);
+                    open.version,
+                    open.epoch,
+                    PackedManifest.pack(open.manifest, owners),
+                    open.holds,
+                    open.allowance,
+                    open.portion);
         }
 
         public Open unpack(List<Peer> owners) {

@@ -29,7 +29,8 @@ public interface EpochRun {
      * @param outcomes for each partition that had an update or a record; the others did not change
      * @param dueLeft whether {@link Allowance#dueRecords} has held back a timer, or a record in event time
      */
-    record Result(List<Outcome> outcomes, long deadLetters, Timers timers, List<Status.HotKey> hotKeys, boolean dueLeft) {}
+    record Result(
+            List<Outcome> outcomes, long deadLetters, Timers timers, List<Status.HotKey> hotKeys, boolean dueLeft) {}
 
     /**
      * @param overdueMillis for how long the oldest work that is left to the next epoch has been due, on its own clock

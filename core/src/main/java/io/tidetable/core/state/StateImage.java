@@ -73,7 +73,7 @@ record StateImage(
                 state.purges.image(),
                 state.partitions.moves.all(),
                 state.arrears.image(),
- state.arrears.batch().stream().toList());
+                state.arrears.batch().stream().toList());
     }
 
     void restore(ClusterState state) {

@@ -25,7 +25,9 @@ class ManifestTest {
                 attempt,
                 (int) (to - from),
                 0,
-                1000 + attempt, 1, false);
+                1000 + attempt,
+                1,
+                false);
     }
 
     private static Manifest manifest(List<ToController.Range> fromA, List<ToController.Range> fromB) {

@@ -30,7 +30,8 @@ class PortionsTest {
             ToRunner.Portion portion = portions.next(batch);
             long bytes = portion.givenUp()
                     ? 0
-                    : Arrays.stream(made, batch.applied(), batch.applied() + portion.events()).sum();
+                    : Arrays.stream(made, batch.applied(), batch.applied() + portion.events())
+                            .sum();
             assertThat(portions.limitBytes()).isLessThanOrEqualTo(portion.events() == 1 ? 256 * MIB : 4 * MIB);
             if (bytes > portions.limitBytes()) {
                 portions.overflowed();

@@ -52,7 +52,8 @@ class PackingTest {
                 new CommittedEpoch(4, 5),
                 List.of(new ToRunner.AttemptId(-6, 0), new ToRunner.AttemptId(Long.MIN_VALUE, 1L << 40)),
                 List.of(EpochRun.StreamHash.of(1, "s")),
-                new Allowance(Allowance.Work.DUE, 7, 8, 9), new ToRunner.Portion(10, true));
+                new Allowance(Allowance.Work.DUE, 7, 8, 9),
+                new ToRunner.Portion(10, true));
 
         assertThat(ToRunner.Opening.of(open, owners).unpack(owners)).isEqualTo(open);
     }

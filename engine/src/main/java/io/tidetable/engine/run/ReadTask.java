@@ -17,7 +17,6 @@ import io.tidetable.wire.Resent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** One thread's read tasks: checks each event, and runs it through the steps before the first shuffle. */
 final class ReadTask {
@@ -125,7 +124,8 @@ final class ReadTask {
                 from = in.skip(length);
                 end = from + length;
                 if (event == null || steps == null) throw new MalformedException("the job does not read this source");
-                if (Memory.getByte(start + from) == -1 && routeFlagged(input, offset, batch, from, end, limit)) continue;
+                if (Memory.getByte(start + from) == -1 && routeFlagged(input, offset, batch, from, end, limit))
+                    continue;
                 event.decodeChecked(start + from, start + end);
                 steps.accept(event);
             } catch (Throwable e) {

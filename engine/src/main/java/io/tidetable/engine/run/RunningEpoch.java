@@ -130,7 +130,11 @@ final class RunningEpoch implements EpochRun {
         Timers timed = timers.report(tasks.isEmpty() ? 0 : tasks.getFirst().timeMillis);
         program.timerCounts.add(timed);
         return new Result(
-                outcomes, deadLetters, timed, hotKeys.report(program.plan, (double) tasks.size() / program.partitions), timers.dueKeys.heldAnyBack() || timers.sequenced.heldAnyBack());
+                outcomes,
+                deadLetters,
+                timed,
+                hotKeys.report(program.plan, (double) tasks.size() / program.partitions),
+                timers.dueKeys.heldAnyBack() || timers.sequenced.heldAnyBack());
     }
 
     @Override

@@ -1,14 +1,12 @@
 package io.tidetable.simulator.check;
 
-import io.tidetable.core.state.StoredBatch;
-import java.util.NavigableMap;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
-import io.tidetable.core.port.Allowance;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Proposal;
+import io.tidetable.core.state.StoredBatch;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
 import io.tidetable.simulator.world.World;
@@ -16,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;

@@ -172,7 +172,8 @@ final class SteadyEngine implements Engine {
                     result.outcomes().stream().map(SteadyRun::steady).toList(),
                     result.deadLetters(),
                     result.timers(),
-                    result.hotKeys(), result.dueLeft());
+                    result.hotKeys(),
+                    result.dueLeft());
         }
 
         @Override
