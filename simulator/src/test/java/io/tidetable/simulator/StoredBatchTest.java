@@ -1,5 +1,6 @@
 package io.tidetable.simulator;
 
+import java.util.stream.LongStream;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -129,7 +130,7 @@ class StoredBatchTest extends SmallEpochs {
 
     @Test
     void anotherStreamWaitsForOneSuchBatchAtMost() {
-        List<List<Reply>> large = IntStream.range(0, 6)
+        List<List<Reply>> large = LongStream.range(0, 6)
                 .mapToObj(i -> ask(leader(), events("large", i * EVENTS, (i + 1) * EVENTS, EVENTS)))
                 .toList();
         untilAPartIsApplied();
