@@ -1,5 +1,6 @@
 package io.tidetable.client;
 
+import java.util.List;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Packed;
@@ -81,6 +82,11 @@ public final class OutputCursor {
         throw notOne();
     }
 
+    /** The id of the cluster whose output it has been used for, or 0 if for none yet. */
+    public long cluster() {
+        return cluster;
+    }
+
     /** All records of this epoch and of earlier ones lie behind the cursor. */
     public long completeEpoch() {
         return completeEpoch;
@@ -107,6 +113,14 @@ public final class OutputCursor {
     public OutputCursor movedTo(long readCluster, int readTable, long complete, long[] nextOffsets) {
         return new OutputCursor(
                 readCluster, readTable, fromEpoch, Math.max(completeEpoch, complete), nextOffsets.clone());
+    }
+
+    /** The place before these records, which must be the last that this cursor has passed. */
+    public OutputCursor before(List<OutputRecord> last) {
+        if (last.isEmpty()) return this;
+        long[] earlier = offsets.clone();
+        for (OutputRecord record : last) earlier[record.shard()]--;
+        return new OutputCursor(cluster, table, fromEpoch, Math.min(completeEpoch, last.get(0).epoch() - 1), earlier);
     }
 
     /** Safe in a URL. It ends in a checksum, since a cursor that was cut or mistyped would skip records. */

@@ -1,5 +1,7 @@
 package io.tidetable.client;
 
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Reply;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +24,12 @@ public record OutputRecord(long epoch, long timeMillis, Row fields) {
         var in = new PackedReader(fields.packed(), 0, fields.packed().length);
         int from = in.skip(in.length());
         return Arrays.copyOfRange(fields.packed(), from, in.position());
+    }
+
+    /** Which of a {@link OutputCursor#offset cursor's offsets} counts this record. */
+    public int shard() {
+        byte[] key = keyBytes();
+        return Outputs.shardOf(Partitioning.hash(key, 0, key.length));
     }
 
     /** The records of a batch. */

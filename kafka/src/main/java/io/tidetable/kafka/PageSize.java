@@ -8,12 +8,10 @@ import java.time.Duration;
  * every try, so the size follows what the brokers have been seen to take.
  */
 final class PageSize {
-    private static final int FIRST = 1024;
+    static final int FIRST = 1024;
 
-    /** Kafka allows a transaction 60 s by default. */
-    private static final Duration QUICK = Duration.ofSeconds(3);
-
-    private static final Duration SLOW = Duration.ofSeconds(10);
+    /** Kafka allows a transaction 60 s by default, so one that took less than this may double. */
+    private static final Duration SLOW = Duration.ofSeconds(15);
 
     private int records = FIRST;
 
@@ -24,7 +22,7 @@ final class PageSize {
     /** @param moreWaits whether records were left for the next page */
     void onWritten(int written, boolean moreWaits, Duration took) {
         if (took.compareTo(SLOW) > 0) records = Math.clamp(written / 2, 1, records);
-        else if (moreWaits && took.compareTo(QUICK) < 0) records = Math.min(2 * records, OutputPage.MOST_RECORDS);
+        else if (moreWaits) records = Math.min(2 * records, OutputPage.MOST_RECORDS);
     }
 
     /** A single record gets through if anything does, and the size doubles from there. */

@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import java.util.Optional;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Futures;
@@ -18,23 +19,10 @@ import org.slf4j.LoggerFactory;
 /** Writes one output to Kafka, on a thread of its own. To the cluster it is a reader like any other, for which nothing waits. */
 final class Sink implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Sink.class);
-    private static final Duration WAIT = Duration.ofSeconds(1);
     private static final Duration RETRY = Duration.ofSeconds(1);
 
-    /** Kafka forgets a group's offset a week after its last commit, so a quiet sink commits it again. */
-    private static final Duration RENEWAL = Duration.ofMinutes(10);
-
-    /** A page on its way. The next is fetched while the last is written. */
-    private final class Read {
-        final long askedNanos = System.nanoTime();
-        final OutputCursor cursor;
-        final CompletableFuture<OutputPage> page;
-
-        Read(Tidetable cluster, OutputCursor cursor) {
-            this.cursor = cursor;
-            page = cluster.readOutputAsync(settings.output(), cursor, pageSize.records(), WAIT);
-        }
-    }
+    /** How often, in a pause, the sink looks whether the output has dropped a refused record. Those behind it go next. */
+    private static final int LOOKS = 10;
 
     private final SinkSettings settings;
     private final ClientOptions clientOptions;
@@ -78,11 +66,12 @@ final class Sink implements AutoCloseable {
 
     /** The backlog is measured apart, since the writer blocks for as long as the brokers are silent. */
     private void writeAndWatch(Tidetable cluster) throws InterruptedException {
-        Thread watcher = Thread.startVirtualThread(() -> backlog.watch(cluster));
+        SinkPages pages = SinkPages.of(cluster, settings.output());
+        Thread watcher = Thread.startVirtualThread(() -> backlog.watch(pages));
         try {
             while (!closed) {
                 try (var writer = new SinkWriter(settings, cluster)) {
-                    write(cluster, writer);
+                    write(new SinkPump(writer.transactions(), writer.start(), pages, pageSize, backlog));
                 } catch (RuntimeException e) {
                     pageSize.onFailed();
                     pause("cannot write to topic " + settings.topic(), e);
@@ -93,33 +82,16 @@ final class Sink implements AutoCloseable {
         }
     }
 
-    private void write(Tidetable cluster, SinkWriter writer) throws InterruptedException {
-        backlog.moved(writer.progress());
-        long writtenNanos = System.nanoTime() - RENEWAL.toNanos();
-        for (Read read = new Read(cluster, writer.progress().cursor()); !closed; ) {
-            OutputPage page = await(cluster, read);
-            long askedNanos = read.askedNanos;
-            read = new Read(cluster, page.next());
-            boolean due = askedNanos - writtenNanos >= RENEWAL.toNanos();
-            if (due || !page.records().isEmpty() || page.missed().isPresent()) {
-                page.missed().ifPresent(gap -> LOG.error("{} has missed {}, which are no longer kept", settings, gap));
-                long beganNanos = System.nanoTime();
-                writer.write(page);
-                pageSize.onWritten(
-                        page.records().size(), page.backlog() > 0, Duration.ofNanos(System.nanoTime() - beganNanos));
-                writtenNanos = askedNanos;
-            }
-            backlog.moved(writer.progress());
-            if (page.backlog() == 0) backlog.caughtUpWith(askedNanos);
-            trouble = null;
-        }
-    }
-
-    /** Keeps its writer meanwhile. With a new one for each try, a node that is cut off would keep fencing its successor. */
-    private OutputPage await(Tidetable cluster, Read first) throws InterruptedException {
-        for (Read read = first; ; read = new Read(cluster, first.cursor)) {
+    /** Keeps its writer while the output cannot be read. With a new one for each try, a node that is cut off would keep fencing its successor. */
+    private void write(SinkPump pump) throws InterruptedException {
+        while (!closed) {
             try {
-                return Futures.await(read.page);
+                Optional<String> refusal = pump.step();
+                if (refusal.isEmpty()) trouble = null;
+                else {
+                    report("cannot write to topic " + settings.topic() + ": " + refusal.get());
+                    for (int i = 0; i < LOOKS && pump.mayPause(); i++) Thread.sleep(RETRY.dividedBy(LOOKS));
+                }
             } catch (RefusedException e) {
                 pause("cannot read the output", e);
             }
@@ -128,10 +100,13 @@ final class Sink implements AutoCloseable {
 
     private void pause(String what, RuntimeException failure) throws InterruptedException {
         if (closed) throw new InterruptedException();
-        String text = what + ": " + settings.explain(failure);
+        report(what + ": " + settings.explain(failure));
+        Thread.sleep(RETRY);
+    }
+
+    private void report(String text) {
         if (!text.equals(trouble)) LOG.warn("{} {}", settings, text);
         trouble = text;
-        Thread.sleep(RETRY);
     }
 
     /** Does not wait: a writer that goes on a little beside its successor is fenced. */

@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import io.tidetable.client.Futures;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -53,11 +54,11 @@ final class SinkBacklog implements AutoCloseable {
     }
 
     /** Runs until it is interrupted. */
-    void watch(Tidetable cluster) {
+    void watch(SinkPages pages) {
         try {
             while (true) {
                 SinkProgress written = progress;
-                if (written != null) records = count(cluster, written.cursor());
+                if (written != null) records = count(pages, written.cursor());
                 Thread.sleep(PROBE);
             }
         } catch (InterruptedException e) {
@@ -88,11 +89,12 @@ final class SinkBacklog implements AutoCloseable {
         gauges.forEach(registry::remove);
     }
 
-    private long count(Tidetable cluster, OutputCursor cursor) {
+    /** Of records from a backup, it counts only those of the cluster that the cursor is in. */
+    private static long count(SinkPages pages, OutputCursor cursor) {
         try {
-            OutputPage page = cluster.readOutput(output, cursor, 1, Duration.ZERO);
+            OutputPage page = Futures.await(pages.read(cursor, 1, Duration.ZERO));
             return page.records().size() + page.backlog();
-        } catch (RefusedException e) {
+        } catch (RuntimeException e) {
             return UNKNOWN;
         }
     }

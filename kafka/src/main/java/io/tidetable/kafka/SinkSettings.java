@@ -95,7 +95,7 @@ record SinkSettings(String output, String topic, String start, Map<String, Strin
     }
 
     /** The partition whose committed offset holds the sink's cursor. */
-    TopicPartition bookmark() {
+    static TopicPartition bookmark(String topic) {
         return new TopicPartition(topic, 0);
     }
 

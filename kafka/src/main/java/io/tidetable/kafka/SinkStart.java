@@ -1,5 +1,9 @@
 package io.tidetable.kafka;
 
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import io.tidetable.wire.Predecessor;
+import java.util.function.Function;
+import java.util.Optional;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
@@ -13,23 +17,51 @@ import io.tidetable.wire.Catalog;
  *
  * <p>Parameters carry over through deploys and restores, so a start names an id, which is good once. The id is the cluster's,
  * and the number of starts that the output has used, which is the offset of a stream without events.
+ *
+ * <p>After a restore, the first records are those of the {@link Inheritance} that no earlier cluster's sink wrote.
+ *
+ * @param committed asks the brokers where such a sink stood
  */
-record SinkStart(SinkSettings settings, Tidetable cluster) {
+record SinkStart(SinkSettings settings, Tidetable cluster, Function<Predecessor, Optional<OutputCursor>> committed) {
     /** Every job has this source. */
     private static final String SOURCE = Catalog.IMPORT_PREFIX + Catalog.DEAD_LETTERS;
 
     /** @throws IllegalStateException if the sink must wait for an operator */
     OutputCursor choose(boolean topicIsNew) {
         long used = used();
-        if (isNamed(used))
-            return Futures.await(OutputCursor.from(settings.start().split("@", 2)[0], cluster.session()));
+        String where = isNamed(used) ? settings.start().split("@", 2)[0] : "";
+        if (where.equals("oldest")) return inherited().orElse(OutputCursor.oldest());
+        if (!where.isEmpty()) return Futures.await(OutputCursor.from(where, cluster.session()));
         // The very first and not the oldest, so that the sink can count those that went before the brokers answered.
-        if (topicIsNew) return OutputCursor.fromEpoch(1);
+        if (topicIsNew) return inherited().orElse(OutputCursor.fromEpoch(1));
         throw new IllegalStateException(
                 ("it has had records, and the brokers have no cursor of this sink, as after a restore"
                                 + " or the loss of its consumer group, so records might be written twice. To go on, name a new"
-                                + " topic, or deploy with %s=WHERE%s, where WHERE is oldest, now or an epoch")
-                        .formatted(settings.startParameter(), id(used)));
+                                + " topic, or deploy with %s=WHERE%s, where WHERE is oldest, now or an epoch%s")
+                        .formatted(settings.startParameter(), id(used), inheritanceAdvice()));
+    }
+
+    /** For a sink that has a cursor and has written nothing. It may have begun in the empty cluster, before a restore. */
+    Optional<OutputCursor> restoredSince() {
+        return settings.start().contains(idPrefix()) ? Optional.empty() : inherited();
+    }
+
+    private Optional<OutputCursor> inherited() {
+        Inheritance inheritance = Inheritance.of(cluster, settings.output());
+        return inheritance.handedOver(committed).or(inheritance::oldest);
+    }
+
+    private String inheritanceAdvice() {
+        Inheritance inheritance = Inheritance.of(cluster, settings.output());
+        if (inheritance.predecessors().isEmpty()) return "";
+        try {
+            if (inheritance.handedOver(committed).isPresent())
+                return ". Only oldest also writes the backup's records that the first cluster's sink did not";
+        } catch (GroupAuthorizationException e) {
+            return ". Only oldest also writes the backup's records, for which the account must be able to describe group " + e.groupId();
+        }
+        return ". The brokers have no cursor of the first cluster's sink either, so oldest writes all of the backup's records,"
+                + " and 1 none of them";
     }
 
     /** Call once the brokers have a cursor, and before any record is written. */
@@ -45,7 +77,11 @@ record SinkStart(SinkSettings settings, Tidetable cluster) {
     }
 
     private String id(long used) {
-        return "@%x.%d".formatted(cluster.map().cluster(), used);
+        return idPrefix() + used;
+    }
+
+    private String idPrefix() {
+        return "@%x.".formatted(cluster.map().cluster());
     }
 
     private long used() {

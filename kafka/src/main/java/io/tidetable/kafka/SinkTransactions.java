@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import java.util.Optional;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
 import io.tidetable.client.json.JsonText;
@@ -23,39 +24,28 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Writes each page as one transaction, which also commits the page's cursor as a consumer group's offset.
- *
- * @param keptMillis for how long the output keeps a record
- */
-record SinkTransactions(
-        SinkSettings settings,
-        Producer<byte[], byte[]> producer,
-        ConsumerGroupMetadata group,
-        LongSupplier keptMillis) {
+/** Writes each page as one transaction, which also commits the page's cursor as a consumer group's offset. */
+record SinkTransactions(SinkSettings settings, Producer<byte[], byte[]> producer, ConsumerGroupMetadata group) {
     /** A record that failed, and its place among those of its transaction. */
-    private record Failure(int index, Exception cause) {}
+    record Refusal(int index, Exception cause) {}
 
-    private static final Logger LOG = LoggerFactory.getLogger(SinkTransactions.class);
     private static final String EPOCH_HEADER = "tidetable-epoch";
 
-    /** @param page what follows the progress, or the empty pages after it */
-    SinkProgress write(SinkProgress progress, OutputPage page) {
-        List<OutputRecord> records = new ArrayList<>(page.records());
-        while (true) {
-            var failure = new AtomicReference<@Nullable Failure>();
-            try {
-                producer.beginTransaction();
-                send(records, failure);
-                return commit(progress.after(page, page.records().size() - records.size()));
-            } catch (KafkaException e) {
-                // The send that spoilt the transaction may not have called back yet.
-                if (isRefusal(Objects.requireNonNullElse(e.getCause(), e))) producer.flush();
-                Failure first = failure.get();
-                if (first == null || !isRefusal(first.cause())) throw e;
-                producer.abortTransaction();
-                giveUp(records.remove(first.index()), first.cause());
-            }
+    /** Commits the records together with the place after them, or else says which of them the brokers refuse. */
+    Optional<Refusal> write(List<OutputRecord> records, SinkProgress after) {
+        var failure = new AtomicReference<@Nullable Refusal>();
+        try {
+            producer.beginTransaction();
+            send(records, failure);
+            commit(after);
+            return Optional.empty();
+        } catch (KafkaException e) {
+            // The send that spoilt the transaction may not have called back yet.
+            if (isRefusal(Objects.requireNonNullElse(e.getCause(), e))) producer.flush();
+            Refusal first = failure.get();
+            if (first == null || !isRefusal(first.cause())) throw e;
+            producer.abortTransaction();
+            return Optional.of(first);
         }
     }
 
@@ -64,7 +54,7 @@ record SinkTransactions(
     }
 
     /** A send that fails makes the commit fail. Only the first failure says which record is at fault. */
-    private void send(List<OutputRecord> records, AtomicReference<@Nullable Failure> failure) {
+    private void send(List<OutputRecord> records, AtomicReference<@Nullable Refusal> failure) {
         long epoch = 0;
         List<Header> headers = List.of();
         for (int i = 0; i < records.size(); i++) {
@@ -78,22 +68,9 @@ record SinkTransactions(
             int index = i;
             var _ = producer.send(
                     new ProducerRecord<>(settings.topic(), null, record.keyBytes(), value, headers), (_, cause) -> {
-                        if (cause != null) failure.compareAndSet(null, new Failure(index, cause));
+                        if (cause != null) failure.compareAndSet(null, new Refusal(index, cause));
                     });
         }
-    }
-
-    /**
-     * An operator has half of the output's time to make the brokers take a record. To wait until the output drops it would
-     * lose the records behind it too.
-     *
-     * @throws IllegalStateException until then
-     */
-    private void giveUp(OutputRecord refused, Exception cause) {
-        Instant due = Instant.ofEpochMilli(refused.timeMillis()).plusMillis(keptMillis.getAsLong() / 2);
-        String what = "a record of epoch %d is refused: %s".formatted(refused.epoch(), settings.explain(cause));
-        if (Instant.now().isBefore(due)) throw new IllegalStateException(what + " It is left out at " + due);
-        LOG.error("{} goes on, though {}", settings, what);
     }
 
     /** Saves a place without any records. */
@@ -103,7 +80,7 @@ record SinkTransactions(
     }
 
     private SinkProgress commit(SinkProgress next) {
-        producer.sendOffsetsToTransaction(Map.of(settings.bookmark(), next.toOffset()), group);
+        producer.sendOffsetsToTransaction(Map.of(SinkSettings.bookmark(settings.topic()), next.toOffset()), group);
         producer.commitTransaction();
         return next;
     }

@@ -1,5 +1,8 @@
 package io.tidetable.kafka;
 
+import io.tidetable.wire.Predecessor;
+import io.tidetable.client.OutputCursor;
+import java.util.Optional;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Outputs;
@@ -24,12 +27,12 @@ final class SinkWriter implements AutoCloseable {
     private final Tidetable cluster;
     private final KafkaProducer<byte[], byte[]> producer;
     private final SinkTransactions transactions;
-    private SinkProgress progress;
+    private final SinkProgress start;
 
     SinkWriter(SinkSettings settings, Tidetable cluster) throws InterruptedException {
         this.settings = settings;
         this.cluster = cluster;
-        String id = "tidetable-%x-%s".formatted(cluster.map().cluster(), settings.output());
+        String id = id(cluster.map().cluster());
         SinkSettings steered = settings.steered();
         ConsumerGroupMetadata group;
         // The producer would make a topic of a mistyped name, if the broker lets it.
@@ -38,12 +41,13 @@ final class SinkWriter implements AutoCloseable {
             group = consumer.groupMetadata();
         }
         producer = new KafkaProducer<>(steered.producerConfig(id));
-        transactions = new SinkTransactions(settings, producer, group, this::keptMillis);
+        transactions = new SinkTransactions(settings, producer, group);
         try {
             producer.initTransactions();
             // Surveyed again after the fence: a coordinator that was deposed before it would give an old cursor.
-            try (var consumer = consumer(settings.steered(), id)) {
-                progress = resume(consumer);
+            steered = settings.steered();
+            try (var consumer = consumer(steered, id)) {
+                start = resume(consumer, steered);
             }
         } catch (RuntimeException | InterruptedException e) {
             producer.close(Duration.ZERO);
@@ -64,36 +68,46 @@ final class SinkWriter implements AutoCloseable {
         return partitions;
     }
 
-    private SinkProgress resume(KafkaConsumer<?, ?> consumer) {
-        var start = new SinkStart(settings, cluster);
-        TopicPartition bookmark = settings.bookmark();
-        SinkProgress found = SinkProgress.parse(
-                        consumer.committed(Set.of(bookmark)).get(bookmark))
-                .orElseGet(() -> {
-                    boolean isNew = consumer.endOffsets(partitions(consumer), PATIENCE).values().stream()
-                            .allMatch(end -> end == 0);
-                    // Saved by itself, since a first page that is aborted leaves a topic that is no longer new.
-                    return transactions.save(new SinkProgress(start.choose(isNew), 0, false));
-                });
-        start.useUp();
+    private SinkProgress resume(KafkaConsumer<?, ?> consumer, SinkSettings steered) {
+        var chooser = new SinkStart(settings, cluster, predecessor -> cursorOf(predecessor, steered));
+        Optional<SinkProgress> own = committed(consumer, settings.topic());
+        boolean topicIsNew = consumer.endOffsets(partitions(consumer), PATIENCE).values().stream()
+                .allMatch(end -> end == 0);
+        Optional<OutputCursor> chosen = own.isEmpty()
+                ? Optional.of(chooser.choose(topicIsNew))
+                : topicIsNew ? chooser.restoredSince() : Optional.empty();
+        // Saved by itself, since a first page that is aborted leaves a topic that is no longer new.
+        SinkProgress found = chosen.map(cursor -> transactions.save(new SinkProgress(cursor, 0, false)))
+                .or(() -> own)
+                .orElseThrow();
+        chooser.useUp();
         return found;
     }
 
-    SinkProgress progress() {
-        return progress;
+    /** It needs no fence. That sink has ended, and the brokers answer only once its last commit has gone one way or the other. */
+    private Optional<OutputCursor> cursorOf(Predecessor predecessor, SinkSettings steered) {
+        try (var consumer = consumer(steered, id(predecessor.cluster()))) {
+            return committed(consumer, predecessor.topic()).map(SinkProgress::cursor);
+        }
     }
 
-    /** @param page what follows the {@link #progress}, or the empty pages after it */
-    void write(OutputPage page) {
-        progress = transactions.write(progress, page);
+    private static Optional<SinkProgress> committed(KafkaConsumer<?, ?> consumer, String topic) {
+        TopicPartition bookmark = SinkSettings.bookmark(topic);
+        return SinkProgress.parse(consumer.committed(Set.of(bookmark)).get(bookmark));
     }
 
-    private long keptMillis() {
-        return cluster.map().catalog().tables().stream()
-                .filter(table -> table.name().equals(Outputs.PREFIX + settings.output()))
-                .findFirst()
-                .orElseThrow()
-                .expiryMillis();
+    /** Of that cluster's consumer group and transactions. */
+    private String id(long ofCluster) {
+        return "tidetable-%x-%s".formatted(ofCluster, settings.output());
+    }
+
+    /** Where the topic ended when this writer was made. */
+    SinkProgress start() {
+        return start;
+    }
+
+    SinkTransactions transactions() {
+        return transactions;
     }
 
     @Override

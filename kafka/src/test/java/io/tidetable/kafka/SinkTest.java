@@ -31,44 +31,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 
 class SinkTest {
-    private static final SinkSettings SETTINGS =
-            new SinkSettings("out", "out", "", Map.of("bootstrap.servers", "127.0.0.1:1"));
     private static final SinkProgress START = new SinkProgress(OutputCursor.fromEpoch(7), 0, false);
-    private static final Duration KEPT = Duration.ofHours(1);
-
-    /** Refuses each record whose key is X. */
-    private final MockProducer<byte[], byte[]> producer =
-            new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer()) {
-                @Override
-                public synchronized Future<RecordMetadata> send(
-                        ProducerRecord<byte[], byte[]> record, Callback callback) {
-                    if (record.key()[0] != 'X') return super.send(record, callback);
-                    var refusal = new RecordTooLargeException("too large");
-                    callback.onCompletion(null, refusal);
-                    throw new KafkaException(refusal);
-                }
-            };
-
-    @Test
-    void aRefusedRecordIsWaitedForAndThenLeftOutAlone() {
-        producer.initTransactions();
-        var bytes = new ByteArrayDeserializer();
-        try (var consumer = new KafkaConsumer<>(SETTINGS.consumerConfig("id"), bytes, bytes)) {
-            var transactions = new SinkTransactions(SETTINGS, producer, consumer.groupMetadata(), KEPT::toMillis);
-            assertThatIllegalStateException()
-                    .isThrownBy(() -> transactions.write(START, page("aXbXc", KEPT.dividedBy(4))))
-                    .withMessageContaining("too large");
-            assertThat(producer.history()).isEmpty();
-
-            assertThat(transactions
-                            .write(START, page("aXbXc", KEPT.dividedBy(2)))
-                            .missedRecords())
-                    .isEqualTo(2);
-            assertThat(producer.history())
-                    .map(record -> new String(record.key(), UTF_8))
-                    .containsExactly("a", "b", "c");
-        }
-    }
 
     @Test
     void aGapOfUnknownSizeIsReportedByEveryLaterWriter() {
@@ -91,6 +54,14 @@ class SinkTest {
     }
 
     @Test
+    void pagesGrowAgainThoughEvenOneRecordTakesSeconds() {
+        var size = new PageSize();
+        size.onFailed();
+        for (int page = 0; page < 10; page++) size.onWritten(size.records(), true, Duration.ofSeconds(5));
+        assertThat(size.records()).isEqualTo(1024);
+    }
+
+    @Test
     void pagesComeToFitBrokersOfAnySpeed() {
         for (int perSecond : List.of(1, 200, 1_000_000)) {
             var size = new PageSize();
@@ -106,15 +77,5 @@ class SinkTest {
             assertThat(failures).isLessThanOrEqualTo(1);
             assertThat(size.records()).isGreaterThanOrEqualTo(Math.min(perSecond, OutputPage.MOST_RECORDS));
         }
-    }
-
-    /** A record for each letter, which is its key. */
-    private static OutputPage page(String keys, Duration age) {
-        var schema = new Schema("out", 0, List.of(new Catalog.Field("key", FieldType.STRING, 8, List.of(), 0, false)));
-        long time = System.currentTimeMillis() - age.toMillis();
-        List<OutputRecord> records = keys.chars()
-                .mapToObj(key -> new OutputRecord(7, time, new Row(schema, new byte[] {1, (byte) key})))
-                .toList();
-        return new OutputPage(records, Optional.empty(), START.cursor(), 0, false);
     }
 }

@@ -13,6 +13,8 @@ import java.util.List;
  * key "3"      the head of shard 3, which never expires
  * key "3/17"   its chunk 17: some records of one epoch, as a {@link Packed} batch. Chunks expire in order.
  * </pre>
+ *
+ * After a restore, a log may also have the rows of {@link Predecessor}s.
  */
 public final class Outputs {
     public static final String PREFIX = "output:";
@@ -35,6 +37,17 @@ public final class Outputs {
         public static Chunk of(byte[] row) {
             PackedReader in = new PackedReader(row, 0, row.length);
             return new Chunk(integer(in), integer(in), integer(in), integer(in), integer(in), bytes(in, row));
+        }
+
+        /** The reverse of {@link #of}. */
+        public byte[] toRow() {
+            long[] numbers = {number, epoch, timeMillis, first, previousEpoch};
+            byte[] row = new byte[(numbers.length + 1) * Packed.varintSize(-1) + records.length];
+            int end = 0;
+            for (long each : numbers) end = Packed.putVarint(row, end, Packed.zigzag(each));
+            end = Packed.putVarint(row, end, records.length);
+            System.arraycopy(records, 0, row, end, records.length);
+            return Arrays.copyOf(row, end + records.length);
         }
 
         private static long integer(PackedReader in) {

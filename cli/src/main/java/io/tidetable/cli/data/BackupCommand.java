@@ -74,6 +74,7 @@ public final class BackupCommand extends DataCommand {
                     TableExport.toFile(snapshot, table.name(), true, BackupManifest.tableFile(folder, tables.size()))));
         BackupOutputs.write(client, snapshot.catalog(), snapshot.epoch(), folder);
         JobSpec job = current.job();
+        BackupSinks.write(client.map().cluster(), snapshot, job, folder);
         BackupManifest.writeDurably(folder.resolve(BackupManifest.JAR), job.jar());
         return new BackupManifest(
                 BackupManifest.FORMAT,

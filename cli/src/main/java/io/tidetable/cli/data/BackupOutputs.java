@@ -15,8 +15,8 @@ import java.time.Duration;
 import java.util.zip.GZIPOutputStream;
 
 /**
- * A backup's copy of each output's records, so that none is lost that no reader or sink had yet. A restore does not load them:
- * their epochs would mean nothing in the new cluster, and its sinks would write them all again.
+ * A backup's copy of each output's records, so that none is lost that no reader or sink had yet. A restore does not load them,
+ * since their epochs would mean nothing to the new cluster's followers. For sinks, see {@link BackupSinks}.
  */
 final class BackupOutputs {
     static final String FILE_PREFIX = "output-";

@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
             "Start producers and services only afterwards. If it is interrupted, run it again."
         })
 public final class RestoreCommand extends DataCommand {
-    private static final String SINK_PARAMETERS = "kafka.output-";
+    static final String SINK_PARAMETERS = "kafka.output-";
 
     @Parameters(paramLabel = "FOLDER")
     private Path folder = Path.of("");
@@ -40,13 +40,14 @@ public final class RestoreCommand extends DataCommand {
         Catalog catalog = BackupCatalog.read(folder, manifest);
         var checksums = BackupStreams.readChecksums(folder, manifest);
         if (manifest.hasDeadlinesAndKeys()) BackupKeys.check(folder);
+        var sinks = BackupSinks.read(folder);
         boolean dated = manifest.hasDeadlinesAndKeys() && !restartLifetimes;
         var target = new RestoreTarget(client, manifest);
         target.state(); // Refuses a cluster that is in use before the rows are read, which may take long.
         try (var rows = new BackupRows(folder, manifest, catalog, dated, this::remark)) {
             rows.readAll();
             RestoreTarget.State state = target.state();
-            if (state == RestoreTarget.State.EMPTY) target.begin(job, catalog);
+            if (state == RestoreTarget.State.EMPTY) target.begin(job, sinks.withLogs(catalog));
             UnaryOperator<String> sourceHere = UnaryOperator.identity();
             if (!manifest.isExact()) {
                 var sources =
@@ -63,14 +64,24 @@ public final class RestoreCommand extends DataCommand {
                 for (Spool spool : rows.spools().values()) spool.sendRows(client, target.streamPrefix(), false);
                 if (manifest.hasDeadlinesAndKeys()) BackupKeys.restore(client, folder);
                 BackupStreams.restore(client, manifest.streams(), checksums, sourceHere);
+                sinks.restore(client, target.streamPrefix(), target::batchMillis);
                 target.finish(job);
             }
         }
         if (job.parameters().stream().anyMatch(parameter -> parameter.name().startsWith(SINK_PARAMETERS)))
-            remark(
-                    "the job writes to Kafka. A sink whose topic has had records waits, since this cluster will make again"
-                            + " what the first one made after the backup. See status for how to go on");
+            remarkOnSinks(sinks);
         report("restored " + manifest.summary(), manifest.summaryJson());
+    }
+
+    private void remarkOnSinks(BackupSinks sinks) {
+        remark("the job writes to Kafka. A sink whose topic has had records waits, since this cluster will make again"
+                + " what the first one made after the backup. See status for how to go on");
+        if (sinks.sinks().isEmpty())
+            remark("an earlier release wrote this backup, so records that a sink had yet to write will not reach Kafka."
+                    + " They are in the backup's files output-NAME.jsonl.gz");
+        for (BackupSinks.Sink sink : sinks.sinks())
+            remark("records of '%s' that its sink had yet to write are kept for %d s from now"
+                    .formatted(sink.output(), sink.kept().toSeconds()));
     }
 
     private void remarkOnExpired(String table, BackupRows rows, long now) throws IOException {

@@ -3,6 +3,10 @@ package io.tidetable.cli.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidetable.wire.Refusal;
+import io.tidetable.client.RefusedException;
+import io.tidetable.client.OutcomeUnknownException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.client.Row;
 import io.tidetable.client.Snapshot;
@@ -96,8 +100,16 @@ abstract class KafkaFixture {
         for (Future<?> send : sends) send.get();
     }
 
+    /** The client repeats a call by itself until its deadline. One call may outlast that on a busy machine, but no second. */
     static ConditionFactory soon() {
-        return await().atMost(Duration.ofSeconds(90)).ignoreExceptionsInstanceOf(TidetableException.class);
+        var excused = new AtomicBoolean();
+        return await().atMost(Duration.ofSeconds(90))
+                .ignoreExceptionsMatching(failure -> isPassing(failure) && !excused.getAndSet(true));
+    }
+
+    private static boolean isPassing(Throwable failure) {
+        return failure instanceof OutcomeUnknownException
+                || (failure instanceof RefusedException refused && refused.reason() == Refusal.UNAVAILABLE);
     }
 
     void awaitEvents(int partition, LongStream numbers) {

@@ -44,6 +44,9 @@ class KafkaSourceTest extends KafkaFixture {
     class Outputs extends OutputChecks {}
 
     @Nested
+    class RestoredSink extends RestoredSinkChecks {}
+
+    @Nested
     class Visits extends VisitsChecks {}
 
     @Test

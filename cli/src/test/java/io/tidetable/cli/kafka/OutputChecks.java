@@ -9,6 +9,8 @@ import static io.tidetable.cli.kafka.KafkaFixture.metrics;
 import static io.tidetable.cli.kafka.KafkaFixture.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.function.Executable;
+import java.util.stream.Stream;
 import io.tidetable.cli.Main;
 import io.tidetable.cli.cluster.LocalNode;
 import io.tidetable.cli.data.Run;
@@ -50,36 +52,27 @@ abstract class OutputChecks {
     }
 
     @Test
-    void eachRecordReachesKafkaAndAFollowerOnceThoughNodesAndTheBrokerDie() throws Exception {
+    void eachRecordReachesKafkaAndAFollowerOnceThoughNodesAndTheBrokerDie() throws Throwable {
         broker.createTopic(TOPIC, 3);
         deployOutputs(
                 "kafka.output-activity.topic", TOPIC, "kafka.output-activity.bootstrap.servers", broker.address());
         var activity = new Activity(client, "a");
         try (activity) {
-            // The broker dies first: a node that has just started may be passed over, and a sink that moves while
-            // the broker is dead cannot know its backlog.
             awaitWritten(activity);
-            try {
-                broker.kill();
-                activity.awaitMore();
-                activity.awaitMore();
-                awaitBacklog("[1-9].*");
-                activity.setPaused(true);
-            } finally {
-                broker.start();
-            }
-            awaitBacklog("0.0");
-            activity.setPaused(false);
+            whileBrokerIsDead(activity, () -> awaitBacklog("[1-9].*"));
 
+            killWriterAnd(1);
             awaitWritten(activity);
-            LocalNode writer = cluster.node(sinkNode().orElseThrow());
-            LocalNode other = cluster.nodes().stream()
-                    .filter(node -> !node.equals(writer))
-                    .findFirst()
-                    .orElseThrow();
-            LocalNode.kill(List.of(writer, other));
-            cluster.revive();
-            awaitWritten(activity);
+            whileBrokerIsDead(activity, () -> {
+                // A node that has just started may be passed over, so the sink may have moved, or may not.
+                awaitBacklog("([1-9].*|NaN)");
+                killWriterAnd(0);
+                // Only the brokers know whether its last transaction committed, so a sink that has moved cannot count.
+                awaitBacklog("NaN");
+                awaitProblem("Kafka sink of output 'activity': cannot write");
+                soon().untilAsserted(() -> assertThat(metrics())
+                        .anyMatch(line -> line.matches("tidetable_kafka_sink_backlog_seconds.* [1-9].*")));
+            });
         }
         awaitBacklog("0.0");
 
@@ -89,6 +82,30 @@ abstract class OutputChecks {
         List<Activity.Seen> consumed = consume(activity.committed());
         activity.check(consumed);
         assertThat(new HashSet<>(consumed)).isEqualTo(new HashSet<>(followed));
+    }
+
+    private static void whileBrokerIsDead(Activity activity, Executable check) throws Throwable {
+        try {
+            broker.kill();
+            activity.awaitMore();
+            activity.awaitMore();
+            check.execute();
+            activity.setPaused(true);
+        } finally {
+            broker.start();
+        }
+        awaitBacklog("0.0");
+        activity.setPaused(false);
+        awaitWritten(activity);
+    }
+
+    private static void killWriterAnd(int others) throws Exception {
+        LocalNode writer = cluster.node(soon().until(OutputChecks::sinkNode, Optional::isPresent).orElseThrow());
+        LocalNode.kill(Stream.concat(
+                        Stream.of(writer),
+                        cluster.nodes().stream().filter(node -> !node.equals(writer)).limit(others))
+                .toList());
+        cluster.revive();
     }
 
     @Test
@@ -196,6 +213,10 @@ abstract class OutputChecks {
 
     /** At least that many records, and all that the topic had committed by the time that it had so many. */
     private static List<Activity.Seen> consume(long count) {
+        return consume(TOPIC, count);
+    }
+
+    static List<Activity.Seen> consume(String topic, long count) {
         List<Activity.Seen> seen = new ArrayList<>();
         Map<String, Object> config = Map.of(
                 "bootstrap.servers",
@@ -206,7 +227,7 @@ abstract class OutputChecks {
                 false);
         try (var consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
             var partitions = IntStream.range(0, 3)
-                    .mapToObj(i -> new TopicPartition(TOPIC, i))
+                    .mapToObj(i -> new TopicPartition(topic, i))
                     .toList();
             consumer.assign(partitions);
             consumer.seekToBeginning(partitions);

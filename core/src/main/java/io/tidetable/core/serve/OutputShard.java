@@ -1,5 +1,6 @@
 package io.tidetable.core.serve;
 
+import java.util.function.Function;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.wire.Outputs;
@@ -13,14 +14,23 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One shard of an {@link Outputs output} as of a committed epoch. Any thread; it may throw {@link Rows.GoneException}. */
-public record OutputShard(Rows rows, int table, int shard, CommittedEpoch at) {
+/**
+ * One shard of an {@link Outputs output} as of a committed epoch.
+ *
+ * @param rows gives the log's packed row of a key, or null
+ */
+public record OutputShard(Function<byte[], byte @Nullable []> rows, int shard, CommittedEpoch at) {
+    /** For any thread. A read may throw {@link Rows.GoneException}. */
+    public OutputShard(Rows rows, int table, int shard, CommittedEpoch at) {
+        this(key -> rows.read(table, key, at.epoch(), at.timeMillis()), shard, at);
+    }
+
     /**
      * @param records no chunk is added once the slice has this many records, or else that many bytes
      * @see Request.ReadOutput
      */
     public Slice read(long fromEpoch, long offset, int records, int bytes) {
-        byte[] headRow = row(Outputs.headKey(shard));
+        byte[] headRow = rows.apply(Outputs.headKey(shard));
         Outputs.Chunk head = headRow == null ? Outputs.Chunk.EMPTY_HEAD : Outputs.Chunk.of(headRow);
         Outputs.Chunk start = firstAtOrAfter(head, fromEpoch, offset);
         // A chunk before this one was passed over, because it is not wanted or because it has expired.
@@ -70,11 +80,7 @@ public record OutputShard(Rows rows, int table, int shard, CommittedEpoch at) {
     /** Null if it has expired. */
     private Outputs.@Nullable Chunk chunk(Outputs.Chunk head, long number) {
         if (number == head.number()) return head;
-        byte[] row = row(Outputs.chunkKey(shard, number));
+        byte[] row = rows.apply(Outputs.chunkKey(shard, number));
         return row == null ? null : Outputs.Chunk.of(row);
-    }
-
-    private byte @Nullable [] row(byte[] key) {
-        return rows.read(table, key, at.epoch(), at.timeMillis());
     }
 }

@@ -1,0 +1,173 @@
+package io.tidetable.cli.data;
+
+import java.util.HashMap;
+import java.util.Map;
+import io.tidetable.storage.Durably;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.RowPage;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Snapshot;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deadlines;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Packed;
+import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Predecessor;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * What a Kafka sink may not have written yet. Only the brokers know how far it got, and they may be down, so a backup has
+ * the whole log of each output that has a sink. A restore loads it as that of a {@link Predecessor}.
+ */
+record BackupSinks(Path dir, List<Sink> sinks) {
+    private static final String FILE = "sinks.json";
+    private static final int FORMAT = 1;
+    private static final int SCAN_THREADS = 4;
+    private static final int END = -1;
+
+    /** @param writer the cluster that was backed up */
+    record Sink(String output, Catalog.Table log, Predecessor writer) {
+        Duration kept() {
+            return Duration.ofMillis(log.expiryMillis());
+        }
+
+        /** Gzipped {@link RowPage}s, each after its length. */
+        Path file(Path dir) {
+            return dir.resolve("sink-" + output + ".gz");
+        }
+    }
+
+    private record Saved(int format, List<Sink> sinks) {}
+
+    static void write(long cluster, Snapshot snapshot, JobSpec job, Path dir) throws IOException {
+        Catalog catalog = snapshot.catalog();
+        List<Sink> sinks = new ArrayList<>();
+        for (String output : Outputs.names(catalog)) {
+            for (JobSpec.Parameter parameter : job.parameters()) {
+                if (!parameter.name().equals(RestoreCommand.SINK_PARAMETERS + output + ".topic")) continue;
+                Catalog.Table log = catalog.tables().get(catalog.tableIndex(Outputs.PREFIX + output));
+                sinks.add(new Sink(output, log, new Predecessor(cluster, 0, snapshot.epoch(), parameter.value())));
+                copy(snapshot, sinks.getLast(), dir);
+            }
+        }
+        if (!sinks.isEmpty())
+            BackupManifest.writeDurably(dir.resolve(FILE), JsonMapper.shared().writeValueAsBytes(new Saved(FORMAT, sinks)));
+    }
+
+    private static void copy(Snapshot snapshot, Sink sink, Path dir) throws IOException {
+        // Only its owner can read a temporary file, and the records may be personal.
+        Path partial = Files.createTempFile(dir, "sink-", ".partial");
+        try {
+            try (var out = new DataOutputStream(new GZIPOutputStream(Files.newOutputStream(partial), 1 << 16))) {
+                snapshot.scan(sink.log.name(), SCAN_THREADS, page -> append(out, page.bytes()));
+                out.writeInt(END);
+            }
+            Durably.replace(sink.file(dir), partial);
+        } finally {
+            Files.deleteIfExists(partial);
+        }
+    }
+
+    private static void append(DataOutputStream out, byte[] page) {
+        try {
+            synchronized (out) {
+                out.writeInt(page.length);
+                out.write(page);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The manifest has checked these files, if it lists them. Backups of the fifth release and before have none. */
+    static BackupSinks read(Path dir) throws IOException {
+        Path file = dir.resolve(FILE);
+        if (!Files.exists(file)) return new BackupSinks(dir, List.of());
+        var json = JsonMapper.shared().readTree(file);
+        if (json.path("format").asInt(0) != FORMAT) throw new IOException(file + " has a format that this version cannot read");
+        return new BackupSinks(dir, JsonMapper.shared().treeToValue(json, Saved.class).sinks);
+    }
+
+    /** The job need not declare those logs, since a sink may outlive its output. */
+    Catalog withLogs(Catalog backup) {
+        return new Catalog(
+                backup.version(),
+                Stream.concat(backup.tables().stream(), sinks.stream().map(Sink::log)).toList(),
+                backup.sources());
+    }
+
+    /**
+     * Records are kept for their output's time from now on, since a sink may first have to wait for an operator. A shard's
+     * chunks must not expire out of order, so each run of a restore sends them all anew, with one deadline.
+     */
+    void restore(Tidetable client, String streamPrefix, LongSupplier batchMillis) throws IOException {
+        for (Sink sink : sinks) {
+            long now = batchMillis.getAsLong();
+            var options = ProducerOptions.of(Catalog.IMPORT_PREFIX + sink.log.name()).withStream(streamPrefix + "-" + now, 0);
+            try (var lane = new Lane(client, options, Spool.BATCH_BYTES)) {
+                load(sink, now + Math.min(sink.log.expiryMillis(), Long.MAX_VALUE - now), lane);
+                lane.send();
+                lane.awaitCommitted();
+            }
+        }
+    }
+
+    private void load(Sink sink, long deadline, Lane lane) throws IOException {
+        List<Predecessor> predecessors = new ArrayList<>();
+        Map<Long, Long> oldestEpochs = new HashMap<>();
+        forEachRow(sink, (key, row) -> {
+            String name = new String(key, StandardCharsets.US_ASCII);
+            if (name.equals(Predecessor.LIST_KEY)) {
+                predecessors.addAll(Predecessor.list(row));
+                return;
+            }
+            String inherited = name.contains(":") ? name : sink.writer.key(key);
+            boolean isHead = !name.contains("/");
+            if (!isHead) oldestEpochs.merge(Predecessor.clusterOf(inherited), Outputs.Chunk.of(row).epoch(), Math::min);
+            add(lane, inherited, isHead ? Deadlines.NEVER : deadline, row);
+        });
+        predecessors.add(sink.writer);
+        predecessors.replaceAll(each -> new Predecessor(each.cluster(), oldestEpochs.getOrDefault(each.cluster(), 0L), each.epoch(), each.topic()));
+        // Last, so that a sink never finds a part of the rows.
+        add(lane, Predecessor.LIST_KEY, Deadlines.NEVER, Predecessor.row(predecessors));
+    }
+
+    private void forEachRow(Sink sink, BiConsumer<byte[], byte[]> keyAndRow) throws IOException {
+        var log = new Schema(sink.log.name(), 0, sink.log.fields());
+        try (var in = new DataInputStream(new GZIPInputStream(Files.newInputStream(sink.file(dir)), 1 << 16))) {
+            for (int length; (length = in.readInt()) != END; )
+                new RowPage(log, in.readNBytes(length)).forEach((key, row) -> keyAndRow.accept(key, row.packed()));
+        }
+    }
+
+    /** In the form of {@link Deadlines}. */
+    private static void add(Lane lane, String key, long deadline, byte[] row) {
+        byte[] name = key.getBytes(StandardCharsets.US_ASCII);
+        byte[] event = new byte[2 * Packed.varintSize(-1) + name.length + row.length];
+        int end = Packed.putVarint(event, 0, name.length);
+        System.arraycopy(name, 0, event, end, name.length);
+        end = Packed.putVarint(event, end + name.length, Packed.zigzag(deadline));
+        System.arraycopy(row, 0, event, end, row.length);
+        byte[] flagged = Deadlines.flagged(event, 0, end + row.length);
+        lane.add(flagged, 0, flagged.length);
+    }
+}

@@ -1,0 +1,86 @@
+package io.tidetable.cli.kafka;
+
+import static io.tidetable.cli.kafka.KafkaFixture.broker;
+import static io.tidetable.cli.kafka.KafkaFixture.folder;
+import static io.tidetable.cli.kafka.KafkaFixture.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.cli.data.Run;
+import io.tidetable.cli.cluster.LocalCluster;
+import io.tidetable.client.EventBatch;
+import io.tidetable.client.Futures;
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.Tidetable;
+import io.tidetable.wire.JobSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A sink through a backup and a restore, on clusters of its own and the broker of the running {@link KafkaFixture}. */
+abstract class RestoredSinkChecks {
+    private static final String TOPIC = "restored";
+    private static final String SINK = "kafka.output-activity.";
+
+    @Test
+    void recordsThatTheSinkHadYetToWriteReachKafkaOnceAndNoFollower() throws Exception {
+        broker.createTopic(TOPIC, 3);
+        String backup = folder.resolve("behind").toString();
+        try (LocalCluster first = start("first");
+                Tidetable client = first.connect()) {
+            deploy(client, Map.of("output_seconds", "600", SINK + "topic", TOPIC, SINK + "bootstrap.servers", broker.address()));
+            send(client, 0, 100);
+            OutputChecks.consume(TOPIC, 100);
+            // A producer with so small a limit refuses every record.
+            deploy(client, Map.of(SINK + "max.request.size", "1"));
+            send(client, 100, 101);
+            awaitProblem(client, "is refused");
+            send(client, 101, 3000);
+            Run.on(first, "backup", backup).json();
+        }
+        try (LocalCluster second = start("second");
+                Tidetable client = second.connect()) {
+            Run.on(second, "restore", backup).json();
+            Futures.await(client.refresh());
+            assertThat(client.readOutput("activity", OutputCursor.oldest(), 1, Duration.ZERO).records()).isEmpty();
+            send(client, 3000, 3100);
+            awaitProblem(client, "Only oldest also writes the backup's records");
+            deploy(client, Map.of(SINK + "max.request.size", "1000000", SINK + "start", "oldest@%x.0".formatted(client.map().cluster())));
+
+            List<Activity.Seen> seen = OutputChecks.consume(TOPIC, 3100);
+            for (int viewer = 0; viewer < 50; viewer++) {
+                String name = "v" + viewer;
+                assertThat(seen.stream().filter(one -> one.viewer().equals(name)).map(Activity.Seen::number))
+                        .containsExactlyElementsOf(LongStream.iterate(viewer, n -> n < 3100, n -> n + 50).boxed().toList());
+            }
+        }
+    }
+
+    private static LocalCluster start(String name) throws Exception {
+        return LocalCluster.start(folder.resolve(name), LocalCluster.Options.DEFAULTS.with("partitions", 16));
+    }
+
+    private static void deploy(Tidetable client, Map<String, String> changed) {
+        List<JobSpec.Parameter> parameters = changed.entrySet().stream()
+                .map(each -> new JobSpec.Parameter(each.getKey(), each.getValue()))
+                .toList();
+        client.admin().deploy(new JobSpec(KafkaFixture.jar, parameters), Set.of());
+        client.session().sync();
+    }
+
+    private static void send(Tidetable client, long from, long to) {
+        var batch = new EventBatch(client.source("events"));
+        for (long number = from; number < to; number++) {
+            Map<String, Object> event = Map.of("viewer", "v" + number % 50, "video", "v", "type", "view", "ts", number);
+            event.forEach((field, value) -> batch.set(batch.source().field(field), value));
+            batch.endEvent();
+        }
+        Futures.await(client.send("numbers", from, batch));
+    }
+
+    private static void awaitProblem(Tidetable client, String text) {
+        soon().untilAsserted(() -> assertThat(Futures.await(client.status()).problems()).anyMatch(problem -> problem.contains(text)));
+    }
+}

@@ -1,0 +1,86 @@
+package io.tidetable.kafka;
+
+import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
+import io.tidetable.client.OutputSlices;
+import io.tidetable.client.Row;
+import io.tidetable.client.Schema;
+import io.tidetable.client.Session;
+import io.tidetable.client.Tidetable;
+import io.tidetable.core.serve.OutputShard;
+import io.tidetable.core.state.CommittedEpoch;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Predecessor;
+import io.tidetable.wire.Reply;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records that an output's {@link Predecessor}s kept when they were backed up. They have their old numbers, so a cursor of
+ * a predecessor's sink says exactly which of them are in Kafka. A sink reads on from there, and then turns to the next
+ * cluster's records, and at last to its own cluster's. The calls block.
+ *
+ * @param rows gives the log's packed row of a key, or null
+ */
+record Inheritance(Schema output, List<Predecessor> predecessors, Function<String, byte @Nullable []> rows) {
+    private static final int SLICE_BYTES = 256 << 10;
+
+    static Inheritance of(Tidetable cluster, String output) {
+        String log = Outputs.PREFIX + output;
+        Session session = cluster.session();
+        // At an epoch before the restore, there would seem to be nothing.
+        session.sync();
+        Function<String, byte @Nullable []> rows = key -> {
+            Row row = session.get(log, key).row();
+            return row == null ? null : row.packed();
+        };
+        byte[] list = rows.apply(Predecessor.LIST_KEY);
+        return new Inheritance(cluster.source(log), list == null ? List.of() : Predecessor.list(list), rows);
+    }
+
+    /** Where the newest predecessor's sink stood that the brokers know of. One that never wrote leaves that to the one before. */
+    Optional<OutputCursor> handedOver(Function<Predecessor, Optional<OutputCursor>> committed) {
+        for (Predecessor each : predecessors.reversed()) {
+            Optional<OutputCursor> found = committed.apply(each);
+            if (found.isPresent()) return found.map(cursor -> cursor.cluster() == 0 ? bound(cursor, each) : cursor);
+        }
+        return Optional.empty();
+    }
+
+    /** Before the first record that the restore loaded, if it loaded any. */
+    Optional<OutputCursor> oldest() {
+        return predecessors.stream()
+                .filter(each -> each.oldestEpoch() > 0)
+                .map(each -> bound(OutputCursor.fromEpoch(each.oldestEpoch()), each))
+                .findFirst();
+    }
+
+    /** What follows a predecessor's cursor. After its last record comes an empty page, which leads to its successor's first. */
+    OutputPage read(OutputCursor cursor, int limit) {
+        int place = predecessors.stream().map(Predecessor::cluster).toList().indexOf(cursor.cluster());
+        if (place < 0) throw new IllegalStateException("the brokers have a cursor of a cluster that this one was not restored from");
+        List<Reply.OutputSlice> slices = IntStream.range(0, Outputs.SHARDS)
+                .mapToObj(shard -> slice(predecessors.get(place), shard, cursor, limit))
+                .toList();
+        OutputPage page = new OutputSlices(cursor.cluster(), output, cursor, slices).page(limit);
+        if (!page.records().isEmpty() || page.missed().isPresent()) return page;
+        OutputCursor first = OutputCursor.fromEpoch(1);
+        OutputCursor next = place + 1 < predecessors.size() ? bound(first, predecessors.get(place + 1)) : first;
+        return new OutputPage(List.of(), Optional.empty(), next, 0, false);
+    }
+
+    private Reply.OutputSlice slice(Predecessor from, int shard, OutputCursor cursor, int limit) {
+        OutputShard.Slice slice = new OutputShard(key -> rows.apply(from.key(key)), shard, new CommittedEpoch(from.epoch(), 0))
+                .read(cursor.fromEpoch(), cursor.offset(shard), Math.ceilDiv(limit, Outputs.SHARDS), SLICE_BYTES);
+        return new Reply.OutputSlice(
+                0, from.epoch(), false, 0, slice.complete(), slice.first(), slice.end(), slice.lostThrough(), slice.batches());
+    }
+
+    private OutputCursor bound(OutputCursor unused, Predecessor to) {
+        long[] offsets = IntStream.range(0, Outputs.SHARDS).mapToLong(unused::offset).toArray();
+        return unused.movedTo(to.cluster(), output.number(), 0, offsets);
+    }
+}
