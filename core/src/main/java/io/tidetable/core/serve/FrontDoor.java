@@ -1,5 +1,6 @@
 package io.tidetable.core.serve;
 
+import io.tidetable.wire.Outputs;
 import io.tidetable.core.epoch.Intake;
 import io.tidetable.core.history.RestoredKeys;
 import io.tidetable.core.log.Updates;
@@ -137,7 +138,7 @@ public final class FrontDoor {
         return switch (request) {
             case Request.Produce produce -> {
                 check(produce, view.catalog());
-                checkLive(produce.source(), view.catalog());
+                if (!restoresOutput(produce, view)) checkLive(produce.source(), view.catalog());
                 if (view.beingRestored() && !produce.stream().startsWith(Restoring.STREAM_PREFIX))
                     throw new BeingRestored();
                 Optional<String> forbidden = caller.forbids(
@@ -228,6 +229,12 @@ public final class FrontDoor {
                 view.served().length,
                 beforeNanos,
                 LifetimeInIntervals.of(caller, context.tuning().commitsPerInterval()));
+    }
+
+    /** Only the job writes to an output, except that a restore loads what Kafka's sinks may have yet to write. */
+    private static boolean restoresOutput(Request.Produce batch, View view) {
+        return view.beingRestored()
+                && view.catalog().sources().get(batch.source()).name().startsWith(Catalog.IMPORT_PREFIX + Outputs.PREFIX);
     }
 
     private static void checkLive(int source, Catalog catalog) {
