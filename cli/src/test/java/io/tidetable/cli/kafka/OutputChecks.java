@@ -69,7 +69,7 @@ abstract class OutputChecks {
                 killWriterAnd(0);
                 // Only the brokers know whether its last transaction committed, so a sink that has moved cannot count.
                 awaitBacklog("NaN");
-                awaitProblem("Kafka sink of output 'activity': cannot write");
+KafkaFixture.awaitProblem("Kafka sink of output 'activity': cannot write");
                 soon().untilAsserted(() -> assertThat(metrics())
                         .anyMatch(line -> line.matches("tidetable_kafka_sink_backlog_seconds.* [1-9].*")));
             });
