@@ -6,10 +6,13 @@ Found by a model testing the Kafka connectors.
 
 **Cause:** a failed send fails its transaction, and the same page was tried for ever.
 
-**Fix:** the sink learns from the first failed send which record was refused. It waits for half of the output's time, so that an operator can raise the limit, and then writes the page without that record. The record counts as missed, and stays in the output for the other half.
+**Fix:** the sink learns from the first failed send which record was refused, and writes those before it. It tries that one until the output has dropped it, and meanwhile reads up to 32 MB of those behind it into memory (`SinkQueue`).
+It then has that lead on the output's expiry, and the refused record alone is missed.
 
-**Rejected on paper:** to leave the record out at once, which would lose one that a changed setting lets through.
+**A first fix was undone.** It left the record out after half of the output's time by the calendar. That lost a record which the fifth release would have written, had the limit been raised in the second half.
 
-**Tests:** `SinkTest.aRefusedRecordIsWaitedForAndThenLeftOutAlone`.
+**Left:** if the sink's node or the brokers fail in the moment after the drop, the records that expire meanwhile are missed too, and counted.
 
-**Cost:** an operator has half as long to make the brokers take the record. Each refused record costs an aborted transaction.
+**Tests:** `SinkPumpTest.aRefusedRecordIsWaitedForUntilItIsDroppedAndThenLeftOutAlone`.
+
+**Cost:** up to 32 MB of heap while a record is refused, and an aborted transaction each second.
