@@ -1,6 +1,5 @@
 package io.tidetable.client;
 
-import java.util.List;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Packed;
@@ -10,6 +9,7 @@ import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Request;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +120,8 @@ public final class OutputCursor {
         if (last.isEmpty()) return this;
         long[] earlier = offsets.clone();
         for (OutputRecord record : last) earlier[record.shard()]--;
-        return new OutputCursor(cluster, table, fromEpoch, Math.min(completeEpoch, last.get(0).epoch() - 1), earlier);
+        return new OutputCursor(
+                cluster, table, fromEpoch, Math.min(completeEpoch, last.get(0).epoch() - 1), earlier);
     }
 
     /** Safe in a URL. It ends in a checksum, since a cursor that was cut or mistyped would skip records. */

@@ -1,8 +1,8 @@
 package io.tidetable.client;
 
-import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

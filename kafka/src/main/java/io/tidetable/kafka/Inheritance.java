@@ -61,7 +61,9 @@ record Inheritance(Schema output, List<Predecessor> predecessors, Function<Strin
     /** What follows a predecessor's cursor. After its last record comes an empty page, which leads to its successor's first. */
     OutputPage read(OutputCursor cursor, int limit) {
         int place = predecessors.stream().map(Predecessor::cluster).toList().indexOf(cursor.cluster());
-        if (place < 0) throw new IllegalStateException("the brokers have a cursor of a cluster that this one was not restored from");
+        if (place < 0)
+            throw new IllegalStateException(
+                    "the brokers have a cursor of a cluster that this one was not restored from");
         List<Reply.OutputSlice> slices = IntStream.range(0, Outputs.SHARDS)
                 .mapToObj(shard -> slice(predecessors.get(place), shard, cursor, limit))
                 .toList();
@@ -73,14 +75,24 @@ record Inheritance(Schema output, List<Predecessor> predecessors, Function<Strin
     }
 
     private Reply.OutputSlice slice(Predecessor from, int shard, OutputCursor cursor, int limit) {
-        OutputShard.Slice slice = new OutputShard(key -> rows.apply(from.key(key)), shard, new CommittedEpoch(from.epoch(), 0))
+        OutputShard.Slice slice = new OutputShard(
+                        key -> rows.apply(from.key(key)), shard, new CommittedEpoch(from.epoch(), 0))
                 .read(cursor.fromEpoch(), cursor.offset(shard), Math.ceilDiv(limit, Outputs.SHARDS), SLICE_BYTES);
         return new Reply.OutputSlice(
-                0, from.epoch(), false, 0, slice.complete(), slice.first(), slice.end(), slice.lostThrough(), slice.batches());
+                0,
+                from.epoch(),
+                false,
+                0,
+                slice.complete(),
+                slice.first(),
+                slice.end(),
+                slice.lostThrough(),
+                slice.batches());
     }
 
     private OutputCursor bound(OutputCursor unused, Predecessor to) {
-        long[] offsets = IntStream.range(0, Outputs.SHARDS).mapToLong(unused::offset).toArray();
+        long[] offsets =
+                IntStream.range(0, Outputs.SHARDS).mapToLong(unused::offset).toArray();
         return unused.movedTo(to.cluster(), output.number(), 0, offsets);
     }
 }

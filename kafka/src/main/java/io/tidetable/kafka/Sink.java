@@ -1,16 +1,12 @@
 package io.tidetable.kafka;
 
-import java.util.Optional;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
-import io.tidetable.client.Futures;
-import io.tidetable.client.OutputCursor;
-import io.tidetable.client.OutputPage;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Status;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,13 +1,11 @@
 package io.tidetable.kafka;
 
-import io.tidetable.client.Futures;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
-import io.tidetable.client.RefusedException;
-import io.tidetable.client.Tidetable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;

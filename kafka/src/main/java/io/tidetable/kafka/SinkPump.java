@@ -26,7 +26,8 @@ final class SinkPump {
     /** Whether the first record of the queue has been refused. */
     private boolean stopped;
 
-    SinkPump(SinkTransactions transactions, SinkProgress from, SinkPages pages, PageSize pageSize, SinkBacklog backlog) {
+    SinkPump(
+            SinkTransactions transactions, SinkProgress from, SinkPages pages, PageSize pageSize, SinkBacklog backlog) {
         this.transactions = transactions;
         this.queue = new SinkQueue(pages, from.cursor(), pageSize);
         this.pageSize = pageSize;
@@ -39,13 +40,15 @@ final class SinkPump {
     Optional<String> step() {
         SinkQueue.Held next = queue.first(stopped ? 1 : pageSize.records());
         OutputPage page = next.page();
-        boolean due = System.nanoTime() - writtenNanos >= RENEWAL.toNanos() || page.next().cluster() != progress.cursor().cluster();
+        boolean due = System.nanoTime() - writtenNanos >= RENEWAL.toNanos()
+                || page.next().cluster() != progress.cursor().cluster();
         if (!due && page.records().isEmpty() && page.missed().isEmpty()) queue.remove(page);
         else {
             long beganNanos = System.nanoTime();
             Optional<SinkTransactions.Refusal> refusal = write(page);
             if (refusal.isPresent()) return onRefused(refusal.get());
-            pageSize.onWritten(page.records().size(), page.backlog() > 0, Duration.ofNanos(System.nanoTime() - beganNanos));
+            pageSize.onWritten(
+                    page.records().size(), page.backlog() > 0, Duration.ofNanos(System.nanoTime() - beganNanos));
         }
         if (page.backlog() == 0) backlog.caughtUpWith(next.askedNanos());
         return Optional.empty();
@@ -59,13 +62,16 @@ final class SinkPump {
 
     private Optional<String> onRefused(SinkTransactions.Refusal refusal) {
         if (refusal.index() > 0) {
-            Optional<SinkTransactions.Refusal> earlier = write(queue.first(refusal.index()).page());
+            Optional<SinkTransactions.Refusal> earlier =
+                    write(queue.first(refusal.index()).page());
             if (earlier.isPresent()) return onRefused(earlier.get());
         }
         stopped = true;
         OutputPage alone = queue.first(1).page();
         String what = "a record of epoch %d is refused: %s"
-                .formatted(alone.records().getFirst().epoch(), transactions.settings().explain(refusal.cause()));
+                .formatted(
+                        alone.records().getFirst().epoch(),
+                        transactions.settings().explain(refusal.cause()));
         if (mayPause()) return Optional.of(what + " The sink waits until it is taken, or the output drops it");
         LOG.error("{} goes on, since the output has dropped it, though {}", transactions.settings(), what);
         moveOn(alone, transactions.save(progress.after(alone, 1)));
@@ -80,7 +86,9 @@ final class SinkPump {
     }
 
     private void moveOn(OutputPage page, SinkProgress after) {
-        page.missed().ifPresent(gap -> LOG.error("{} has missed {}, which are no longer kept", transactions.settings(), gap));
+        page.missed()
+                .ifPresent(
+                        gap -> LOG.error("{} has missed {}, which are no longer kept", transactions.settings(), gap));
         queue.remove(page);
         progress = after;
         writtenNanos = System.nanoTime();

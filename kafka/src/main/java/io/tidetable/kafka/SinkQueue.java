@@ -51,7 +51,11 @@ final class SinkQueue {
         List<OutputRecord> rest = records.subList(count, records.size());
         return new Held(
                 new OutputPage(
-                        records.subList(0, count), whole.missed(), whole.next().before(rest), whole.backlog() + rest.size(), whole.stale()),
+                        records.subList(0, count),
+                        whole.missed(),
+                        whole.next().before(rest),
+                        whole.backlog() + rest.size(),
+                        whole.stale()),
                 held.getFirst().askedNanos);
     }
 
@@ -60,15 +64,18 @@ final class SinkQueue {
         Held first = held.removeFirst();
         OutputPage whole = first.page;
         heldBytes -= bytes(written);
-        List<OutputRecord> rest = whole.records().subList(written.records().size(), whole.records().size());
+        List<OutputRecord> rest = whole.records()
+                .subList(written.records().size(), whole.records().size());
         if (!rest.isEmpty())
             held.addFirst(new Held(
-                    new OutputPage(rest, Optional.empty(), whole.next(), whole.backlog(), whole.stale()), first.askedNanos));
+                    new OutputPage(rest, Optional.empty(), whole.next(), whole.backlog(), whole.stale()),
+                    first.askedNanos));
     }
 
     /** The records behind one that the brokers refuse are dropped by the output just after it. Those held here outlast that. */
     void readAhead() {
-        while (heldBytes < AHEAD_BYTES && (next.page.isDone() || held.getLast().page.backlog() > 0)) {
+        while (heldBytes < AHEAD_BYTES
+                && (next.page.isDone() || held.getLast().page.backlog() > 0)) {
             Held read = take();
             if (read.page.records().isEmpty() && read.page.missed().isEmpty()) return;
             hold(read);
@@ -102,7 +109,8 @@ final class SinkQueue {
     }
 
     private Read ask(OutputCursor cursor) {
-        return new Read(cursor, System.nanoTime(), pages.read(cursor, Math.max(PageSize.FIRST, pageSize.records()), WAIT));
+        return new Read(
+                cursor, System.nanoTime(), pages.read(cursor, Math.max(PageSize.FIRST, pageSize.records()), WAIT));
     }
 
     private static long bytes(OutputPage page) {

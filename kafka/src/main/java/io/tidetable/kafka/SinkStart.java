@@ -1,14 +1,14 @@
 package io.tidetable.kafka;
 
-import org.apache.kafka.common.errors.GroupAuthorizationException;
-import io.tidetable.wire.Predecessor;
-import java.util.function.Function;
-import java.util.Optional;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Predecessor;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 
 /**
  * Where a sink starts whose cursor the brokers lack. On a topic that has never had a record, that is the output's first. Any
@@ -58,7 +58,8 @@ record SinkStart(SinkSettings settings, Tidetable cluster, Function<Predecessor,
             if (inheritance.handedOver(committed).isPresent())
                 return ". Only oldest also writes the backup's records that the first cluster's sink did not";
         } catch (GroupAuthorizationException e) {
-            return ". Only oldest also writes the backup's records, for which the account must be able to describe group " + e.groupId();
+            return ". Only oldest also writes the backup's records, for which the account must be able to describe group "
+                    + e.groupId();
         }
         return ". The brokers have no cursor of the first cluster's sink either, so oldest writes all of the backup's records,"
                 + " and 1 none of them";

@@ -1,17 +1,13 @@
 package io.tidetable.kafka;
 
-import java.util.Optional;
-import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
 import io.tidetable.client.json.JsonText;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -21,8 +17,6 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Writes each page as one transaction, which also commits the page's cursor as a consumer group's offset. */
 record SinkTransactions(SinkSettings settings, Producer<byte[], byte[]> producer, ConsumerGroupMetadata group) {

@@ -1,13 +1,11 @@
 package io.tidetable.kafka;
 
-import io.tidetable.wire.Predecessor;
 import io.tidetable.client.OutputCursor;
-import java.util.Optional;
-import io.tidetable.client.OutputPage;
 import io.tidetable.client.Tidetable;
-import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Predecessor;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;

@@ -1,6 +1,7 @@
 package io.tidetable.kafka;
 
 import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputRecord;
 import io.tidetable.client.Row;
 import io.tidetable.client.Schema;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import io.tidetable.client.OutputPage;
 
 /** The rows of an output's log, as several clusters wrote them one after another. A record is one letter, which is its key. */
 final class FakeLog implements SinkPages {
@@ -38,13 +38,16 @@ final class FakeLog implements SinkPages {
         int shard = new OutputRecord(epoch, 0, new Row(OUTPUT, new byte[] {1, letter})).shard();
         String headKey = cluster.key(Outputs.headKey(shard));
         Outputs.Chunk head = Outputs.Chunk.of(rows.getOrDefault(headKey, new byte[0]));
-        var chunk = new Outputs.Chunk(head.number(), epoch, 0, head.first(), head.previousEpoch(), new byte[] {2, 1, letter});
+        var chunk = new Outputs.Chunk(
+                head.number(), epoch, 0, head.first(), head.previousEpoch(), new byte[] {2, 1, letter});
         rows.put(cluster.key(Outputs.chunkKey(shard, head.number())), chunk.toRow());
         rows.put(headKey, new Outputs.Chunk(head.number() + 1, 0, 0, head.first() + 1, epoch, new byte[0]).toRow());
     }
 
     void expireThrough(long epoch) {
-        rows.entrySet().removeIf(row -> row.getKey().contains("/") && Outputs.Chunk.of(row.getValue()).epoch() <= epoch);
+        rows.entrySet()
+                .removeIf(row -> row.getKey().contains("/")
+                        && Outputs.Chunk.of(row.getValue()).epoch() <= epoch);
     }
 
     Inheritance inheritance() {
@@ -55,6 +58,8 @@ final class FakeLog implements SinkPages {
     @Override
     public CompletableFuture<OutputPage> read(OutputCursor cursor, int limit, Duration wait) {
         return CompletableFuture.completedFuture(
-                cursor.cluster() == 0 ? new OutputPage(List.of(), Optional.empty(), cursor, 0, false) : inheritance().read(cursor, limit));
+                cursor.cluster() == 0
+                        ? new OutputPage(List.of(), Optional.empty(), cursor, 0, false)
+                        : inheritance().read(cursor, limit));
     }
 }

@@ -35,7 +35,8 @@ class SinkPumpTest {
     private final MockProducer<byte[], byte[]> producer =
             new MockProducer<>(true, null, new ByteArraySerializer(), new ByteArraySerializer()) {
                 @Override
-                public synchronized Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record, Callback callback) {
+                public synchronized Future<RecordMetadata> send(
+                        ProducerRecord<byte[], byte[]> record, Callback callback) {
                     if (!refusing || record.key()[0] != 'X') return super.send(record, callback);
                     var refusal = new RecordTooLargeException("too large");
                     callback.onCompletion(null, refusal);
@@ -87,7 +88,9 @@ class SinkPumpTest {
         assertThat(written()).as("the old sink stops inside an epoch").hasSize(3);
 
         Optional<OutputCursor> left = Optional.of(committed().cursor());
-        OutputCursor at = log.inheritance().handedOver(each -> left.filter(_ -> each.equals(first))).orElseThrow();
+        OutputCursor at = log.inheritance()
+                .handedOver(each -> left.filter(_ -> each.equals(first)))
+                .orElseThrow();
         for (; at.cluster() != 0; at = committed().cursor()) {
             pageSize.onFailed();
             assertThat(pump(at).step()).isEmpty();
@@ -133,6 +136,7 @@ class SinkPumpTest {
 
     private SinkProgress committed() {
         var offsets = producer.consumerGroupOffsetsHistory().getLast();
-        return SinkProgress.parse(offsets.get("id").get(SinkSettings.bookmark("out"))).orElseThrow();
+        return SinkProgress.parse(offsets.get("id").get(SinkSettings.bookmark("out")))
+                .orElseThrow();
     }
 }

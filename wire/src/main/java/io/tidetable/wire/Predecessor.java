@@ -35,7 +35,11 @@ public record Predecessor(long cluster, long oldestEpoch, long epoch, String top
         return new String(Outputs.Chunk.of(row).records(), StandardCharsets.US_ASCII)
                 .lines()
                 .map(line -> line.split(" "))
-                .map(words -> new Predecessor(Long.parseUnsignedLong(words[0], 16), Long.parseLong(words[1]), Long.parseLong(words[2]), words[3]))
+                .map(words -> new Predecessor(
+                        Long.parseUnsignedLong(words[0], 16),
+                        Long.parseLong(words[1]),
+                        Long.parseLong(words[2]),
+                        words[3]))
                 .toList();
     }
 

@@ -1,22 +1,17 @@
 package io.tidetable.cli.data;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.tidetable.storage.Durably;
-import io.tidetable.client.EventBatch;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.storage.Durably;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Packed;
-import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Predecessor;
-import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -26,7 +21,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -70,7 +67,8 @@ record BackupSinks(Path dir, List<Sink> sinks) {
             }
         }
         if (!sinks.isEmpty())
-            BackupManifest.writeDurably(dir.resolve(FILE), JsonMapper.shared().writeValueAsBytes(new Saved(FORMAT, sinks)));
+            BackupManifest.writeDurably(
+                    dir.resolve(FILE), JsonMapper.shared().writeValueAsBytes(new Saved(FORMAT, sinks)));
     }
 
     private static void copy(Snapshot snapshot, Sink sink, Path dir) throws IOException {
@@ -103,7 +101,8 @@ record BackupSinks(Path dir, List<Sink> sinks) {
         Path file = dir.resolve(FILE);
         if (!Files.exists(file)) return new BackupSinks(dir, List.of());
         var json = JsonMapper.shared().readTree(file);
-        if (json.path("format").asInt(0) != FORMAT) throw new IOException(file + " has a format that this version cannot read");
+        if (json.path("format").asInt(0) != FORMAT)
+            throw new IOException(file + " has a format that this version cannot read");
         return new BackupSinks(dir, JsonMapper.shared().treeToValue(json, Saved.class).sinks);
     }
 
@@ -111,7 +110,8 @@ record BackupSinks(Path dir, List<Sink> sinks) {
     Catalog withLogs(Catalog backup) {
         return new Catalog(
                 backup.version(),
-                Stream.concat(backup.tables().stream(), sinks.stream().map(Sink::log)).toList(),
+                Stream.concat(backup.tables().stream(), sinks.stream().map(Sink::log))
+                        .toList(),
                 backup.sources());
     }
 
@@ -122,7 +122,8 @@ record BackupSinks(Path dir, List<Sink> sinks) {
     void restore(Tidetable client, String streamPrefix, LongSupplier batchMillis) throws IOException {
         for (Sink sink : sinks) {
             long now = batchMillis.getAsLong();
-            var options = ProducerOptions.of(Catalog.IMPORT_PREFIX + sink.log.name()).withStream(streamPrefix + "-" + now, 0);
+            var options =
+                    ProducerOptions.of(Catalog.IMPORT_PREFIX + sink.log.name()).withStream(streamPrefix + "-" + now, 0);
             try (var lane = new Lane(client, options, Spool.BATCH_BYTES)) {
                 load(sink, now + Math.min(sink.log.expiryMillis(), Long.MAX_VALUE - now), lane);
                 lane.send();
@@ -142,11 +143,14 @@ record BackupSinks(Path dir, List<Sink> sinks) {
             }
             String inherited = name.contains(":") ? name : sink.writer.key(key);
             boolean isHead = !name.contains("/");
-            if (!isHead) oldestEpochs.merge(Predecessor.clusterOf(inherited), Outputs.Chunk.of(row).epoch(), Math::min);
+            if (!isHead)
+                oldestEpochs.merge(
+                        Predecessor.clusterOf(inherited), Outputs.Chunk.of(row).epoch(), Math::min);
             add(lane, inherited, isHead ? Deadlines.NEVER : deadline, row);
         });
         predecessors.add(sink.writer);
-        predecessors.replaceAll(each -> new Predecessor(each.cluster(), oldestEpochs.getOrDefault(each.cluster(), 0L), each.epoch(), each.topic()));
+        predecessors.replaceAll(each -> new Predecessor(
+                each.cluster(), oldestEpochs.getOrDefault(each.cluster(), 0L), each.epoch(), each.topic()));
         // Last, so that a sink never finds a part of the rows.
         add(lane, Predecessor.LIST_KEY, Deadlines.NEVER, Predecessor.row(predecessors));
     }

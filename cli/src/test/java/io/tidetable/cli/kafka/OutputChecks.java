@@ -9,8 +9,6 @@ import static io.tidetable.cli.kafka.KafkaFixture.metrics;
 import static io.tidetable.cli.kafka.KafkaFixture.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.function.Executable;
-import java.util.stream.Stream;
 import io.tidetable.cli.Main;
 import io.tidetable.cli.cluster.LocalNode;
 import io.tidetable.cli.data.Run;
@@ -32,11 +30,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -69,7 +69,7 @@ abstract class OutputChecks {
                 killWriterAnd(0);
                 // Only the brokers know whether its last transaction committed, so a sink that has moved cannot count.
                 awaitBacklog("NaN");
-KafkaFixture.awaitProblem("Kafka sink of output 'activity': cannot write");
+                KafkaFixture.awaitProblem("Kafka sink of output 'activity': cannot write");
                 soon().untilAsserted(() -> assertThat(metrics())
                         .anyMatch(line -> line.matches("tidetable_kafka_sink_backlog_seconds.* [1-9].*")));
             });
@@ -100,10 +100,13 @@ KafkaFixture.awaitProblem("Kafka sink of output 'activity': cannot write");
     }
 
     private static void killWriterAnd(int others) throws Exception {
-        LocalNode writer = cluster.node(soon().until(OutputChecks::sinkNode, Optional::isPresent).orElseThrow());
+        LocalNode writer = cluster.node(
+                soon().until(OutputChecks::sinkNode, Optional::isPresent).orElseThrow());
         LocalNode.kill(Stream.concat(
                         Stream.of(writer),
-                        cluster.nodes().stream().filter(node -> !node.equals(writer)).limit(others))
+                        cluster.nodes().stream()
+                                .filter(node -> !node.equals(writer))
+                                .limit(others))
                 .toList());
         cluster.revive();
     }

@@ -5,8 +5,8 @@ import static io.tidetable.cli.kafka.KafkaFixture.folder;
 import static io.tidetable.cli.kafka.KafkaFixture.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.cli.data.Run;
 import io.tidetable.cli.cluster.LocalCluster;
+import io.tidetable.cli.data.Run;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
@@ -30,7 +30,15 @@ abstract class RestoredSinkChecks {
         String backup = folder.resolve("behind").toString();
         try (LocalCluster first = start("first");
                 Tidetable client = first.connect()) {
-            deploy(client, Map.of("output_seconds", "600", SINK + "topic", TOPIC, SINK + "bootstrap.servers", broker.address()));
+            deploy(
+                    client,
+                    Map.of(
+                            "output_seconds",
+                            "600",
+                            SINK + "topic",
+                            TOPIC,
+                            SINK + "bootstrap.servers",
+                            broker.address()));
             send(client, 0, 100);
             OutputChecks.consume(TOPIC, 100);
             // A producer with so small a limit refuses every record.
@@ -44,16 +52,28 @@ abstract class RestoredSinkChecks {
                 Tidetable client = second.connect()) {
             Run.on(second, "restore", backup).json();
             Futures.await(client.refresh());
-            assertThat(client.readOutput("activity", OutputCursor.oldest(), 1, Duration.ZERO).records()).isEmpty();
+            assertThat(client.readOutput("activity", OutputCursor.oldest(), 1, Duration.ZERO)
+                            .records())
+                    .isEmpty();
             send(client, 3000, 3100);
             awaitProblem(client, "Only oldest also writes the backup's records");
-            deploy(client, Map.of(SINK + "max.request.size", "1000000", SINK + "start", "oldest@%x.0".formatted(client.map().cluster())));
+            deploy(
+                    client,
+                    Map.of(
+                            SINK + "max.request.size",
+                            "1000000",
+                            SINK + "start",
+                            "oldest@%x.0".formatted(client.map().cluster())));
 
             List<Activity.Seen> seen = OutputChecks.consume(TOPIC, 3100);
             for (int viewer = 0; viewer < 50; viewer++) {
                 String name = "v" + viewer;
-                assertThat(seen.stream().filter(one -> one.viewer().equals(name)).map(Activity.Seen::number))
-                        .containsExactlyElementsOf(LongStream.iterate(viewer, n -> n < 3100, n -> n + 50).boxed().toList());
+                assertThat(seen.stream()
+                                .filter(one -> one.viewer().equals(name))
+                                .map(Activity.Seen::number))
+                        .containsExactlyElementsOf(LongStream.iterate(viewer, n -> n < 3100, n -> n + 50)
+                                .boxed()
+                                .toList());
             }
         }
     }
@@ -81,6 +101,7 @@ abstract class RestoredSinkChecks {
     }
 
     private static void awaitProblem(Tidetable client, String text) {
-        soon().untilAsserted(() -> assertThat(Futures.await(client.status()).problems()).anyMatch(problem -> problem.contains(text)));
+        soon().untilAsserted(() ->
+                assertThat(Futures.await(client.status()).problems()).anyMatch(problem -> problem.contains(text)));
     }
 }

@@ -1,6 +1,5 @@
 package io.tidetable.core.serve;
 
-import io.tidetable.wire.Outputs;
 import io.tidetable.core.epoch.Intake;
 import io.tidetable.core.history.RestoredKeys;
 import io.tidetable.core.log.Updates;
@@ -14,6 +13,7 @@ import io.tidetable.core.state.Span;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -234,7 +234,11 @@ public final class FrontDoor {
     /** Only the job writes to an output, except that a restore loads what Kafka's sinks may have yet to write. */
     private static boolean restoresOutput(Request.Produce batch, View view) {
         return view.beingRestored()
-                && view.catalog().sources().get(batch.source()).name().startsWith(Catalog.IMPORT_PREFIX + Outputs.PREFIX);
+                && view.catalog()
+                        .sources()
+                        .get(batch.source())
+                        .name()
+                        .startsWith(Catalog.IMPORT_PREFIX + Outputs.PREFIX);
     }
 
     private static void checkLive(int source, Catalog catalog) {

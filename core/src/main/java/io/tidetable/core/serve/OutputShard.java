@@ -1,6 +1,5 @@
 package io.tidetable.core.serve;
 
-import java.util.function.Function;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.wire.Outputs;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
