@@ -155,6 +155,11 @@ final class Exchange implements Call {
     }
 
     @Override
+    public boolean isLocal() {
+        return route == null || route.isProbe();
+    }
+
+    @Override
     public CompletableFuture<Answer> start() {
         if (refusal != null) throw refusal;
         return endpoints.serve(this).thenApply(this::answer);

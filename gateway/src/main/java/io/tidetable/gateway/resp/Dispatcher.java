@@ -123,6 +123,11 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
         }
 
         @Override
+        public boolean isLocal() {
+            return plan.isLocal();
+        }
+
+        @Override
         public CompletableFuture<Answer> start() {
             return plan.work().get();
         }

@@ -8,6 +8,11 @@ public interface Call {
 
     Operation operation();
 
+    /** Whether the node answers it by itself and at once. It is then never in flight, and so not refused for those that are. */
+    default boolean isLocal() {
+        return false;
+    }
+
     /** May throw, or fail on any thread. A read is started again if its answer would take the connection back in time. */
     CompletableFuture<Answer> start();
 

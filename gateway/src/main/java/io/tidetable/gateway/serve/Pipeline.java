@@ -132,8 +132,8 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         slot.answer = null;
         if (slot.charged > 0) budgets.largeReplies().giveBack(slot.charged);
         slot.charged = 0;
-        int weight = slot.footprint.weight();
-        if (!budgets.inFlight().tryTake(weight)) {
+        int weight = slot.call.isLocal() ? 0 : slot.footprint.weight();
+        if (weight > 0 && !budgets.inFlight().tryTake(weight)) {
             slot.answer = refuse(slot, Failure.Kind.BUSY.because("too many requests are in flight on this node"));
             return;
         }

@@ -115,6 +115,27 @@ class LimitsTest {
     }
 
     @Test
+    void whatTheNodeAnswersByItselfIsNotRefusedAtThatLimit() throws IOException {
+        CompletableFuture<Reply> released = new CompletableFuture<>();
+        gateway.node.interceptor = request -> request instanceof Request.Read ? released.join() : null;
+        for (int left = GatewayLimits.IN_FLIGHT; left > 0; left -= 1000)
+            send(
+                    gateway.respPort(),
+                    resp(Stream.concat(Stream.of("TT.GET"), Collections.nCopies(Math.min(left, 1000), "viewers:a").stream())
+                            .toArray(String[]::new)));
+        try {
+            await().atMost(LONG).until(() -> gateway.gauge("requests.in.flight") == GatewayLimits.IN_FLIGHT);
+
+            String transaction = resp("MULTI") + resp("HGET", "viewers:a", "note") + resp("EXEC");
+            assertThat(TestGateway.talk(gateway.respPort(), transaction + resp("PING")))
+                    .matches("\\+OK\r\n\\+QUEUED\r\n-OVERLOADED[^\r]*\r\n\\+PONG\r\n");
+            assertThat(gateway.get("/healthz").status()).isEqualTo(200);
+        } finally {
+            released.complete(null);
+        }
+    }
+
+    @Test
     void aFullBudgetForLargeRepliesRefusesThemOnEveryConnectionButNotSmallOnes() throws IOException {
         String note = "x".repeat(2 * GatewayLimits.SMALL_REPLY_BYTES);
         assertThat(gateway.post(ROW, "{\"set\": {\"note\": \"" + note + "\"}}").status())
