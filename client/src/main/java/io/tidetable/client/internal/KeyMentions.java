@@ -12,10 +12,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Finds the dead letters that name any of some keys. A key counts only as a whole word, so erasing {@code u1} spares {@code u12}. */
 final class KeyMentions {
+    private static final Pattern PLACE_IN_CODE = Pattern.compile(" at [^ :]+:-?\\d+$");
+
     private final Set<ByteBuffer> keys;
     private final int[] lengths;
 
@@ -25,6 +28,8 @@ final class KeyMentions {
     }
 
     boolean inDeadLetter(Row letter, Catalog catalog) {
+        String cause = PLACE_IN_CODE.matcher(letter.getString("cause")).replaceFirst("");
+        if (asWord(cause.getBytes(StandardCharsets.UTF_8))) return true;
         byte[] record = letter.getBytes("record");
         int number = catalog.sourceIndex(letter.getString("source"));
         if (number < 0) return inUnknownForm(record);

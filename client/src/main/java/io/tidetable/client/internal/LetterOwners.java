@@ -1,5 +1,9 @@
 package io.tidetable.client.internal;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Values;
@@ -13,7 +17,10 @@ import io.tidetable.wire.RowUpdate;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -25,9 +32,12 @@ final class LetterOwners {
     private static final String UPDATE_STAGE = "(update)";
     private static final Pattern CHANGES_STAGE = Pattern.compile("\\(changes of (.+)\\)");
 
-    /** A name with a string or an integer. A parser would give up, since the JSON of a letter is often malformed. */
+    /** The update itself has only its table's number, which a restore may have given to another. */
+    private static final Pattern UPDATED_TABLE = Pattern.compile("did not change table '([^']+)'");
+
+    /** A name, with its value if that is a plain string or an integer. A parser would give up, since the JSON of a letter is often malformed. */
     private static final Pattern JSON_MEMBER =
-            Pattern.compile("\"(\\w+)\"\\s*+:\\s*+(?:\"([^\"\\\\]*+)\"|(-?\\d++)(?=\\s*+[,}]))");
+            Pattern.compile("\"(\\w+)\"\\s*+:\\s*+(?:\"([^\"\\\\]*+)\"|(-?\\d++)(?=\\s*+[,}]))?");
 
     private final Set<RowKey> rows;
     private final List<KeyField> keyFields;
@@ -45,7 +55,7 @@ final class LetterOwners {
         byte[] record = letter.getBytes("record");
         Matcher changes = CHANGES_STAGE.matcher(stage);
         try {
-            if (stage.equals(UPDATE_STAGE)) return ownUpdate(RowUpdate.CODEC.decode(record));
+            if (stage.equals(UPDATE_STAGE)) return ownUpdate(letter.getString("cause"), RowUpdate.CODEC.decode(record));
             if (changes.matches()) return isRow(changes.group(1), firstString(record));
             if (source.startsWith(Catalog.IMPORT_PREFIX))
                 return isRow(source.substring(Catalog.IMPORT_PREFIX.length()), firstString(record));
@@ -67,10 +77,9 @@ final class LetterOwners {
                 .toList();
     }
 
-    private boolean ownUpdate(RowUpdate update) {
-        return update.table() >= 0
-                && update.table() < catalog.tables().size()
-                && isRow(catalog.tables().get(update.table()).name(), update.key());
+    private boolean ownUpdate(String cause, RowUpdate update) {
+        Matcher table = UPDATED_TABLE.matcher(cause);
+        return table.find() && isRow(table.group(1), update.key());
     }
 
     private boolean ownPacked(List<KeyField> keys, Catalog.Source source, byte[] record) {
@@ -87,13 +96,21 @@ final class LetterOwners {
         return false;
     }
 
+    /** A name may come at several depths, or in each event of an array. The letter is a row's only if all of them agree. */
     private boolean ownJson(List<KeyField> keys, byte[] record) {
-        Matcher member = JSON_MEMBER.matcher(new String(record, StandardCharsets.ISO_8859_1));
-        while (member.find()) {
-            byte[] value = member.group(member.group(2) == null ? 3 : 2).getBytes(StandardCharsets.ISO_8859_1);
-            for (KeyField key : keys) if (key.field().equals(member.group(1)) && isRow(key.table(), value)) return true;
-        }
-        return false;
+        Map<String, List<String>> valuesByName = JSON_MEMBER
+                .matcher(new String(record, StandardCharsets.ISO_8859_1))
+                .results()
+                .collect(groupingBy(member -> member.group(1), mapping(LetterOwners::valueOf, toList())));
+        return keys.stream()
+                .filter(key -> valuesByName.containsKey(key.field()))
+                .anyMatch(key -> valuesByName.get(key.field()).stream()
+                        .allMatch(value -> isRow(key.table(), value.getBytes(StandardCharsets.ISO_8859_1))));
+    }
+
+    /** Empty, which is no row's key, for any other kind of value. */
+    private static String valueOf(MatchResult member) {
+        return Objects.requireNonNullElse(member.group(member.group(2) == null ? 3 : 2), "");
     }
 
     private boolean isRow(String table, byte[] key) {

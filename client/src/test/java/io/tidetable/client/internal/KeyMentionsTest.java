@@ -17,7 +17,7 @@ class KeyMentionsTest {
             field("user", FieldType.STRING), field("amount", FieldType.INTEGER), field("note", FieldType.STRING));
     private static final Catalog CATALOG = new Catalog(1, List.of(), List.of(new Catalog.Source("pay", EVENT, true)));
     private static final Schema LETTERS =
-            new Schema("letters", 0, List.of(field("source", FieldType.STRING), field("record", FieldType.BYTES)));
+            new Schema("letters", 0, List.of(field("cause", FieldType.STRING), field("source", FieldType.STRING), field("record", FieldType.BYTES)));
 
     private final KeyMentions mentions = new KeyMentions(List.of(bytes("u1"), bytes("ann lee"), bytes("6")));
 
@@ -54,8 +54,18 @@ class KeyMentionsTest {
                 .isTrue();
     }
 
+    @Test
+    void aKeyCountsInTheCauseButNotAsItsLineNumber() {
+        assertThat(found("already claimed by u1 at Pay.java:7", "pay", event("bob", 1, ""))).isTrue();
+        assertThat(found("already claimed by u12 at Pay.java:6", "pay", event("bob", 1, ""))).isFalse();
+    }
+
     private boolean found(String source, byte[] record) {
-        return mentions.inDeadLetter(Row.of(LETTERS, List.of(source, record)), CATALOG);
+        return found("", source, record);
+    }
+
+    private boolean found(String cause, String source, byte[] record) {
+        return mentions.inDeadLetter(Row.of(LETTERS, List.of(cause, source, record)), CATALOG);
     }
 
     private static byte[] event(String user, long amount, String note) {

@@ -57,20 +57,44 @@ class LetterOwnersTest {
     @Test
     void updatesChangesAndImportsNameTheirTables() {
         byte[] row = comment("42", "", "");
-        assertThat(owns("(update)", "", update(1))).isTrue();
-        assertThat(owns("(update)", "", update(2))).isFalse();
+        assertThat(ownsUpdate("viewers", 1)).isTrue();
+        assertThat(ownsUpdate("videos", 2)).isFalse();
         assertThat(owns("(changes of viewers)", "", row)).isTrue();
         assertThat(owns("(changes of videos)", "", row)).isFalse();
         assertThat(owns("(read)", "import:viewers", row)).isTrue();
         assertThat(owns("(read)", "import:videos", row)).isFalse();
     }
 
-    private boolean owns(String stage, String source, byte[] record) {
-        return viewer.own(Row.of(schema("stage", "source", "record"), List.of(stage, source, record)));
+    @Test
+    void anUpdatesTableMayHaveHadAnotherNumberBeforeARestore() {
+        assertThat(ownsUpdate("viewers", 2)).isTrue();
+        assertThat(ownsUpdate("videos", 1)).isFalse();
     }
 
-    private static byte[] update(int table) {
-        return RowUpdate.CODEC.encode(new RowUpdate(table, "42".getBytes(UTF_8), true, List.of()));
+    @Test
+    void jsonThatAlsoHasSomeoneElseInThatFieldIsNobodysOwn() {
+        for (String json : List.of(
+                "{\"reply_to\":{\"viewer\":\"42\"},\"viewer\":\"7\"}",
+                "[{\"viewer\":42},{\"viewer\":\"\\u00e9\"}]"))
+            assertThat(owns("(decode)", "undecoded:comments", json.getBytes(UTF_8))).isFalse();
+        String change = "{\"before\":{\"viewer\":42},\"after\":{\"viewer\":42}}";
+        assertThat(owns("(decode)", "undecoded:comments", change.getBytes(UTF_8))).isTrue();
+    }
+
+    private boolean owns(String stage, String source, byte[] record) {
+        return owns("", stage, source, record);
+    }
+
+    private boolean owns(String cause, String stage, String source, byte[] record) {
+        return viewer.own(Row.of(schema("cause", "stage", "source", "record"), List.of(cause, stage, source, record)));
+    }
+
+    private boolean ownsUpdate(String table, int number) {
+        return owns(
+                "long overflow, so an update did not change table '" + table + "', key '42'",
+                "(update)",
+                "",
+                RowUpdate.CODEC.encode(new RowUpdate(number, "42".getBytes(UTF_8), true, List.of())));
     }
 
     private static byte[] comment(String video, String viewer, String text) {
