@@ -73,7 +73,9 @@ class KeyFieldsTest {
                     var viewer = events.key("viewer");
                     var time = events.integer("ts");
                     events.keyBy(viewer).fold("count", job.table("viewers"), (_, _, _) -> {});
-                    events.keyBy(video).inEventTime(events.eventTime(time, Duration.ofSeconds(1)), time).fold("rank", job.table("videos"), (_, _, _) -> {});
+                    events.keyBy(video)
+                            .inEventTime(events.eventTime(time, Duration.ofSeconds(1)), time)
+                            .fold("rank", job.table("videos"), (_, _, _) -> {});
                 }))
                 .contains("rank viewer viewers", "rank video videos", "count video videos");
     }
@@ -84,8 +86,10 @@ class KeyFieldsTest {
                     var events = job.source("events");
                     var video = events.key("video");
                     var viewers = job.table("viewers");
-                    events.keyBy(events.key("viewer")).fold("count", viewers, (_, _, _) -> {})
-                            .keyBy(video).fold("rank", job.table("videos"), (_, _, _) -> {});
+                    events.keyBy(events.key("viewer"))
+                            .fold("count", viewers, (_, _, _) -> {})
+                            .keyBy(video)
+                            .fold("rank", job.table("videos"), (_, _, _) -> {});
                     var changes = viewers.changes();
                     changes.keyBy(changes.key()).fold("copy", job.table("copies"), (_, _, _) -> {});
                 }))

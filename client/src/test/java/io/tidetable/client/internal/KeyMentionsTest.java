@@ -16,8 +16,13 @@ class KeyMentionsTest {
     private static final List<Catalog.Field> EVENT = List.of(
             field("user", FieldType.STRING), field("amount", FieldType.INTEGER), field("note", FieldType.STRING));
     private static final Catalog CATALOG = new Catalog(1, List.of(), List.of(new Catalog.Source("pay", EVENT, true)));
-    private static final Schema LETTERS =
-            new Schema("letters", 0, List.of(field("cause", FieldType.STRING), field("source", FieldType.STRING), field("record", FieldType.BYTES)));
+    private static final Schema LETTERS = new Schema(
+            "letters",
+            0,
+            List.of(
+                    field("cause", FieldType.STRING),
+                    field("source", FieldType.STRING),
+                    field("record", FieldType.BYTES)));
 
     private final KeyMentions mentions = new KeyMentions(List.of(bytes("u1"), bytes("ann lee"), bytes("6")));
 
@@ -56,8 +61,10 @@ class KeyMentionsTest {
 
     @Test
     void aKeyCountsInTheCauseButNotAsItsLineNumber() {
-        assertThat(found("already claimed by u1 at Pay.java:7", "pay", event("bob", 1, ""))).isTrue();
-        assertThat(found("already claimed by u12 at Pay.java:6", "pay", event("bob", 1, ""))).isFalse();
+        assertThat(found("already claimed by u1 at Pay.java:7", "pay", event("bob", 1, "")))
+                .isTrue();
+        assertThat(found("already claimed by u12 at Pay.java:6", "pay", event("bob", 1, "")))
+                .isFalse();
     }
 
     private boolean found(String source, byte[] record) {

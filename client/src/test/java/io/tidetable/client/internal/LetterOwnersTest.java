@@ -74,11 +74,12 @@ class LetterOwnersTest {
     @Test
     void jsonThatAlsoHasSomeoneElseInThatFieldIsNobodysOwn() {
         for (String json : List.of(
-                "{\"reply_to\":{\"viewer\":\"42\"},\"viewer\":\"7\"}",
-                "[{\"viewer\":42},{\"viewer\":\"\\u00e9\"}]"))
-            assertThat(owns("(decode)", "undecoded:comments", json.getBytes(UTF_8))).isFalse();
+                "{\"reply_to\":{\"viewer\":\"42\"},\"viewer\":\"7\"}", "[{\"viewer\":42},{\"viewer\":\"\\u00e9\"}]"))
+            assertThat(owns("(decode)", "undecoded:comments", json.getBytes(UTF_8)))
+                    .isFalse();
         String change = "{\"before\":{\"viewer\":42},\"after\":{\"viewer\":42}}";
-        assertThat(owns("(decode)", "undecoded:comments", change.getBytes(UTF_8))).isTrue();
+        assertThat(owns("(decode)", "undecoded:comments", change.getBytes(UTF_8)))
+                .isTrue();
     }
 
     private boolean owns(String stage, String source, byte[] record) {

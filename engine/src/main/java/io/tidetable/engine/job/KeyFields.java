@@ -79,13 +79,15 @@ public final class KeyFields {
      * stages that get every record that it gets.
      */
     private void deliver(List<Step> steps, Set<Use> uses, Set<Use> keysBeforeFilter) {
-        Set<Use> sure = union(keysBeforeFilter, takers(steps).map(KeyFields::keyOf).collect(Collectors.toSet()));
+        Set<Use> sure =
+                union(keysBeforeFilter, takers(steps).map(KeyFields::keyOf).collect(Collectors.toSet()));
         for (Step step : steps) {
             switch (step) {
                 case Step.Filter filter -> deliver(filter.then(), uses, sure);
                 case Step.Mapping map -> follow(map.to(), map.then(), uses);
                 case Step.FlatMapping map -> follow(map.to(), map.then(), uses);
-                case Step.Send send when folder(send.stage()).fold() != null -> {
+                case Step.Send send
+                when folder(send.stage()).fold() != null -> {
                     Plan.Stage stage = folder(send.stage());
                     Set<Use> held = new LinkedHashSet<>(uses);
                     held.removeIf(use -> use.field.equals(keyOf(stage).field) && !sure.contains(use));

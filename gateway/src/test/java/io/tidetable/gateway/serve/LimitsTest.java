@@ -121,7 +121,9 @@ class LimitsTest {
         for (int left = GatewayLimits.IN_FLIGHT; left > 0; left -= 1000)
             send(
                     gateway.respPort(),
-                    resp(Stream.concat(Stream.of("TT.GET"), Collections.nCopies(Math.min(left, 1000), "viewers:a").stream())
+                    resp(Stream.concat(
+                                    Stream.of("TT.GET"),
+                                    Collections.nCopies(Math.min(left, 1000), "viewers:a").stream())
                             .toArray(String[]::new)));
         try {
             await().atMost(LONG).until(() -> gateway.gauge("requests.in.flight") == GatewayLimits.IN_FLIGHT);
