@@ -102,10 +102,12 @@ final class LetterOwners {
                 .matcher(new String(record, StandardCharsets.ISO_8859_1))
                 .results()
                 .collect(groupingBy(member -> member.group(1), mapping(LetterOwners::valueOf, toList())));
-        return keys.stream()
-                .filter(key -> valuesByName.containsKey(key.field()))
-                .anyMatch(key -> valuesByName.get(key.field()).stream()
-                        .allMatch(value -> isRow(key.table(), value.getBytes(StandardCharsets.ISO_8859_1))));
+        for (KeyField key : keys) {
+            List<String> values = valuesByName.get(key.field());
+            if (values != null && values.stream().allMatch(value -> isRow(key.table(), value.getBytes(StandardCharsets.ISO_8859_1))))
+                return true;
+        }
+        return false;
     }
 
     /** Empty, which is no row's key, for any other kind of value. */
