@@ -32,7 +32,7 @@ public record Listing(long epoch, List<Entry> rows, long cursor) {
         packed.put(declared, Values.parse(declared, text));
         byte[] bytes = packed.toBytes();
         // Packing it and reading it back gives it the type that rows have.
-        Object wanted = Values.read(declared, bytes, new PackedReader(bytes, 0, bytes.length));
-        return entry -> Objects.deepEquals(entry.row.values().get(number), wanted);
+        Object wanted = Values.readExact(declared, bytes, new PackedReader(bytes, 0, bytes.length));
+        return entry -> Objects.deepEquals(entry.row.exactValues().get(number), wanted);
     }
 }

@@ -35,10 +35,10 @@ final class Overlay {
     }
 
     private static Row edit(Row row, RowUpdate update) {
-        List<Object> values = row.values();
+        List<Object> values = row.exactValues();
         for (RowUpdate.Edit edit : update.edits()) {
             Catalog.Field field = row.schema().fields().get(edit.field());
-            Object value = Values.read(field, edit.value(), new PackedReader(edit.value(), 0, edit.value().length));
+            Object value = Values.readExact(field, edit.value(), new PackedReader(edit.value(), 0, edit.value().length));
             values.set(edit.field(), edit.add() ? sum(values.get(edit.field()), value) : value);
         }
         return Row.of(row.schema(), values);
