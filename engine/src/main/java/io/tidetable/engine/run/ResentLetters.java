@@ -58,13 +58,19 @@ final class ResentLetters {
         shuffle.send(plan.restoring(0), removal);
     }
 
-    /** The letter's own source takes it while the job reads that. Otherwise the present source of its stage does. */
+    /**
+     * The letter's own source takes it while the job reads that. Otherwise the present source of its stage does.
+     *
+     * <p>A stage that was the only step of one of the job's sources has put that source on its letters. A deploy may have
+     * added steps since, so those letters go by their stage.
+     */
     private Optional<Taker> find(Origin origin) {
         int own = sources.indexOf(origin.source);
         Matcher retry = RETRY_SOURCE.matcher(origin.source);
         boolean isEvent =
                 !retry.matches() && List.of(Resent.READING, Resent.DECODING).contains(origin.stage);
-        if (!plan.inlets().get(own).steps().isEmpty())
+        boolean isJobsSource = !origin.source.contains(":");
+        if (!plan.inlets().get(own).steps().isEmpty() && (isEvent || !isJobsSource))
             return Optional.of(isEvent ? new Taker(own, Optional.empty()) : converting(own, own));
         String name = retry.matches() ? retry.group(1) : origin.stage;
         return plan.stages().stream()
@@ -72,7 +78,12 @@ final class ResentLetters {
                 .map(Plan.Stage::retrySource)
                 .findFirst()
                 .or(() -> sourceOfChanges(name))
+                .or(() -> Optional.of(origin.source).filter(this::leadsOnlyToAStage))
                 .map(source -> converting(own, sources.indexOf(source)));
+    }
+
+    private boolean leadsOnlyToAStage(String source) {
+        return plan.stages().stream().anyMatch(stage -> stage.retrySource().equals(source));
     }
 
     private Optional<String> sourceOfChanges(String name) {
