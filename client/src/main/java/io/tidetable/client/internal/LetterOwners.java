@@ -104,7 +104,9 @@ final class LetterOwners {
                 .collect(groupingBy(member -> member.group(1), mapping(LetterOwners::valueOf, toList())));
         for (KeyField key : keys) {
             List<String> values = valuesByName.get(key.field());
-            if (values != null && values.stream().allMatch(value -> isRow(key.table(), value.getBytes(StandardCharsets.ISO_8859_1))))
+            if (values != null
+                    && values.stream()
+                            .allMatch(value -> isRow(key.table(), value.getBytes(StandardCharsets.ISO_8859_1))))
                 return true;
         }
         return false;

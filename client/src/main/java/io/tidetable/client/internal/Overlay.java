@@ -38,7 +38,8 @@ final class Overlay {
         List<Object> values = row.exactValues();
         for (RowUpdate.Edit edit : update.edits()) {
             Catalog.Field field = row.schema().fields().get(edit.field());
-            Object value = Values.readExact(field, edit.value(), new PackedReader(edit.value(), 0, edit.value().length));
+            Object value =
+                    Values.readExact(field, edit.value(), new PackedReader(edit.value(), 0, edit.value().length));
             values.set(edit.field(), edit.add() ? sum(values.get(edit.field()), value) : value);
         }
         return Row.of(row.schema(), values);

@@ -32,7 +32,8 @@ class BinaryStringsTest {
         var edit = new RowUpdate.Edit(1, false, new byte[] {1, (byte) 0xfe});
         var own = new SessionState.Own(KEY, new RowUpdate(1, KEY.key(), false, List.of(edit)), new Saved(2, 0));
 
-        Row row = Overlay.apply(new ReadResult(1, false, false, ROW), TABLE, List.of(own)).row();
+        Row row = Overlay.apply(new ReadResult(1, false, false, ROW), TABLE, List.of(own))
+                .row();
 
         assertThat(row.getBytes("kept")).isEqualTo(BINARY);
         assertThat(row.getBytes("set")).containsExactly(0xfe);
