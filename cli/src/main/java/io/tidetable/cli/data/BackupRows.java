@@ -94,9 +94,9 @@ final class BackupRows implements AutoCloseable {
         spool.forEach(spool.records(), (bytes, from, length) -> {
             PackedReader in = new PackedReader(bytes, from, from + length);
             byte[] key = Arrays.copyOfRange(bytes, in.skip(in.length()), in.position());
-            long deadline = dated ? Packed.unzigzag(in.varint()) : Deadlines.NEVER;
+            long deadline = spool.hasDeadlines() ? Packed.unzigzag(in.varint()) : Deadlines.NEVER;
             var row = new Row(schema, Arrays.copyOfRange(bytes, in.position(), from + length));
-            visitor.row(key, deadline == Deadlines.NEVER ? Long.MAX_VALUE : deadline, row);
+            visitor.row(key, deadline == Deadlines.NEVER || !spool.keeps(deadline) ? Long.MAX_VALUE : deadline, row);
         });
     }
 
@@ -113,8 +113,12 @@ final class BackupRows implements AutoCloseable {
     private void read(BackupManifest.Table table, JsonLinesReader.LineFormat format) throws IOException {
         int number = catalog.sourceIndex(Catalog.IMPORT_PREFIX + table.name());
         Catalog.Source source = catalog.sources().get(number);
-        List<Catalog.Field> fields = dated ? Deadlines.insert(source.fields(), 1) : source.fields();
+        // A watched table's file also has rows that had expired, so that their expiry is reported. They must stay expired.
+        long backupMillis = manifest.restoring().batchMillis();
+        boolean hasExpired = backupMillis > 0 && catalog.isWatched(catalog.tableIndex(table.name()));
+        List<Catalog.Field> fields = dated || hasExpired ? Deadlines.insert(source.fields(), 1) : source.fields();
         Spool spool = new Spool(new Schema(source.name(), number, fields));
+        if (!dated) spool.keepDeadlinesUpTo(backupMillis);
         Spool before = spools.put(table.name(), spool);
         if (before != null) before.close();
         Path file = BackupManifest.tableFile(folder, manifest.tables().indexOf(table));

@@ -1,5 +1,7 @@
 package io.tidetable.cli.data;
 
+import java.nio.ByteBuffer;
+import io.tidetable.wire.Packed;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.ProducerOptions;
@@ -51,6 +53,7 @@ final class Spool implements AutoCloseable {
     private final DataOutputStream out;
     private final BitSet given = new BitSet();
     private long records;
+    private long lastKeptDeadline = Long.MAX_VALUE;
 
     Spool(Schema source) throws IOException {
         this.source = source;
@@ -68,6 +71,19 @@ final class Spool implements AutoCloseable {
 
     long records() {
         return records;
+    }
+
+    /** For rows that have their deadlines: those with a later one, or with none, are sent as in an import and get a new lifetime. */
+    void keepDeadlinesUpTo(long timeMillis) {
+        lastKeptDeadline = timeMillis;
+    }
+
+    boolean hasDeadlines() {
+        return source.find(Deadlines.FIELD.name()) >= 0;
+    }
+
+    boolean keeps(long deadline) {
+        return (deadline == Deadlines.NEVER ? Long.MAX_VALUE : deadline) <= lastKeptDeadline;
     }
 
     void add(EventBatch batch) throws IOException {
@@ -166,10 +182,10 @@ final class Spool implements AutoCloseable {
                 var listener = stream.onCommit().andThen(mark -> progress.add(mark.to() - mark.from()));
                 lanes.add(new Lane(client, stream.withOnCommit(listener), batchBytes));
             }
-            boolean dated = source.find(Deadlines.FIELD.name()) >= 0;
+            boolean dated = hasDeadlines();
             forEach(count, (bytes, from, length) -> {
                 Lane lane = lanes.get(lanes.size() == 1 ? 0 : laneOfKey(bytes, from, lanes.size()));
-                if (dated) lane.add(Deadlines.flagged(bytes, from, length), 0, Deadlines.FLAG_BYTES + length);
+                if (dated) addDated(lane, bytes, from, length);
                 else lane.add(bytes, from, length);
             });
             lanes.forEach(Lane::send);
@@ -177,6 +193,19 @@ final class Spool implements AutoCloseable {
         } finally {
             lanes.forEach(Lane::close);
         }
+    }
+
+    private void addDated(Lane lane, byte[] bytes, int from, int length) {
+        PackedReader in = new PackedReader(bytes, from, from + length);
+        in.skip(in.length());
+        int keyEnd = in.position();
+        byte[] record = keeps(in.hasMore() ? Packed.unzigzag(in.varint()) : Deadlines.NEVER)
+                ? Deadlines.flagged(bytes, from, length)
+                : ByteBuffer.allocate(length - (in.position() - keyEnd))
+                        .put(bytes, from, keyEnd - from)
+                        .put(bytes, in.position(), from + length - in.position())
+                        .array();
+        lane.add(record, 0, record.length);
     }
 
     private static int laneOfKey(byte[] bytes, int recordStart, int lanes) {
