@@ -113,7 +113,8 @@ final class BackupRows implements AutoCloseable {
     private void read(BackupManifest.Table table, JsonLinesReader.LineFormat format) throws IOException {
         int number = catalog.sourceIndex(Catalog.IMPORT_PREFIX + table.name());
         Catalog.Source source = catalog.sources().get(number);
-        // A watched table's file also has rows that had expired, so that their expiry is reported. They must stay expired.
+        // A watched table's file also has rows that had expired, so that their expiry is reported. They must stay
+        // expired.
         long backupMillis = manifest.restoring().batchMillis();
         boolean hasExpired = backupMillis > 0 && catalog.isWatched(catalog.tableIndex(table.name()));
         List<Catalog.Field> fields = dated || hasExpired ? Deadlines.insert(source.fields(), 1) : source.fields();

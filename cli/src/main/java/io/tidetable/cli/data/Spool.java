@@ -1,7 +1,5 @@
 package io.tidetable.cli.data;
 
-import java.nio.ByteBuffer;
-import io.tidetable.wire.Packed;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.ProducerOptions;
@@ -10,12 +8,14 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Request;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
