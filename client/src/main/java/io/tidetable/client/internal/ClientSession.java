@@ -29,7 +29,10 @@ final class ClientSession implements Session {
     private final Dispatcher dispatcher;
     private final SessionState state;
     private final AtomicInteger callsUnderWay;
-    private final Duration timeout;
+    /** Null unless the caller has set one. */
+private final @Nullable Duration ownTimeout;
+
+private final Duration timeout;
     private final boolean overlay;
     private final @Nullable String writer;
 
@@ -38,8 +41,7 @@ final class ClientSession implements Session {
                 dispatcher,
                 new SessionState(),
                 new AtomicInteger(),
-                dispatcher.options().timeout(),
-                false,
+                null, false,
                 null);
     }
 
@@ -47,13 +49,13 @@ final class ClientSession implements Session {
             Dispatcher dispatcher,
             SessionState state,
             AtomicInteger callsUnderWay,
-            Duration timeout,
-            boolean overlay,
+            @Nullable Duration ownTimeout, boolean overlay,
             @Nullable String writer) {
         this.dispatcher = dispatcher;
         this.state = state;
         this.callsUnderWay = callsUnderWay;
-        this.timeout = timeout;
+        this.ownTimeout = ownTimeout;
+timeout = ownTimeout != null ? ownTimeout : dispatcher.options().timeout();
         this.overlay = overlay;
         this.writer = writer;
     }
@@ -95,21 +97,20 @@ final class ClientSession implements Session {
 
     @Override
     public CompletableFuture<Long> syncAsync() {
-        return AcknowledgedEpoch.within(dispatcher, timeout).thenApply(epoch -> {
-            state.onRead(epoch);
-            return epoch;
-        });
-    }
+return moveTo(AcknowledgedEpoch.find(dispatcher, ownTimeout));
+}
 
-    @Override
-    public CompletableFuture<Long> catchUpAsync() {
-        return NewestEpoch.poll(dispatcher)
-                .thenApply(epoch -> {
-                    state.onRead(epoch);
-                    return epoch;
-                })
-                .exceptionallyCompose(unanswered -> syncAsync());
-    }
+@Override
+public CompletableFuture<Long> catchUpAsync() {
+return moveTo(NewestEpoch.poll(dispatcher).exceptionallyCompose(unanswered -> AcknowledgedEpoch.orNewest(dispatcher, ownTimeout)));
+}
+
+private CompletableFuture<Long> moveTo(CompletableFuture<Long> found) {
+return found.thenApply(epoch -> {
+state.onRead(epoch);
+return epoch;
+});
+}
 
     @Override
     public long sync() {
@@ -143,12 +144,12 @@ final class ClientSession implements Session {
 
     @Override
     public Session withOverlay() {
-        return new ClientSession(dispatcher, state, callsUnderWay, timeout, true, writer);
+        return new ClientSession(dispatcher, state, callsUnderWay, ownTimeout, true, writer);
     }
 
     @Override
     public Session seeingUpdatesOf(String account) {
-        return new ClientSession(dispatcher, state, callsUnderWay, timeout, overlay, account);
+        return new ClientSession(dispatcher, state, callsUnderWay, ownTimeout, overlay, account);
     }
 
     @Override
@@ -156,7 +157,7 @@ final class ClientSession implements Session {
         Dispatcher other = ((ClientSession) client.session()).dispatcher;
         if (client.map().cluster() != dispatcher.view().topology().cluster())
             throw new RefusedException(Refusal.OTHER_CLUSTER, "the session belongs to another cluster");
-        return new ClientSession(other, state, callsUnderWay, timeout, overlay, writer);
+        return new ClientSession(other, state, callsUnderWay, ownTimeout, overlay, writer);
     }
 
     /** Counts a call in, and says whether it may be held: only if its caller shows that it does not wait for each answer. */

@@ -67,7 +67,7 @@ final class PinnedSnapshot implements Snapshot {
     /** Epochs stay readable for about a second, so the pins may come too late, and are then tried on a newer one. */
     static <T> T atNewestEpoch(Tidetable client, Dispatcher dispatcher, LongFunction<T> pin) {
         for (int tries = 1; ; tries++) {
-            long epoch = AcknowledgedEpoch.find(client, dispatcher);
+            long epoch = client.session().sync();
             dispatcher.await(() -> dispatcher.submit(MapCall.current(dispatcher, epoch)));
             try {
                 return pin.apply(epoch);
