@@ -181,8 +181,14 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
         if (reply instanceof Reply.Row answer && fitsCatalog(answer, askedTable)) onReply(answer);
     }
 
-    @Override
-    final boolean retries(Refusal reason) {
+    /** A borrower may be out of this client's reach for good, while the map stays as it is. */
+@Override
+final boolean leaves(String node) {
+return ofCopy || super.leaves(node);
+}
+
+@Override
+final boolean retries(Refusal reason) {
         return passes(reason) || (reason == Refusal.EPOCH_GONE && !exact);
     }
 

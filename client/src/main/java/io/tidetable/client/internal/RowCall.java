@@ -34,7 +34,7 @@ abstract class RowCall<T> extends Call<T> {
     }
 
     @Override
-    final boolean leaves(String node) {
+    boolean leaves(String node) {
         return !dispatcher.view().topology().owns(node, routedBy);
     }
 }
