@@ -70,23 +70,23 @@ class ReadTest {
     }
 
     @Test
-void aHotRowIsReadFromItsOwnerIfItsBorrowerIsSilentAndTheMapStays() {
-List<Request> unanswered = new CopyOnWriteArrayList<>();
-cluster.script = got -> {
-if (got.request() instanceof Request.ReadCopy) unanswered.add(got.request());
-else got.row(10, count(got.node()));
-};
-Session brief = session.withTimeout(Duration.ofSeconds(4));
-brief.get(B);
+    void aHotRowIsReadFromItsOwnerIfItsBorrowerIsSilentAndTheMapStays() {
+        List<Request> unanswered = new CopyOnWriteArrayList<>();
+        cluster.script = got -> {
+            if (got.request() instanceof Request.ReadCopy) unanswered.add(got.request());
+            else got.row(10, count(got.node()));
+        };
+        Session brief = session.withTimeout(Duration.ofSeconds(4));
+        brief.get(B);
 
-var reads = Stream.generate(() -> brief.getAsync(B)).limit(100).toList();
+        var reads = Stream.generate(() -> brief.getAsync(B)).limit(100).toList();
 
-assertThat(reads).allMatch(read -> await(read).row().getLong("count") == 1);
-assertThat(unanswered).isNotEmpty();
-}
+        assertThat(reads).allMatch(read -> await(read).row().getLong("count") == 1);
+        assertThat(unanswered).isNotEmpty();
+    }
 
-@Test
-void aCallThatThrowsWhileCallsAreGatheredHoldsUpNoLaterOne() throws Exception {
+    @Test
+    void aCallThatThrowsWhileCallsAreGatheredHoldsUpNoLaterOne() throws Exception {
         Semaphore thrown = new Semaphore(0);
         ClientOptions options = cluster.options().withGather(Duration.ofSeconds(1));
         var broken = new HomeNode(options.addresses().get(0), read -> {

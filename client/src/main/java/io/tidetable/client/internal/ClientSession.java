@@ -30,32 +30,28 @@ final class ClientSession implements Session {
     private final SessionState state;
     private final AtomicInteger callsUnderWay;
     /** Null unless the caller has set one. */
-private final @Nullable Duration ownTimeout;
+    private final @Nullable Duration ownTimeout;
 
-private final Duration timeout;
+    private final Duration timeout;
     private final boolean overlay;
     private final @Nullable String writer;
 
     ClientSession(Dispatcher dispatcher) {
-        this(
-                dispatcher,
-                new SessionState(),
-                new AtomicInteger(),
-                null, false,
-                null);
+        this(dispatcher, new SessionState(), new AtomicInteger(), null, false, null);
     }
 
     private ClientSession(
             Dispatcher dispatcher,
             SessionState state,
             AtomicInteger callsUnderWay,
-            @Nullable Duration ownTimeout, boolean overlay,
+            @Nullable Duration ownTimeout,
+            boolean overlay,
             @Nullable String writer) {
         this.dispatcher = dispatcher;
         this.state = state;
         this.callsUnderWay = callsUnderWay;
         this.ownTimeout = ownTimeout;
-timeout = ownTimeout != null ? ownTimeout : dispatcher.options().timeout();
+        timeout = ownTimeout != null ? ownTimeout : dispatcher.options().timeout();
         this.overlay = overlay;
         this.writer = writer;
     }
@@ -97,20 +93,21 @@ timeout = ownTimeout != null ? ownTimeout : dispatcher.options().timeout();
 
     @Override
     public CompletableFuture<Long> syncAsync() {
-return moveTo(AcknowledgedEpoch.find(dispatcher, ownTimeout));
-}
+        return moveTo(AcknowledgedEpoch.find(dispatcher, ownTimeout));
+    }
 
-@Override
-public CompletableFuture<Long> catchUpAsync() {
-return moveTo(NewestEpoch.poll(dispatcher).exceptionallyCompose(unanswered -> AcknowledgedEpoch.orNewest(dispatcher, ownTimeout)));
-}
+    @Override
+    public CompletableFuture<Long> catchUpAsync() {
+        return moveTo(NewestEpoch.poll(dispatcher)
+                .exceptionallyCompose(unanswered -> AcknowledgedEpoch.orNewest(dispatcher, ownTimeout)));
+    }
 
-private CompletableFuture<Long> moveTo(CompletableFuture<Long> found) {
-return found.thenApply(epoch -> {
-state.onRead(epoch);
-return epoch;
-});
-}
+    private CompletableFuture<Long> moveTo(CompletableFuture<Long> found) {
+        return found.thenApply(epoch -> {
+            state.onRead(epoch);
+            return epoch;
+        });
+    }
 
     @Override
     public long sync() {

@@ -182,13 +182,13 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
     }
 
     /** A borrower may be out of this client's reach for good, while the map stays as it is. */
-@Override
-final boolean leaves(String node) {
-return ofCopy || super.leaves(node);
-}
+    @Override
+    final boolean leaves(String node) {
+        return ofCopy || super.leaves(node);
+    }
 
-@Override
-final boolean retries(Refusal reason) {
+    @Override
+    final boolean retries(Refusal reason) {
         return passes(reason) || (reason == Refusal.EPOCH_GONE && !exact);
     }
 
