@@ -3,6 +3,7 @@ package io.tidetable.client;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.time.Duration;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +12,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param address as the cluster's map gives it
  * @param cutOffFor for how long the node has had no lease, or zero. The client sends no write meanwhile (P7).
+ * @param catalogVersion the newest that the node knows, or 0
  */
-public record HomeNode(String address, Reads reads, Supplier<Duration> cutOffFor) {
+public record HomeNode(String address, Reads reads, Supplier<Duration> cutOffFor, IntSupplier catalogVersion) {
     /** For a client that may write whatever becomes of its node. */
     public HomeNode(String address, Reads reads) {
-        this(address, reads, () -> Duration.ZERO);
+        this(address, reads, () -> Duration.ZERO, () -> 0);
     }
 
     /** The node checks no rights here, so whoever uses the client must. */

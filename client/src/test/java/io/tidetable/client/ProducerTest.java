@@ -243,6 +243,29 @@ class ProducerTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRetryWaitsForTheVerdictOnTheLaterBatchesOfItsRange(boolean same) throws Exception {
+        Producer producer = cluster.connect().producer(options);
+        tellPosition(0);
+        var first = send(producer);
+        var second = send(producer);
+        var lost = cluster.next();
+        cluster.next();
+        lost.hangUp();
+        uncompared(cluster.next(), 4, List.of());
+
+        if (same) {
+            uncompared(cluster.next(), 4, List.of());
+            producer.flush();
+            assertThat(List.of(await(first), await(second))).containsOnly(11L);
+        } else {
+            cluster.next().reply(id -> new Reply.Conflict(id, 4, true, "these and those before them differ"));
+            assertThatThrownBy(() -> await(first)).isInstanceOf(OverlapException.class);
+            assertThatThrownBy(() -> await(second)).isInstanceOf(ConflictException.class);
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"never seen", "taken from the start", "taken while the producer was idle"})
     void aRetryIsNotTakenForTheCauseOfOffsetsThatWereNotSeenFree(String offsets) throws Exception {
         Producer producer = cluster.connect().producer(options);

@@ -142,6 +142,12 @@ public final class Node {
         return member == null ? Replicas.StandbyCount.NONE : member.replicas().standbyCount();
     }
 
+    /** That of the catalog by which this node judges requests, or 0. Any thread. */
+    public int catalogVersion() {
+        Roles member = roles;
+        return member == null ? 0 : member.reads().catalogVersion();
+    }
+
     /** For how long this node has had no lease, or zero. Any thread. */
     public Duration cutOffFor() {
         return lease.lapse();

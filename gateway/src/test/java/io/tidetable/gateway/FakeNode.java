@@ -100,7 +100,7 @@ public final class FakeNode implements AutoCloseable {
 
     public HomeNode home() {
         return new HomeNode(
-                address(), read -> atHome.answer(read), () -> cutOff ? Duration.ofMinutes(1) : Duration.ZERO);
+                address(), read -> atHome.answer(read), () -> cutOff ? Duration.ofMinutes(1) : Duration.ZERO, () -> 0);
     }
 
     public List<Received> received() {

@@ -151,6 +151,10 @@ final class Incarnation implements AutoCloseable {
         return node.isDone() ? Optional.of(node.join().cutOffFor()) : Optional.empty();
     }
 
+    int catalogVersion() {
+        return node.isDone() ? node.join().catalogVersion() : 0;
+    }
+
     boolean ready() {
         return !host.ending().isDone() && node.isDone() && node.join().ready();
     }

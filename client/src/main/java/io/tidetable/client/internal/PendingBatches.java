@@ -29,6 +29,9 @@ final class PendingBatches {
 
         Reply.@Nullable Uncompared uncompared;
 
+        /** Whether it has gone unanswered before, so that its own try may be what took the offsets that cannot be compared. */
+        boolean mayBeOwn;
+
         long sentNanos;
         /** Tries that no node has refused. */
         int openTries;
@@ -56,9 +59,9 @@ final class PendingBatches {
         return sentBytes;
     }
 
-    /** One batch may always be under way, however small the window. */
+    /** One batch may always be under way, however small the window. One that has its answer is not under way. */
     boolean maySend(long windowBytes) {
-        return !unsent.isEmpty() && (sent.isEmpty() || sentBytes < windowBytes);
+        return !unsent.isEmpty() && (sentBytes < windowBytes || oldestAwaited() == null);
     }
 
     /** Call only if {@link #maySend}. */
@@ -96,6 +99,20 @@ final class PendingBatches {
     @Nullable
     Slot oldestSent() {
         return sent.peekFirst();
+    }
+
+    /** The first batch that has been sent and has no answer. */
+    @Nullable
+    Slot oldestAwaited() {
+        for (Slot slot : sent) if (slot.epoch == null) return slot;
+        return null;
+    }
+
+    /** Whether each batch that starts below that offset has its answer. */
+    boolean answeredBelow(long offset) {
+        for (ArrayDeque<Slot> queue : List.of(sent, unsent))
+            for (Slot slot : queue) if (slot.epoch == null) return slot.batch.from() >= offset;
+        return true;
     }
 
     @Nullable

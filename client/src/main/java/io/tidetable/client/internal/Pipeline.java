@@ -205,7 +205,7 @@ final class Pipeline implements WatermarkSender.Stream {
                     "nothing was committed for " + options.timeout().toSeconds() + " s: " + lastTrouble + before));
             return;
         }
-        Slot awaited = pending.oldestSent();
+        Slot awaited = pending.oldestAwaited();
         if (awaited != null) {
             if (!dispatcher.view().members().contains(node)) moveOn(node + " left the cluster");
             else if (hedge.due(now - Math.max(awaited.sentNanos, progressNanos), now)) {
@@ -244,11 +244,16 @@ final class Pipeline implements WatermarkSender.Stream {
     private void onRefused(Slot slot, RefusedException refusal) {
         lastTrouble = String.valueOf(refusal.getMessage());
         ranAhead |= lastTrouble.contains(Request.Produce.RUNS_AHEAD);
+        if (refusal instanceof ConflictException conflict && conflict.differs()) {
+            replayed.sawOthers(conflict.nextOffset());
+            completeAnswered();
+            if (failure != null) return;
+        }
         if (refusal.reason() == Refusal.BUSY) {
             goBackTo(slot);
             windowBytes = pending.sentBytes();
         } else if (Call.passes(refusal.reason())) moveOn(lastTrouble);
-        else if (slot != pending.oldestSent() || mayPass(slot, refusal)) goBackTo(slot);
+        else if (!pending.answeredBelow(slot.batch.from()) || mayPass(slot, refusal)) goBackTo(slot);
         else {
             if (refusal instanceof ConflictException conflict && conflict.differs()) slot.openTries = 0;
             stop(refusal);
@@ -266,8 +271,11 @@ final class Pipeline implements WatermarkSender.Stream {
     /** A failover must not fail a producer whose own lost try took the offsets, though nobody is left to confirm that. */
     private void onUncompared(Slot slot, Reply.Uncompared reply) {
         replayed.heard(reply.stream(), sentTo);
-        boolean ownRetry = slot.openTries > 1 && replayed.mayBeOwn(slot.batch);
-        if (slot.epoch == null && !ownRetry) slot.uncompared = reply;
+        if (slot.epoch == null) {
+            slot.uncompared = reply;
+            slot.mayBeOwn = slot.openTries > 1;
+            if (slot == pending.oldestAwaited()) progressNanos = System.nanoTime();
+        }
         onCommitted(slot, reply.stream());
     }
 
@@ -280,9 +288,22 @@ final class Pipeline implements WatermarkSender.Stream {
         } catch (RuntimeException e) {
             stop(RefusedException.invalid("the commit listener threw " + e));
         }
+        completeAnswered();
+        pump();
+    }
+
+    /**
+     * A batch that may be its own lost try waits for the answers to the later ones at taken offsets. The node compares them
+     * all together, and tells only the batch that ends a checksum if they differ.
+     */
+    private void completeAnswered() {
         while (true) {
             Slot oldest = pending.oldest();
             if (oldest == null || oldest.epoch == null) break;
+            if (oldest.uncompared != null && oldest.mayBeOwn && replayed.mayBeOwn(oldest.batch)) {
+                if (!pending.answeredBelow(oldest.uncompared.stream().nextOffset())) break;
+                oldest.uncompared = null;
+            }
             long epoch = oldest.epoch;
             progressNanos = System.nanoTime();
             ranAhead = false;
@@ -295,7 +316,6 @@ final class Pipeline implements WatermarkSender.Stream {
             else oldest.committed.completeExceptionally(overlap);
             stopIfDiffers(overlap);
         }
-        pump();
     }
 
     /** One sending of a batch. Any try's commit counts, but only the current one's failure steers the pipeline. */

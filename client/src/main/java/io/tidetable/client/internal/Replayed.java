@@ -42,6 +42,11 @@ final class Replayed {
         else if (nextOffset > sentTo) othersTo = Math.max(othersTo, nextOffset);
     }
 
+    /** A node has found another sender's events somewhere below that offset. */
+    void sawOthers(long nextOffset) {
+        othersTo = othersTo == UNSEEN ? nextOffset : Math.max(othersTo, nextOffset);
+    }
+
     /** Whether a try of the batch that got no answer may be what took its offsets. */
     boolean mayBeOwn(StreamBatch batch) {
         return batch.from() >= othersTo;

@@ -68,6 +68,10 @@ public final class Reads {
         return view;
     }
 
+    public int catalogVersion() {
+        return view().catalog().version();
+    }
+
     @SuppressWarnings("ReferenceEquality")
     public void publish() {
         if (serving != replicas.serving()) {

@@ -1,23 +1,18 @@
 package io.tidetable.gateway.http;
 
-import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
 import io.tidetable.client.OverlapException;
 import io.tidetable.client.ReadResult;
 import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
-import io.tidetable.client.Schema;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.UnmetConditionException;
-import io.tidetable.client.json.EventJson;
 import io.tidetable.client.json.JsonText;
 import io.tidetable.client.json.UpdateJson;
 import io.tidetable.gateway.serve.Clients;
-import io.tidetable.gateway.serve.Failure;
 import io.tidetable.gateway.serve.HeavyWork;
-import io.tidetable.wire.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,7 +22,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads, updates and events. */
-record DataEndpoints(HeavyWork work, PostedBatches posted) {
+record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     CompletableFuture<Response> get(Tidetable client, Exchange request, RowKey key) {
         return show(request.openSession(client), key, read -> read.row() == null ? 404 : 200);
     }
@@ -113,9 +108,12 @@ record DataEndpoints(HeavyWork work, PostedBatches posted) {
     CompletableFuture<Response> send(Tidetable client, Exchange request, Route.SendEvents events) {
         Session session = request.openSession(client);
         return work.runIf(request.hasLargeBody(), request::takeBody)
-                .thenCompose(lines -> Clients.byCurrentSchema(
+                .thenCombine(
+                        followDeploys(client),
+                        (lines, _) -> new PostedEvents(events, lines, packing -> work.runIf(request.hasLargeBody(), packing)))
+                .thenCompose(post -> Clients.byCurrentSchema(
                         client,
-                        () -> work.runIf(request.hasLargeBody(), () -> pack(client.source(events.source()), lines))
+                        () -> post.pack(client)
                                 .thenCompose(batch -> posted.holdUntil(
                                         client.send(events.stream(), events.offset(), batch),
                                         new PostedBatches.Batch(
@@ -128,6 +126,13 @@ record DataEndpoints(HeavyWork work, PostedBatches posted) {
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof OverlapException overlap
                         ? CompletableFuture.completedFuture(uncompared(session, overlap))
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** No answer to a post names the catalog, so a port that does nothing else would never learn of stricter rules. */
+    private CompletableFuture<Void> followDeploys(Tidetable client) {
+        return node.catalogVersion().getAsInt() > client.map().catalog().version()
+                ? client.refresh()
+                : CompletableFuture.completedFuture(null);
     }
 
     /** "Already Reported": no failure for a true resend, and not the 200 that says that these events were applied. */
@@ -150,13 +155,5 @@ record DataEndpoints(HeavyWork work, PostedBatches posted) {
 
     private static JsonText atEpoch(JsonText out, long epoch, boolean stale) {
         return out.name("epoch").number(epoch).name("stale").raw(Boolean.toString(stale));
-    }
-
-    private static EventBatch pack(Schema source, byte[] lines) {
-        EventBatch batch = new EventBatch(source);
-        EventJson.strict().addLines(lines, 0, lines.length, 1, batch);
-        if (batch.sizeBytes() > Limits.BATCH_BYTES)
-            throw Failure.Kind.TOO_LARGE.because("these events are over " + Limits.BATCH_BYTES + " bytes when stored");
-        return batch;
     }
 }

@@ -26,7 +26,7 @@ public final class HttpProtocol implements Protocol {
 
     public HttpProtocol(Accounts accounts, Clients clients, HeavyWork work, NodeView node, PostedBatches posted) {
         admission = new Admission(accounts);
-        endpoints = new Endpoints(clients, new DataEndpoints(work, posted), new StatusEndpoints(work, node));
+        endpoints = new Endpoints(clients, new DataEndpoints(work, posted, node), new StatusEndpoints(work, node));
     }
 
     @Override
