@@ -14,7 +14,7 @@ Found by a model testing the record of requests.
 | Ask for the position before the first try | An interval more for each post. |
 | The sender's id in each commit | Exact, but a new stored format, and a larger commit for each range. |
 
-Left: a rival that takes a producer's offsets in the very second of that producer's failover, with ranges that no checksum of its batches covers, is taken for the lost try.
+A rival that took the offsets in the very second of a failover needed [a further fix](clients-rival-passes-for-lost-try.md).
 
 **Tests:** `ProducerTest`. Its test of a retry after a lost answer now first lets the producer see the offsets free; without that the answer is an overlap, which is tested too.
 **Cost:** in a failover, a true resend of one of several concurrent posts that shared a large range gets 208 and not 200.

@@ -8,6 +8,8 @@ Found by a model testing the record of requests.
 
 **Fix:** a difference in such a sum is answered only after the earlier batches, and is withdrawn if one of them has a conflict of its own. The batch is then judged alone.
 
-Left: if the other caller's altered post could not be compared at all (208), the sum still differs, and the true resend behind it gets a 409 that names "those sent just before them". Telling callers apart needs a sender's id in each batch.
+Left: if the other caller's altered post could not be compared at all (208), the sum still differs, and the true resend behind it gets a 409 that names "those sent just before them".
+That takes one account, one port, and a resend that starts just where the altered post ended. These are the very requests of one sender who sends a stream again with `curl`, on a new connection for each post, and who must be told that it differs.
+So a sender's id for each HTTP connection would end this case by giving up that one, and no rule can answer both rightly. Nothing is applied wrongly in either.
 
-**Test:** `PipelinedBatchesTest`. **Cost:** none.
+**Test:** `PipelinedBatchesTest`, whose `expectedToFail…` shows what is left. **Cost:** none.

@@ -20,6 +20,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProducerTest {
@@ -263,6 +264,22 @@ class ProducerTest {
             assertThatThrownBy(() -> await(first)).isInstanceOf(OverlapException.class);
             assertThatThrownBy(() -> await(second)).isInstanceOf(ConflictException.class);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, others with gaps, false", "5, others with gaps, false", "5, others, false", "5, its own, true"})
+    void aRetryIsNotTakenForARangeThatSkipsOtherOffsetsThanItDoes(long to, String taken, boolean own) throws Exception {
+        Producer producer = cluster.connect().producer(options);
+        tellPosition(0);
+        CRC32C events = new CRC32C();
+        if (own) events.update(batch(producer.newBatch()).toBytes());
+        long checksum = taken.equals("others") ? 7 : Reply.Checksum.ofSkipping(events.getValue());
+        var epoch = producer.send(batch(producer.newBatch()), to);
+        cluster.next().hangUp();
+        uncompared(cluster.next(), to, List.of(new Reply.Checksum(0, 0, 0), new Reply.Checksum(0, to, checksum)));
+
+        if (own) assertThat(await(epoch)).isEqualTo(11);
+        else assertThatThrownBy(() -> await(epoch)).isInstanceOf(OverlapException.class);
     }
 
     @ParameterizedTest

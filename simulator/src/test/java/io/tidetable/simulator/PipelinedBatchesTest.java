@@ -2,6 +2,7 @@ package io.tidetable.simulator;
 
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.StreamId;
@@ -12,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +110,34 @@ class PipelinedBatchesTest extends Script {
         assertThat(List.of(one.getFirst(), other.getFirst()))
                 .satisfiesOnlyOnce(reply -> assertThat(reply).isInstanceOf(Reply.Committed.class))
                 .satisfiesOnlyOnce(reply -> assertThat(reply).isInstanceOf(Reply.Uncompared.class));
+    }
+
+    @Test
+    void aBatchAtSkippedOffsetsIsToldWhichRangeSkippedThem() {
+        Request.Produce skip = batch("s", 0, 9, "a");
+        answer(leader(), skip);
+        CRC32C events = new CRC32C();
+        events.update(skip.events());
+        assertThat(((Reply.Uncompared) answer(leader(), batch("s", 2, 4, "XY"))).whole())
+                .filteredOn(Reply.Checksum::skips)
+                .containsExactly(new Reply.Checksum(0, 9, Reply.Checksum.ofSkipping(events.getValue())));
+    }
+
+    /** To the node, this is one sender whose stream differs somewhere, which it can tell only at the checksum's end. */
+    @Test
+    void expectedToFailAnAlteredBatchThatCannotBeComparedIsNotHeldAgainstAnotherCallersResend() {
+        send(0, "s", "a".repeat(OLD), OLD);
+        world.timeline.runFor(3 * SECOND);
+        restartAll();
+        List<Reply> replies = new ArrayList<>();
+        Caller shared = connection(replies);
+
+        handle(1, batch("s", 0, 20, "aX" + "a".repeat(18)), shared);
+        handle(1, batch("s", 20, OLD, "a".repeat(20)), shared);
+        within(5, () -> replies.size() == 2);
+
+        assertThatThrownBy(() -> assertThat(replies.getLast()).isNotInstanceOf(Reply.Conflict.class))
+                .isInstanceOf(AssertionError.class);
     }
 
     /** Sends a stream from its start over one connection, without waiting for an answer. */

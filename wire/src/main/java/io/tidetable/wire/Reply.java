@@ -81,7 +81,8 @@ public sealed interface Reply {
      * The stream covers the whole batch, but the offsets {@code from} up to {@code to} were taken earlier, by events that
      * can no longer be compared with the batch's. Those of the batch were not applied now.
      *
-     * @param whole the checksum of all of the stream, if it has one, with which a sender of all of it can compare
+     * @param whole first the checksum of all of the stream, with which a sender of all of it can compare, or of none of it if it
+     *     has no such checksum. Then those of the ranges at the batch's offsets where either the range or the batch skips some.
      */
     record Uncompared(Committed stream, long from, long to, List<Checksum> whole) implements Reply {
         /** Earlier clients would take any other answer than {@link Committed} to a true resend for a failure. */
@@ -94,7 +95,16 @@ public sealed interface Reply {
     }
 
     /** The CRC32C of a stream's packed events from one offset up to another. */
-    record Checksum(long from, long to, long crc32c) {}
+    record Checksum(long from, long to, long crc32c) {
+        /** What stands for the CRC of a range that skips offsets. It still tells two ranges apart that compete for them. */
+        public static long ofSkipping(long crc32c) {
+            return -1 - crc32c;
+        }
+
+        public boolean skips() {
+            return crc32c < 0;
+        }
+    }
 
     /** That epoch took the stream from one offset up to another. */
     record Mark(long epoch, long from, long to) {}

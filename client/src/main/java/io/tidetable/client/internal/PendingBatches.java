@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A stream's uncommitted batches in order: first those that are with a node, and then those that wait. Event loop only. */
@@ -122,6 +123,10 @@ final class PendingBatches {
         sentBytes -= slot.batch.events().length;
         slot.current = null;
         return slot;
+    }
+
+    List<StreamBatch> batches() {
+        return Stream.concat(sent.stream(), unsent.stream()).map(slot -> slot.batch).toList();
     }
 
     /** The first batch with an event at or after that offset. */

@@ -39,6 +39,7 @@ final class Pipeline implements WatermarkSender.Stream {
     private final MarkReporter marks;
     private final Hedge hedge;
     final Replayed replayed = new Replayed();
+    private final SkippedRanges skipped = new SkippedRanges();
     private final WatermarkSender watermarks;
     private final PendingBatches pending = new PendingBatches();
     private int turn;
@@ -168,6 +169,7 @@ final class Pipeline implements WatermarkSender.Stream {
             Slot slot = pending.sendNext(Try::new, now);
             if (slot.batch.to() <= sentTo) resends.increment();
             sentTo = Math.max(sentTo, slot.batch.to());
+            skipped.sent(slot.batch);
             dispatcher.send(node, Links.Lane.BULK, Objects.requireNonNull(slot.current), now);
         }
     }
@@ -274,6 +276,9 @@ final class Pipeline implements WatermarkSender.Stream {
         if (slot.epoch == null) {
             slot.uncompared = reply;
             slot.mayBeOwn = slot.openTries > 1;
+            for (Reply.Checksum range : reply.whole())
+                if (slot.mayBeOwn && skipped.isAnothersRange(range, slot.batch, pending::batches))
+                    replayed.sawOthers(reply.stream().nextOffset());
             if (slot == pending.oldestAwaited()) progressNanos = System.nanoTime();
         }
         onCommitted(slot, reply.stream());

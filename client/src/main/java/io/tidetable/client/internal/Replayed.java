@@ -74,7 +74,7 @@ final class Replayed {
     @Nullable
     OverlapException sum(StreamBatch batch) {
         OverlapException open = unproved.get();
-        boolean continues = batch.from() == summedTo && batch.to() - batch.from() == batch.count();
+        boolean continues = batch.from() == summedTo && !batch.skips();
         if (!continues || (open == null && batch.to() >= position.nextOffset())) return null;
         summedTo = batch.to();
         byte[] events = batch.events();

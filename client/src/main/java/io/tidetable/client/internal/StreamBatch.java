@@ -27,6 +27,11 @@ record StreamBatch(int source, String stream, long from, long to, int count, byt
                     "a stream's name takes 1 to " + Limits.STREAM_NAME_BYTES + " bytes, not " + length);
     }
 
+    /** Whether it has more offsets than events. */
+    boolean skips() {
+        return to - from > count;
+    }
+
     Request request(long id, long cluster) {
         return request(id, cluster, 0);
     }

@@ -117,15 +117,18 @@ final class Submission {
     void covered(long epoch, StreamPosition position) {
         var committed = new Reply.Committed(request.id(), epoch, position.next(), position.marks());
         reply(overlap.uncompared()
-                .<Reply>map(span -> new Reply.Uncompared(
-                        committed,
-                        span.from(),
-                        span.to(),
-                        Stream.of(position.whole())
-                                .filter(Span::checked)
-                                .map(Span::toWire)
-                                .toList()))
+                .<Reply>map(span -> new Reply.Uncompared(committed, span.from(), span.to(), evidence(position)))
                 .orElse(committed));
+    }
+
+    /** What its sender may be able to compare, though this node cannot. */
+    private List<Reply.Checksum> evidence(StreamPosition position) {
+        Span whole = position.whole();
+        Stream<Span> skipping = position.spans().stream()
+                .filter(span -> span.from() < to() && span.to() > from() && !(dense() && span.checked()));
+        return Stream.concat(Stream.of(whole.checked() ? whole : new Span(0, 0, 0)), skipping)
+                .map(Span::toWire)
+                .toList();
     }
 
     void conflict(long nextOffset, String problem) {

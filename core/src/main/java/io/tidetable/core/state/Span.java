@@ -15,9 +15,9 @@ public record Span(long from, long to, long checksum) {
         return new Span(checksum.from(), checksum.to(), checksum.crc32c());
     }
 
-    /** The checksum of a range that skips offsets. It still tells two ranges apart that compete for the same offsets. */
+    /** The checksum of a range that skips offsets. */
     public static long uncheckedWith(long crc32c) {
-        return UNCHECKED - crc32c;
+        return Reply.Checksum.ofSkipping(crc32c);
     }
 
     public Reply.Checksum toWire() {
