@@ -49,7 +49,8 @@ public final class Gateway implements AutoCloseable {
                 config.tls().map(GatewayConfig.Tls::server),
                 budgets,
                 config.registry());
-        NodeView node = new NodeView(config.node().address(), config.ready(), config.node().catalogVersion(), config.registry());
+        NodeView node = new NodeView(
+                config.node().address(), config.ready(), config.node().catalogVersion(), config.registry());
         try {
             httpAddress =
                     listener.listen(config.http(), new HttpProtocol(config.accounts(), clients, work, node, posted));

@@ -118,7 +118,11 @@ public final class Server {
         return new GatewayConfig(
                 config.bound(self.http()),
                 config.bound(self.resp()),
-                new HomeNode(self.toString(), home().reads(), this::cutOffFor, () -> current().map(Incarnation::catalogVersion).orElse(0)),
+                new HomeNode(
+                        self.toString(),
+                        home().reads(),
+                        this::cutOffFor,
+                        () -> current().map(Incarnation::catalogVersion).orElse(0)),
                 () -> current().filter(Incarnation::ready).isPresent(),
                 registry,
                 policy.tls().map(tls -> new GatewayConfig.Tls(tls.server(), tls.client())),

@@ -191,7 +191,8 @@ class ResendPropertyTest {
             times.put(
                     event,
                     session.getAsync(RowKey.of("tallies", event.id()))
-                            .thenApply(read -> read.row() == null ? 0 : read.row().getLong("times")));
+                            .thenApply(
+                                    read -> read.row() == null ? 0 : read.row().getLong("times")));
         times.forEach((event, count) ->
                 assertThat(count.join()).as("seed %d: %s", SEED, event).isLessThanOrEqualTo(1));
 
@@ -200,9 +201,12 @@ class ResendPropertyTest {
             for (int offset = known.size(); offset < positions.get(stream).join(); offset++) {
                 List<Event> winners = Stream.of(0, 1, 2)
                         .map(variantsAt(stream, offset))
-                        .filter(event -> times.containsKey(event) && times.get(event).join() == 1)
+                        .filter(event ->
+                                times.containsKey(event) && times.get(event).join() == 1)
                         .toList();
-                assertThat(winners).as("seed %d: offset %d of %d", SEED, offset, stream).hasSize(1);
+                assertThat(winners)
+                        .as("seed %d: offset %d of %d", SEED, offset, stream)
+                        .hasSize(1);
                 known.add(winners.getFirst());
             }
         }
@@ -210,7 +214,9 @@ class ResendPropertyTest {
             if (count.join() == 0) return;
             List<Event> known = applied.get(event.stream);
             if (event.offset < known.size())
-                assertThat(event).as("seed %d: the only one at its offset", SEED).isEqualTo(known.get(event.offset));
+                assertThat(event)
+                        .as("seed %d: the only one at its offset", SEED)
+                        .isEqualTo(known.get(event.offset));
             assertThat(event.variant > 0 || firstSentIn.get(event) < DEPLOY_ROUND)
                     .as("seed %d: %s meets the rules of its time", SEED, event)
                     .isTrue();

@@ -126,7 +126,9 @@ final class PendingBatches {
     }
 
     List<StreamBatch> batches() {
-        return Stream.concat(sent.stream(), unsent.stream()).map(slot -> slot.batch).toList();
+        return Stream.concat(sent.stream(), unsent.stream())
+                .map(slot -> slot.batch)
+                .toList();
     }
 
     /** The first batch with an event at or after that offset. */

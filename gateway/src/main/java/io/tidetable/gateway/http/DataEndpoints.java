@@ -110,7 +110,8 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
         return work.runIf(request.hasLargeBody(), request::takeBody)
                 .thenCombine(
                         followDeploys(client),
-                        (lines, _) -> new PostedEvents(events, lines, packing -> work.runIf(request.hasLargeBody(), packing)))
+                        (lines, _) ->
+                                new PostedEvents(events, lines, packing -> work.runIf(request.hasLargeBody(), packing)))
                 .thenCompose(post -> Clients.byCurrentSchema(
                         client,
                         () -> post.pack(client)
