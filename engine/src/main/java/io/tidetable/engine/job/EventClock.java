@@ -1,5 +1,7 @@
 package io.tidetable.engine.job;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.tidetable.api.BytesField;
 import io.tidetable.api.Context;
 import io.tidetable.api.EventTime;
@@ -40,8 +42,15 @@ public final class EventClock implements EventTime {
     /** A stream is ahead once it leads the slowest by this much. Live streams are closer, so they do not wait for each other. */
     private static final long AHEAD_MILLIS = 10_000;
 
-    private static final int STREAM_BYTES = 3 * Long.BYTES;
-    private static final int MOST_BYTES = 40_000 * STREAM_BYTES;
+    private static final int MOST_BYTES = 40_000 * Stream.BYTES;
+
+    /** The report of a leap has its time added to this, which is far below the offer of any time that a calendar shows. */
+    private static final long LEAP = -(3L << 61);
+
+    private static final long MOST_LEAP = 1L << 50;
+
+    /** For how long a leap waits for the next events of a stream that has a backlog. A bulk producer may have been left open. */
+    private static final long LEAP_PATIENCE_MILLIS = 10_000;
 
     /** Holds the clock back when input starts, for the streams that have not been heard from yet. */
     private static final Stream UNHEARD = new Stream(0, 0, 0);
@@ -52,17 +61,44 @@ public final class EventClock implements EventTime {
     /** A gap between two ticks from which producers may have given up, as in a stop of the cluster or before a restore. */
     private static final long OUTAGE_MILLIS = 10_000;
 
-    /** Comes first among the streams from an outage until the next event. No other's newest time is negative. */
+    /** Comes first among the streams from an outage until the next event. Only a leap's newest time is negative too, and none is first. */
     private static final Stream OUTAGE = new Stream(OUTAGE_STREAM, -1, 0);
 
-    /** @param id a hash of its name */
+    /**
+     * @param id a hash of its name
+     * @param newest an {@link #offer} if this stands for a leap that the clock has yet to believe
+     */
     private record Stream(long id, long newest, long silentMillis) {
+        static final int BYTES = 3 * Long.BYTES;
+
+        boolean isLeap() {
+            return newest < BACKLOG;
+        }
+
         Stream and(Stream other) {
             return new Stream(id, Math.max(newest, other.newest), Math.min(silentMillis, other.silentMillis));
         }
 
         Stream silentFor(long moreMillis) {
             return new Stream(id, newest, silentMillis + moreMillis);
+        }
+    }
+
+    /**
+     * What the row's reports come to.
+     *
+     * @param leaps those that no later report of their stream has settled
+     * @param backlogs the streams that have been said to have one since the last tick
+     */
+    private record Known(Map<Long, Stream> streams, Map<Long, Stream> leaps, Set<Long> backlogs) {
+        void believe(Stream leap) {
+            streams.computeIfPresent(leap.id, (_, stream) -> stream.and(new Stream(leap.id, offer(leap.newest), stream.silentMillis)));
+        }
+
+        List<Stream> all() {
+            List<Stream> all = new ArrayList<>(streams.values());
+            all.addAll(leaps.values());
+            return all;
         }
     }
 
@@ -156,55 +192,92 @@ public final class EventClock implements EventTime {
         return BACKLOG - time;
     }
 
+    /**
+     * Stands in a report for a time to which a stream has leapt at the end of a read task. It counts at once, unless the stream
+     * has a backlog. Its next events then show whether the gap was real or the date was wrong.
+     */
+    public static long leap(long time) {
+        return LEAP + Math.min(time, MOST_LEAP);
+    }
+
     private void report(Tuple report, Row row, Context context) {
         long reported = report.get(reportedTime);
+        if (reported > LEAP && reported <= LEAP + MOST_LEAP) {
+            if (reported - LEAP <= context.timeMillis() && row.length(streams) > 0)
+                append(row, new Stream(report.get(reportedStream), offer(reported - LEAP), 0));
+            return;
+        }
         if (reported < BACKLOG) {
             reported = offer(reported);
             if (reported > context.timeMillis()) return;
         }
         if (reported == BACKLOG && report.get(reportedStream) == OUTAGE_STREAM) {
-            List<Stream> known = new ArrayList<>(unpack(row));
+            List<Stream> known = read(row).all();
             known.addFirst(OUTAGE);
             row.set(streams, pack(known));
             return;
         }
-        if (reported != BACKLOG && awaitsInput(row)) row.set(streams, pack(unpack(row)));
+        if (reported != BACKLOG && awaitsInput(row)) row.set(streams, pack(read(row).all()));
         long given = Math.clamp(reported, 0, context.timeMillis());
         long silent = reported == BACKLOG ? patienceMillis - AFTER_BACKLOG_MILLIS : 0;
         if (given > row.get(newest)) row.set(newest, given);
         if (row.length(streams) == 0) row.set(streams, pack(List.of(UNHEARD)));
-        // Reports pile up while timers are paused.
-        if (row.length(streams) == MOST_BYTES) row.set(streams, pack(unpack(row)));
-        ((RowEditor) row).append(streams, pack(List.of(new Stream(report.get(reportedStream), given, silent))));
+        append(row, new Stream(report.get(reportedStream), given, silent));
         if (row.timer(tick) == 0) row.setTimer(tick, context.timeMillis());
+    }
+
+    private void append(Row row, Stream entry) {
+        // Reports pile up while timers are paused.
+        if (row.length(streams) == MOST_BYTES) row.set(streams, pack(read(row).all()));
+        ((RowEditor) row).append(streams, pack(List.of(entry)));
     }
 
     private void tick(Tuple firing, Row row, Context context) {
         long passed = Math.min(context.timeMillis() - firing.get(tick.time()), LONGEST_TICK_MILLIS);
         boolean awaitsInput = awaitsInput(row);
-        List<Stream> heard = unpack(row).stream()
+        Known known = read(row);
+        List<Stream> doubted = new ArrayList<>();
+        for (Stream leap : known.leaps.values()) {
+            if (known.backlogs.contains(leap.id) && leap.silentMillis < LEAP_PATIENCE_MILLIS) doubted.add(leap.silentFor(passed));
+            else known.believe(leap);
+        }
+        for (Stream stream : known.streams.values()) if (stream.newest > row.get(newest)) row.set(newest, stream.newest);
+        List<Stream> heard = known.streams.values().stream()
                 .map(stream -> awaitsInput && stream.newest > 0 ? stream : stream.silentFor(passed))
                 .filter(stream -> stream.silentMillis < patienceMillis)
                 .collect(Collectors.toCollection(ArrayList::new));
         long slowest = heard.stream().mapToLong(Stream::newest).min().orElse(row.get(newest));
         if (slowest > latenessMillis) row.set(time, Math.max(row.get(time), slowest - latenessMillis));
         if (awaitsInput && !heard.isEmpty()) heard.addFirst(OUTAGE);
+        heard.addAll(doubted);
         row.set(streams, pack(heard));
         if (!heard.isEmpty()) row.setTimer(tick, context.timeMillis());
     }
 
     /** One for each stream, out of all its reports. */
     private Collection<Stream> unpack(RowView row) {
-        Map<Long, Stream> byId = new LinkedHashMap<>();
-        for (ByteBuffer in = ByteBuffer.wrap(row.get(streams)); in.remaining() >= STREAM_BYTES; ) {
-            Stream stream = new Stream(in.getLong(), in.getLong(), in.getLong());
-            if (!stream.equals(OUTAGE)) byId.merge(stream.id, stream, Stream::and);
+        return read(row).streams.values();
+    }
+
+    private Known read(RowView row) {
+        var known = new Known(new LinkedHashMap<>(), new LinkedHashMap<>(), new HashSet<>());
+        for (ByteBuffer in = ByteBuffer.wrap(row.get(streams)); in.remaining() >= Stream.BYTES; ) {
+            Stream entry = new Stream(in.getLong(), in.getLong(), in.getLong());
+            if (entry.isLeap()) {
+                known.leaps.merge(entry.id, entry, (one, other) -> one.newest < other.newest ? one : other);
+            } else if (!entry.equals(OUTAGE)) {
+                known.streams.merge(entry.id, entry, Stream::and);
+                if (entry.newest == 0 && entry.silentMillis == patienceMillis - AFTER_BACKLOG_MILLIS)
+                    known.backlogs.add(entry.id);
+                Stream leap = entry.newest > 0 ? known.leaps.remove(entry.id) : null;
+                if (leap != null && entry.newest >= offer(leap.newest) - latenessMillis) known.believe(leap);
+            }
         }
-        return byId.values();
+        return known;
     }
 
     private static byte[] pack(Collection<Stream> all) {
-        ByteBuffer out = ByteBuffer.allocate(all.size() * STREAM_BYTES);
+        ByteBuffer out = ByteBuffer.allocate(all.size() * Stream.BYTES);
         for (Stream stream : all) out.putLong(stream.id).putLong(stream.newest).putLong(stream.silentMillis);
         return out.array();
     }

@@ -1,5 +1,7 @@
 package io.tidetable.engine.run;
 
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.engine.job.EventClock;
 import io.tidetable.engine.job.Plan;
@@ -51,7 +53,9 @@ final class StreamProgress {
         Plan.Stage stage = stages.get(clock);
         Slots report = reports.get(clock);
         long stream = EpochRun.StreamHash.hash(name);
-        dropLeaps(program.plan.timing().clocks().get(clock).row().latenessMillis());
+        long latenessMillis = program.plan.timing().clocks().get(clock).row().latenessMillis();
+        long[] leaps = takeLastLeap(latenessMillis);
+        dropLeaps(latenessMillis);
         long newest = newestUpTo(Long.MAX_VALUE);
         long newestByCalendar = newestUpTo(System.currentTimeMillis());
         long reported = Math.max(oldest(), newestUpTo(program.lastTimeMillis));
@@ -59,6 +63,7 @@ final class StreamProgress {
         if (newestByCalendar > reported) shuffle.send(stage, fill(report, stream, EventClock.offer(newestByCalendar)));
         if (newest > Math.max(reported, newestByCalendar))
             shuffle.send(stage, fill(report, stream, EventClock.offer(newest)));
+        for (long leap : leaps) shuffle.send(stage, fill(report, stream, EventClock.leap(leap)));
         clock = NO_CLOCK;
         times.trim();
         times.truncate(0);
@@ -77,6 +82,28 @@ final class StreamProgress {
             if (below >= last && times.get(above) - below > Math.max(latenessMillis, below - times.get(0)))
                 times.truncate(above);
         }
+    }
+
+    /**
+     * Takes away the few times at the end that follow a leap, since only later events can tell whether the stream comes back.
+     * Returns the newest of them, and the newest that seem to be past.
+     */
+    private long[] takeLastLeap(long latenessMillis) {
+        long oldest = oldest();
+        int start = 0;
+        long least = Long.MAX_VALUE;
+        for (int i = times.size() - 1; i > times.size() / 2; i--) {
+            least = Math.min(least, times.get(i));
+            long before = times.get(i - 1);
+            if (least - before > Math.max(latenessMillis, before - oldest)) start = i;
+        }
+        if (start == 0) return new long[0];
+        long[] after = IntStream.range(start, times.size()).mapToLong(times::get).toArray();
+        times.truncate(start);
+        return LongStream.of(program.lastTimeMillis, System.currentTimeMillis(), Long.MAX_VALUE)
+                .flatMap(limit -> LongStream.of(after).filter(time -> time <= limit).max().stream())
+                .distinct()
+                .toArray();
     }
 
     /** 0 if there is none. */
