@@ -9,4 +9,4 @@ Found by a model testing the operator's tools.
 **Fix:** the scan with deadlines includes a watched table's expired rows. The restored cluster reports them once it starts.
 
 **Tests:** `RestorePropertyTest`.
-**Cost:** such a backup counts those rows, and `--restart-lifetimes` brings them back to life, as the derived tables have them.
+**Cost:** such a backup counts those rows.

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class RenamedFieldTest {
     enum Kind {
         SOUND,
+        FILTER_THROWS,
         FOLD_THROWS,
         LATER_FOLD_THROWS,
         IN_EVENT_TIME
@@ -37,7 +38,10 @@ class RenamedFieldTest {
             List<IntegerField> amounts = Stream.of(names).map(orders::integer).toList();
             Table customers = job.table("customers");
             IntegerField spent = customers.integer("spent");
-            KeyedFlow keyed = orders.keyBy(customer)
+            KeyedFlow keyed = orders.filter(_ -> {
+failIf(kind == Kind.FILTER_THROWS);
+return true;
+}).keyBy(customer)
                     .lookUp("pass", job.table("other"), (order, _, context) -> {
                         failIf(kind == Kind.FOLD_THROWS);
                         context.emit(order);

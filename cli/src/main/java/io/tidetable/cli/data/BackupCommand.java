@@ -63,6 +63,8 @@ public final class BackupCommand extends DataCommand {
         if (current.job().restoring().isPresent())
             throw new IOException("a restore of this cluster has not finished, so its tables are only partly there");
         Files.setPosixFilePermissions(Durably.createFolder(folder), PosixFilePermissions.fromString("rwx------"));
+        // Before the long copy, since a restore tells by this time which rows had expired.
+        BackupManifest.Clock clock = clock(snapshot.catalog());
         List<BackupManifest.Offset> streams = BackupStreams.write(snapshot, folder);
         BackupKeys.write(client, snapshot.epoch(), folder);
         List<BackupManifest.Table> tables = new ArrayList<>();
@@ -80,7 +82,7 @@ public final class BackupCommand extends DataCommand {
                 BackupManifest.FORMAT,
                 UUID.randomUUID().toString(),
                 snapshot.epoch(),
-                clock(snapshot.catalog()),
+                clock,
                 BackupChecksums.of(job.jar()),
                 job.parameters(),
                 tables,

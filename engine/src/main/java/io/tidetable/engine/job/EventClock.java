@@ -89,9 +89,11 @@ public final class EventClock implements EventTime {
      *
      * @param leaps those that no later report of their stream has settled
      * @param backlogs the streams that have been said to have one since the last tick
+     * @param believed the times of the leaps that have turned out to be real
      */
-    private record Known(Map<Long, Stream> streams, Map<Long, Stream> leaps, Set<Long> backlogs) {
+    private record Known(Map<Long, Stream> streams, Map<Long, Stream> leaps, Set<Long> backlogs, List<Long> believed) {
         void believe(Stream leap) {
+ believed.add(offer(leap.newest));
             streams.computeIfPresent(leap.id, (_, stream) -> stream.and(new Stream(leap.id, offer(leap.newest), stream.silentMillis)));
         }
 
@@ -241,7 +243,7 @@ public final class EventClock implements EventTime {
             if (known.backlogs.contains(leap.id) && leap.silentMillis < LEAP_PATIENCE_MILLIS) doubted.add(leap.silentFor(passed));
             else known.believe(leap);
         }
-        for (Stream stream : known.streams.values()) if (stream.newest > row.get(newest)) row.set(newest, stream.newest);
+        for (long leap : known.believed) if (leap > row.get(newest)) row.set(newest, leap);
         List<Stream> heard = known.streams.values().stream()
                 .map(stream -> awaitsInput && stream.newest > 0 ? stream : stream.silentFor(passed))
                 .filter(stream -> stream.silentMillis < patienceMillis)
@@ -260,7 +262,7 @@ public final class EventClock implements EventTime {
     }
 
     private Known read(RowView row) {
-        var known = new Known(new LinkedHashMap<>(), new LinkedHashMap<>(), new HashSet<>());
+        var known = new Known(new LinkedHashMap<>(), new LinkedHashMap<>(), new HashSet<>(), new ArrayList<>());
         for (ByteBuffer in = ByteBuffer.wrap(row.get(streams)); in.remaining() >= Stream.BYTES; ) {
             Stream entry = new Stream(in.getLong(), in.getLong(), in.getLong());
             if (entry.isLeap()) {

@@ -172,6 +172,10 @@ final class ReadTask {
         if (taker == null) return;
         var input = new Program.Input(taker.source(), carrier.stream(), offset, List.of());
         if (taker.conversion().isEmpty()) {
+            for (var events = new PackedReader(batch, in.position(), in.end()); events.hasMore(); ) {
+                long from = copy.start() + events.skip(events.length());
+                if (resent.mayLoseValue(letter, taker, from, copy.start() + events.position())) return;
+            }
             inLetter = true;
             while (in.hasMore() && !limit.reached()) routeSome(input, offset, batch, in, limit);
             inLetter = false;

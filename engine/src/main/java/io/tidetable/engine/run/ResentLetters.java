@@ -1,5 +1,6 @@
 package io.tidetable.engine.run;
 
+import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Watch;
 import io.tidetable.engine.tuple.Conversion;
@@ -35,6 +36,7 @@ final class ResentLetters {
     private final Shuffle shuffle;
     private final List<String> sources;
     private final Map<Origin, Optional<Taker>> takers = new HashMap<>();
+    private final Map<Integer, Conversion> eventChecks = new HashMap<>();
     private final Slots removal;
 
     ResentLetters(Plan plan, Shuffle shuffle) {
@@ -50,6 +52,13 @@ final class ResentLetters {
             throw new MalformedException("a dead letter's key takes 1 to " + Limits.KEY_BYTES + " bytes");
         if (!sources.contains(letter.source())) return Optional.empty();
         return takers.computeIfAbsent(new Origin(letter.stage(), letter.source()), this::find);
+    }
+
+    /** Whether the letter has an event, between those addresses, whose source may have renamed a field since. */
+    boolean mayLoseValue(Resent letter, Taker taker, long from, long end) {
+        if (!letter.stage().equals(Resent.READING)) return false;
+        Shape shape = plan.inlets().get(taker.source).shape();
+        return eventChecks.computeIfAbsent(taker.source, _ -> new Conversion(shape, shape)).mayLoseValue(from, end);
     }
 
     void remove(byte[] key) {
