@@ -73,7 +73,11 @@ class LastLeapTest {
     }
 
     private void send(long... times) {
-        rig.send("events", LongStream.of(times).mapToObj(at -> Packing.pack("a", at)).toArray(byte[][]::new))
+        rig.send(
+                        "events",
+                        LongStream.of(times)
+                                .mapToObj(at -> Packing.pack("a", at))
+                                .toArray(byte[][]::new))
                 .commit();
     }
 

@@ -39,9 +39,10 @@ class RenamedFieldTest {
             Table customers = job.table("customers");
             IntegerField spent = customers.integer("spent");
             KeyedFlow keyed = orders.filter(_ -> {
-failIf(kind == Kind.FILTER_THROWS);
-return true;
-}).keyBy(customer)
+                        failIf(kind == Kind.FILTER_THROWS);
+                        return true;
+                    })
+                    .keyBy(customer)
                     .lookUp("pass", job.table("other"), (order, _, context) -> {
                         failIf(kind == Kind.FOLD_THROWS);
                         context.emit(order);

@@ -1,7 +1,5 @@
 package io.tidetable.engine.job;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.tidetable.api.BytesField;
 import io.tidetable.api.Context;
 import io.tidetable.api.EventTime;
@@ -16,9 +14,11 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -93,8 +93,9 @@ public final class EventClock implements EventTime {
      */
     private record Known(Map<Long, Stream> streams, Map<Long, Stream> leaps, Set<Long> backlogs, List<Long> believed) {
         void believe(Stream leap) {
- believed.add(offer(leap.newest));
-            streams.computeIfPresent(leap.id, (_, stream) -> stream.and(new Stream(leap.id, offer(leap.newest), stream.silentMillis)));
+            believed.add(offer(leap.newest));
+            streams.computeIfPresent(
+                    leap.id, (_, stream) -> stream.and(new Stream(leap.id, offer(leap.newest), stream.silentMillis)));
         }
 
         List<Stream> all() {
@@ -219,7 +220,8 @@ public final class EventClock implements EventTime {
             row.set(streams, pack(known));
             return;
         }
-        if (reported != BACKLOG && awaitsInput(row)) row.set(streams, pack(read(row).all()));
+        if (reported != BACKLOG && awaitsInput(row))
+            row.set(streams, pack(read(row).all()));
         long given = Math.clamp(reported, 0, context.timeMillis());
         long silent = reported == BACKLOG ? patienceMillis - AFTER_BACKLOG_MILLIS : 0;
         if (given > row.get(newest)) row.set(newest, given);
@@ -240,7 +242,8 @@ public final class EventClock implements EventTime {
         Known known = read(row);
         List<Stream> doubted = new ArrayList<>();
         for (Stream leap : known.leaps.values()) {
-            if (known.backlogs.contains(leap.id) && leap.silentMillis < LEAP_PATIENCE_MILLIS) doubted.add(leap.silentFor(passed));
+            if (known.backlogs.contains(leap.id) && leap.silentMillis < LEAP_PATIENCE_MILLIS)
+                doubted.add(leap.silentFor(passed));
             else known.believe(leap);
         }
         for (long leap : known.believed) if (leap > row.get(newest)) row.set(newest, leap);

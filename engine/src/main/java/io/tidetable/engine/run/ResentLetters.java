@@ -1,9 +1,9 @@
 package io.tidetable.engine.run;
 
-import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Watch;
 import io.tidetable.engine.tuple.Conversion;
+import io.tidetable.engine.tuple.Shape;
 import io.tidetable.engine.tuple.Slots;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
@@ -58,7 +58,9 @@ final class ResentLetters {
     boolean mayLoseValue(Resent letter, Taker taker, long from, long end) {
         if (!letter.stage().equals(Resent.READING)) return false;
         Shape shape = plan.inlets().get(taker.source).shape();
-        return eventChecks.computeIfAbsent(taker.source, _ -> new Conversion(shape, shape)).mayLoseValue(from, end);
+        return eventChecks
+                .computeIfAbsent(taker.source, _ -> new Conversion(shape, shape))
+                .mayLoseValue(from, end);
     }
 
     void remove(byte[] key) {

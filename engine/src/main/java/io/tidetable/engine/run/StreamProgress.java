@@ -1,7 +1,5 @@
 package io.tidetable.engine.run;
 
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.engine.job.EventClock;
 import io.tidetable.engine.job.Plan;
@@ -10,6 +8,8 @@ import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.tuple.Slots;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Finds the newest event time in one thread's read task, and reports it to the source's {@link EventClock}. Times in the
@@ -98,7 +98,8 @@ final class StreamProgress {
             if (least - before > Math.max(latenessMillis, before - oldest)) start = i;
         }
         if (start == 0) return new long[0];
-        long[] after = IntStream.range(start, times.size()).mapToLong(times::get).toArray();
+        long[] after =
+                IntStream.range(start, times.size()).mapToLong(times::get).toArray();
         times.truncate(start);
         return LongStream.of(program.lastTimeMillis, System.currentTimeMillis(), Long.MAX_VALUE)
                 .flatMap(limit -> LongStream.of(after).filter(time -> time <= limit).max().stream())
