@@ -1,5 +1,7 @@
 package io.tidetable.testkit;
 
+import io.tidetable.core.port.OutputDeadline;
+import io.tidetable.wire.OutputFloors;
 import io.tidetable.api.Job;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.OutputRecord;
@@ -154,6 +156,10 @@ public final class JobTester implements AutoCloseable {
                         .map(entry -> new JobSpec.Parameter(entry.getKey(), entry.getValue()))
                         .toList());
         Catalog catalog = TimerDates.dated(engine.describe(spec, previous), lastEpochMillis, false);
+        if (previous != null) {
+            List<OutputDeadline> deadlines = partitions.outputDeadlines(previous);
+            catalog = OutputFloors.raised(previous, catalog, table -> OutputDeadline.last(deadlines, table));
+        }
         return new Deployed(catalog, engine.load(spec, catalog, Partitions.COUNT));
     }
 

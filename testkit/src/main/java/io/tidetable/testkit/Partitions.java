@@ -1,5 +1,6 @@
 package io.tidetable.testkit;
 
+import io.tidetable.core.port.OutputDeadline;
 import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Program;
@@ -72,6 +73,10 @@ final class Partitions {
         return tasks.stream()
                 .flatMap(task -> drain(task.rows().scan(table, epoch, timeMillis)).stream())
                 .toList();
+    }
+
+    List<OutputDeadline> outputDeadlines(Catalog catalog) {
+        return OutputDeadline.read(catalog, COUNT, partition -> tasks.get(partition).rows(), epoch, timeMillis);
     }
 
     /** All that is kept of an output, in the order of the epochs. */

@@ -80,17 +80,24 @@ class OutputsTest {
         }
     }
 
-    /** Each shard keeps its own records in order, and knows nothing of the others' deadlines. */
     @Test
-    void expectedToFailRecordsOfOtherShardsAreDroppedInOrderToo() {
+    void recordsOfOtherShardsAreDroppedInOrderToo() {
         try (JobTester job = new JobTester(ECHO)) {
             send(job, "a", "long");
-            job.deploy(ECHO, Map.of("keep", "1"));
+            job.runEpoch().advance(Duration.ofSeconds(20)).runEpoch();
+            job.deploy(ECHO, Map.of("keep", "5")).deploy(ECHO, Map.of("keep", "1"));
             for (int i = 0; i < 20; i++) send(job, "k" + i, "short");
-            List<String> kept =
-                    texts(job.runEpoch().advance(Duration.ofSeconds(50)).runEpoch());
-            assertThat(kept).contains("long");
-            assertThatThrownBy(() -> assertThat(kept).hasSize(21)).isInstanceOf(AssertionError.class);
+            assertThat(texts(job.runEpoch().advance(Duration.ofSeconds(30)).runEpoch())).contains("long").hasSize(21);
+            assertThat(texts(job.advance(Duration.ofSeconds(10)).runEpoch())).isEmpty();
+        }
+    }
+
+    @Test
+    void aShorterTimeHoldsAtOnceIfNoRecordIsKept() {
+        try (JobTester job = new JobTester(ECHO)) {
+            job.runEpoch().deploy(ECHO, Map.of("keep", "1"));
+            send(job, "a", "short");
+            assertThat(texts(job.runEpoch().advance(Duration.ofSeconds(2)).runEpoch())).isEmpty();
         }
     }
 

@@ -35,8 +35,18 @@ public final class Outputs {
 
         /** From a packed row, which has these fields in this order, and then the deadline of the shard's last chunk. */
         public static Chunk of(byte[] row) {
-            PackedReader in = new PackedReader(row, 0, row.length);
+            return read(new PackedReader(row, 0, row.length), row);
+        }
+
+        private static Chunk read(PackedReader in, byte[] row) {
             return new Chunk(integer(in), integer(in), integer(in), integer(in), integer(in), bytes(in, row));
+        }
+
+        /** From the packed row of a head. */
+        public static long lastDeadline(byte[] row) {
+            PackedReader in = new PackedReader(row, 0, row.length);
+            read(in, row);
+            return integer(in);
         }
 
         /** The reverse of {@link #of}. */

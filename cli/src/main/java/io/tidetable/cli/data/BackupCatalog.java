@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.OutputFloors;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Outputs;
 import java.io.IOException;
@@ -27,7 +28,7 @@ final class BackupCatalog {
                         .filter(table -> !Catalog.isReplaced(table.name()) && !Outputs.isLog(table.name()))
                         .toList(),
                 cluster.sources().stream()
-                        .filter(source -> !Catalog.isReplaced(source.name()))
+                        .filter(source -> !Catalog.isReplaced(source.name()) && !source.name().equals(OutputFloors.SOURCE))
                         .toList());
     }
 

@@ -1,5 +1,7 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.wire.OutputFloors;
+import java.util.function.IntToLongFunction;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
@@ -39,13 +41,15 @@ final class AdminDesk {
     private final Leases leases;
     private final Tickets tickets;
     private final Runnable acceptClock;
+    private final IntToLongFunction lastOutputDeadline;
     private final Runnable wake;
     private final Deque<Asked> waiting = new ArrayDeque<>();
     private @Nullable Asked current;
     private List<Decision> prepared = List.of();
     private boolean proposed;
 
-    AdminDesk(LeaderContext context, Leases leases, Runnable acceptClock, Runnable wake) {
+    AdminDesk(LeaderContext context, Leases leases, Runnable acceptClock, IntToLongFunction lastOutputDeadline, Runnable wake) {
+this.lastOutputDeadline = lastOutputDeadline;
         this.leases = leases;
         tickets = new Tickets(context.state());
         this.acceptClock = acceptClock;
@@ -74,10 +78,16 @@ final class AdminDesk {
             current = waiting.removeFirst();
             begin(current);
         }
-        List<Decision> decisions = prepared;
+        List<Decision> decisions = prepared.stream().map(this::withFloors).toList();
         prepared = List.of();
         proposed = !decisions.isEmpty();
         return decisions;
+    }
+
+    /** Only now is it certain that the running job commits no further record. */
+    private Decision withFloors(Decision decision) {
+        if (!(decision instanceof Decision.Deploy(JobSpec job, Catalog catalog))) return decision;
+        return new Decision.Deploy(job, OutputFloors.raised(context.state().job().catalog(), catalog, lastOutputDeadline));
     }
 
     /** A tick that finds a producer between two nodes makes no read fresh. */

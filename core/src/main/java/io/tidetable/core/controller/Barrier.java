@@ -1,5 +1,7 @@
 package io.tidetable.core.controller;
 
+import org.jspecify.annotations.Nullable;
+import io.tidetable.core.port.OutputDeadline;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Allowance;
@@ -65,6 +67,10 @@ final class Barrier {
     private List<String> full = List.of();
     private List<String> timerNotes = List.of();
     private BehindStreams behind = BehindStreams.of(List.of());
+
+    /** As of the last commit. Null until this controller has made one. */
+    private @Nullable List<OutputDeadline> outputDeadlines;
+
     private boolean admitsInput;
     private boolean quiet;
     private boolean justEnded;
@@ -220,6 +226,13 @@ final class Barrier {
         return state.recent(1).getFirst().timeMillis();
     }
 
+    /** When the newest committed record of the output with that table number is dropped, at the latest. */
+    long lastOutputDeadline(int table) {
+        if (outputDeadlines != null) return OutputDeadline.last(outputDeadlines, table);
+        long keptMillis = state.job().catalog().tables().get(table).expiryMillis();
+        return state.committed() == 0 ? 0 : committedMillis() + Math.min(keptMillis, Long.MAX_VALUE - committedMillis());
+    }
+
     void acceptClock() {
         clock.accept();
     }
@@ -260,6 +273,7 @@ final class Barrier {
         // One owner reads all of a stored batch, so a piece says nothing of who is slow.
         if (!allowances.heldWorkBack()) tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
         costs.committed(prepared.values());
+        outputDeadlines = prepared.values().stream().flatMap(report -> report.outputDeadlines().stream()).toList();
         allowances.committed(prepared.values());
         // Reads and input wait for the rest of the work, so that does not wait for the beat.
         if (allowances.heldWorkBack() || allowances.catchingUp()) dueNanos = context.now();

@@ -74,7 +74,7 @@ final class Controller {
                 context.tuning().heirSpread(),
                 context.tuning().standbys(),
                 Math.max(Planner.LEAST_NODES, context.config().seeds().size()));
-        admin = new AdminDesk(context, leases, barrier::acceptClock, this::step);
+        admin = new AdminDesk(context, leases, barrier::acceptClock, barrier::lastOutputDeadline, this::step);
         damaged = new DamagedCopies(state);
         board = new StatusBoard(context, roster, freshness);
         outage = new Outage(context);

@@ -1,5 +1,8 @@
 package io.tidetable.core.epoch;
 
+import io.tidetable.core.state.CommittedEpoch;
+import java.util.function.IntFunction;
+import io.tidetable.core.port.OutputDeadline;
 import io.tidetable.core.history.Keeper;
 import io.tidetable.core.history.Replica;
 import io.tidetable.core.history.Replicas;
@@ -328,11 +331,20 @@ public final class Runner {
                 peakBytes(current),
                 taken < current.updates.size(),
                 result.dueLeft(),
-                applied);
+                applied,
+                outputDeadlines(current.open.epoch()));
         var lineage = new EpochLineage(current.open.epoch(), current.jobVersion, current.updates);
         context.workers().run(Workers.Urgency.BARRIER, () -> lineage.write(changes), written -> {
             if (!current.aborting) save(current, written, prepared);
         });
+    }
+
+    private List<OutputDeadline> outputDeadlines(CommittedEpoch epoch) {
+        IntFunction<@Nullable Rows> owned = partition -> {
+            Replica replica = replicas.serving(partition);
+            return replica == null ? null : replica.rows();
+        };
+        return OutputDeadline.read(state.job().catalog(), state.partitions(), owned, epoch.epoch(), epoch.timeMillis());
     }
 
     /** Waiting records may take as much memory as they leave free. The rest is for input under way, and for the slow streams' rows. */

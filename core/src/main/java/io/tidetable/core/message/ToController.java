@@ -1,5 +1,6 @@
 package io.tidetable.core.message;
 
+import io.tidetable.core.port.OutputDeadline;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Sources;
@@ -164,7 +165,8 @@ public sealed interface ToController extends Message {
             long peakBytes,
             boolean updatesLeft,
             boolean dueLeft,
-            List<Decision.Applied> applied)
+            List<Decision.Applied> applied,
+            List<OutputDeadline> outputDeadlines)
             implements ToController {}
 
     /** A round has made or brought more than the epoch allows, so the sender has stopped running it. */

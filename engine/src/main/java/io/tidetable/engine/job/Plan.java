@@ -44,7 +44,12 @@ public record Plan(
         return table < tables.size() && tables.get(table).shape().name().contains(Catalog.HELD_INFIX);
     }
 
-    public record Target(Shape shape, long expiryMillis) {}
+    /** @param floorMillis of an output: see {@link io.tidetable.wire.OutputFloors} */
+    public record Target(Shape shape, long expiryMillis, long floorMillis) {
+        public Target(Shape shape, long expiryMillis) {
+            this(shape, expiryMillis, 0);
+        }
+    }
 
     /** A source. One that the job no longer reads has no steps. */
     public record Inlet(String name, Shape shape, List<Step> steps) {}

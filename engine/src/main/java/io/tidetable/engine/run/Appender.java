@@ -79,9 +79,10 @@ final class Appender {
         long first = row.get(log.first());
         long previousEpoch = row.get(log.previousEpoch());
         // After a deploy that keeps records for less time, a chunk would otherwise expire before those ahead of it.
+        Plan.Target target = plan.tables().get(table);
         long deadline = Math.max(
-                row.get(log.lastDeadline()),
-                Sums.saturated(task.timeMillis, plan.tables().get(table).expiryMillis()));
+                Math.max(row.get(log.lastDeadline()), target.floorMillis()),
+                Sums.saturated(task.timeMillis, target.expiryMillis()));
         row.set(log.number(), number + 1);
         row.set(log.first(), first + chunk.count);
         row.set(log.previousEpoch(), task.epoch);

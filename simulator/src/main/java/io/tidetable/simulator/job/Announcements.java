@@ -21,6 +21,7 @@ import java.util.List;
  */
 public final class Announcements {
     public static final String KEPT = "kept";
+    public static final String KEPT_DAYS = "kept_days";
     public static final String BRIEF = "brief";
     public static final Duration LIFETIME = Duration.ofMillis(900);
 
@@ -79,7 +80,7 @@ public final class Announcements {
             row.set(recently.chain, context.epoch());
             row.add(recently.count, 1);
         });
-        announce(job.output(KEPT, Duration.ofDays(3650)), accounts, recently);
+        announce(job.output(KEPT, Duration.ofDays(job.intParameter(KEPT_DAYS, 3650))), accounts, recently);
         announce(job.output(BRIEF, Duration.ofSeconds(1)), accounts, recently);
     }
 

@@ -1,0 +1,50 @@
+package io.tidetable.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.simulator.job.Announcements;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.OutputFloors;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the controller makes of a deploy that keeps an output's records for less time. */
+class OutputFloorsTest extends Script {
+    OutputFloorsTest() {
+        super(Mode.FAULTS, Extra.OUTPUTS, setup(5, 5, 2, false));
+    }
+
+    @Test
+    void newRecordsOutliveTheLastThatAnyShardHasAlsoAfterARestartAndNoMore() {
+        serve();
+        world.timeline.runFor(SECOND);
+        assertThat(floorAfterKeeping(100)).isZero();
+
+        long before = now();
+        assertThat(answer(follower(), move(0))).isInstanceOf(Reply.Committed.class);
+        // Its row's expiry makes the last record.
+        world.timeline.runFor(5 * SECOND);
+        long quiet = now();
+        restartAll();
+        world.timeline.runFor(5 * SECOND);
+        long kept = Duration.ofDays(100).toMillis();
+        long floor = floorAfterKeeping(10);
+        assertThat(floor).isBetween(before + kept, quiet + kept);
+        assertThat(floorAfterKeeping(1)).isEqualTo(floor);
+    }
+
+    private long now() {
+        return state.recent(1).getFirst().timeMillis();
+    }
+
+    private long floorAfterKeeping(int days) {
+        var parameter = new JobSpec.Parameter(Announcements.KEPT_DAYS, Integer.toString(days));
+        var change = new Request.ChangeParameters(0, List.of(parameter), List.of(), Request.ChangeParameters.ANY);
+        assertThat(answer(leader(), change)).isInstanceOf(Reply.Done.class);
+        return OutputFloors.of(state.job().catalog(), Outputs.PREFIX + Announcements.KEPT);
+    }
+}
