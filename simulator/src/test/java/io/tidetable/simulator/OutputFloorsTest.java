@@ -1,8 +1,10 @@
 package io.tidetable.simulator;
 
+import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.Announcements;
+import io.tidetable.simulator.job.Extra;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.OutputFloors;
 import io.tidetable.wire.Outputs;
