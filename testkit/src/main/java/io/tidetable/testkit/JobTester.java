@@ -1,7 +1,5 @@
 package io.tidetable.testkit;
 
-import io.tidetable.core.port.OutputDeadline;
-import io.tidetable.wire.OutputFloors;
 import io.tidetable.api.Job;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.OutputRecord;
@@ -9,10 +7,12 @@ import io.tidetable.client.Row;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Update;
+import io.tidetable.core.port.OutputDeadline;
 import io.tidetable.core.port.Program;
 import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.OutputFloors;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.RowUpdate;
 import io.tidetable.wire.TimerDates;

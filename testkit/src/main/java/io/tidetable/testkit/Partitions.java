@@ -1,8 +1,8 @@
 package io.tidetable.testkit;
 
-import io.tidetable.core.port.OutputDeadline;
 import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.OutputDeadline;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.core.port.Rows;
@@ -76,7 +76,8 @@ final class Partitions {
     }
 
     List<OutputDeadline> outputDeadlines(Catalog catalog) {
-        return OutputDeadline.read(catalog, COUNT, partition -> tasks.get(partition).rows(), epoch, timeMillis);
+        return OutputDeadline.read(
+                catalog, COUNT, partition -> tasks.get(partition).rows(), epoch, timeMillis);
     }
 
     /** All that is kept of an output, in the order of the epochs. */

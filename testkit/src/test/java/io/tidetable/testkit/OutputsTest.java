@@ -87,7 +87,9 @@ class OutputsTest {
             job.runEpoch().advance(Duration.ofSeconds(20)).runEpoch();
             job.deploy(ECHO, Map.of("keep", "5")).deploy(ECHO, Map.of("keep", "1"));
             for (int i = 0; i < 20; i++) send(job, "k" + i, "short");
-            assertThat(texts(job.runEpoch().advance(Duration.ofSeconds(30)).runEpoch())).contains("long").hasSize(21);
+            assertThat(texts(job.runEpoch().advance(Duration.ofSeconds(30)).runEpoch()))
+                    .contains("long")
+                    .hasSize(21);
             assertThat(texts(job.advance(Duration.ofSeconds(10)).runEpoch())).isEmpty();
         }
     }
@@ -97,7 +99,8 @@ class OutputsTest {
         try (JobTester job = new JobTester(ECHO)) {
             job.runEpoch().deploy(ECHO, Map.of("keep", "1"));
             send(job, "a", "short");
-            assertThat(texts(job.runEpoch().advance(Duration.ofSeconds(2)).runEpoch())).isEmpty();
+            assertThat(texts(job.runEpoch().advance(Duration.ofSeconds(2)).runEpoch()))
+                    .isEmpty();
         }
     }
 

@@ -30,12 +30,14 @@ public final class OutputFloors {
         Map<String, Long> floors = all(next);
         for (int table = 0; table < running.tables().size(); table++) {
             Catalog.Table log = next.tables().get(table);
-            if (Outputs.isLog(log.name()) && log.expiryMillis() < running.tables().get(table).expiryMillis())
+            if (Outputs.isLog(log.name())
+                    && log.expiryMillis() < running.tables().get(table).expiryMillis())
                 floors.merge(log.name(), lastDeadline.applyAsLong(table), Math::max);
         }
         if (floors.isEmpty()) return next;
         List<Catalog.Field> entries = floors.entrySet().stream()
-                .map(floor -> new Catalog.Field(floor.getKey(), FieldType.INTEGER, 0, List.of(), floor.getValue(), false))
+                .map(floor ->
+                        new Catalog.Field(floor.getKey(), FieldType.INTEGER, 0, List.of(), floor.getValue(), false))
                 .toList();
         return next.with(new Catalog.Source(SOURCE, entries, false));
     }

@@ -1,7 +1,7 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.OutputFloors;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.OutputFloors;
 import io.tidetable.wire.Outputs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +28,8 @@ final class BackupCatalog {
                         .filter(table -> !Catalog.isReplaced(table.name()) && !Outputs.isLog(table.name()))
                         .toList(),
                 cluster.sources().stream()
-                        .filter(source -> !Catalog.isReplaced(source.name()) && !source.name().equals(OutputFloors.SOURCE))
+                        .filter(source -> !Catalog.isReplaced(source.name())
+                                && !source.name().equals(OutputFloors.SOURCE))
                         .toList());
     }
 

@@ -1,7 +1,5 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.wire.OutputFloors;
-import java.util.function.IntToLongFunction;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
@@ -11,6 +9,7 @@ import io.tidetable.core.state.JobVersion;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.OutputFloors;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
@@ -19,6 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,8 +48,13 @@ final class AdminDesk {
     private List<Decision> prepared = List.of();
     private boolean proposed;
 
-    AdminDesk(LeaderContext context, Leases leases, Runnable acceptClock, IntToLongFunction lastOutputDeadline, Runnable wake) {
-this.lastOutputDeadline = lastOutputDeadline;
+    AdminDesk(
+            LeaderContext context,
+            Leases leases,
+            Runnable acceptClock,
+            IntToLongFunction lastOutputDeadline,
+            Runnable wake) {
+        this.lastOutputDeadline = lastOutputDeadline;
         this.leases = leases;
         tickets = new Tickets(context.state());
         this.acceptClock = acceptClock;
@@ -87,7 +92,8 @@ this.lastOutputDeadline = lastOutputDeadline;
     /** Only now is it certain that the running job commits no further record. */
     private Decision withFloors(Decision decision) {
         if (!(decision instanceof Decision.Deploy(JobSpec job, Catalog catalog))) return decision;
-        return new Decision.Deploy(job, OutputFloors.raised(context.state().job().catalog(), catalog, lastOutputDeadline));
+        return new Decision.Deploy(
+                job, OutputFloors.raised(context.state().job().catalog(), catalog, lastOutputDeadline));
     }
 
     /** A tick that finds a producer between two nodes makes no read fresh. */

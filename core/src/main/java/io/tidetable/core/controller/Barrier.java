@@ -1,10 +1,9 @@
 package io.tidetable.core.controller;
 
-import org.jspecify.annotations.Nullable;
-import io.tidetable.core.port.OutputDeadline;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Allowance;
+import io.tidetable.core.port.OutputDeadline;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.CommittedEpoch;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives epochs, one at a time.
@@ -230,7 +230,9 @@ final class Barrier {
     long lastOutputDeadline(int table) {
         if (outputDeadlines != null) return OutputDeadline.last(outputDeadlines, table);
         long keptMillis = state.job().catalog().tables().get(table).expiryMillis();
-        return state.committed() == 0 ? 0 : committedMillis() + Math.min(keptMillis, Long.MAX_VALUE - committedMillis());
+        return state.committed() == 0
+                ? 0
+                : committedMillis() + Math.min(keptMillis, Long.MAX_VALUE - committedMillis());
     }
 
     void acceptClock() {
@@ -273,7 +275,9 @@ final class Barrier {
         // One owner reads all of a stored batch, so a piece says nothing of who is slow.
         if (!allowances.heldWorkBack()) tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);
         costs.committed(prepared.values());
-        outputDeadlines = prepared.values().stream().flatMap(report -> report.outputDeadlines().stream()).toList();
+        outputDeadlines = prepared.values().stream()
+                .flatMap(report -> report.outputDeadlines().stream())
+                .toList();
         allowances.committed(prepared.values());
         // Reads and input wait for the rest of the work, so that does not wait for the beat.
         if (allowances.heldWorkBack() || allowances.catchingUp()) dueNanos = context.now();

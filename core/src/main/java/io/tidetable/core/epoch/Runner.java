@@ -1,8 +1,5 @@
 package io.tidetable.core.epoch;
 
-import io.tidetable.core.state.CommittedEpoch;
-import java.util.function.IntFunction;
-import io.tidetable.core.port.OutputDeadline;
 import io.tidetable.core.history.Keeper;
 import io.tidetable.core.history.Replica;
 import io.tidetable.core.history.Replicas;
@@ -14,12 +11,14 @@ import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.OutputDeadline;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Layout;
 import io.tidetable.core.state.StoredBatch;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.tidetable.core.message;
 
-import io.tidetable.core.port.OutputDeadline;
 import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.OutputDeadline;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Sources;
 import io.tidetable.core.state.Decision;

@@ -32,6 +32,10 @@ public record OutputDeadline(int table, long millis) {
 
     /** 0 if that output has had no record. */
     public static long last(Collection<OutputDeadline> all, int table) {
-        return all.stream().filter(each -> each.table == table).mapToLong(OutputDeadline::millis).max().orElse(0);
+        return all.stream()
+                .filter(each -> each.table == table)
+                .mapToLong(OutputDeadline::millis)
+                .max()
+                .orElse(0);
     }
 }

@@ -1,9 +1,9 @@
 package io.tidetable.engine.job;
 
-import io.tidetable.wire.OutputFloors;
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deadlines;
+import io.tidetable.wire.OutputFloors;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -80,7 +80,9 @@ public final class Planner {
         for (Catalog.Table table : catalog.tables())
             tables.add(new Plan.Target(new Shape(table.name(), table.fields()), table.expiryMillis()));
         for (DeclaredTable table : job.all(DeclaredTable.class))
-            tables.set(catalog.tableIndex(table.name), new Plan.Target(shape(table), table.expiryMillis, OutputFloors.of(catalog, table.name)));
+            tables.set(
+                    catalog.tableIndex(table.name),
+                    new Plan.Target(shape(table), table.expiryMillis, OutputFloors.of(catalog, table.name)));
         for (Catalog.Source source : catalog.sources())
             inlets.add(new Plan.Inlet(source.name(), new Shape(source.name(), source.fields()), List.of()));
 
