@@ -25,13 +25,17 @@ final class NaiveTwin {
         timeMillis = 0;
     }
 
-    NaiveTwin(NaiveTwin parent, long timeMillis, long expiryMillis) {
+    NaiveTwin(NaiveTwin parent, long timeMillis) {
         this.timeMillis = timeMillis;
         items.putAll(parent.items);
         ordered.putAll(parent.ordered);
         combined.putAll(parent.combined);
         written.putAll(parent.written);
         deadLetters = parent.deadLetters;
+    }
+
+    /** Call after the epoch's updates, which meet the parent's rows. */
+    void expire(long expiryMillis) {
         if (expiryMillis > 0) items.keySet().removeIf(key -> written.get(key) + expiryMillis <= timeMillis);
     }
 

@@ -44,6 +44,10 @@ final class Rig implements AutoCloseable {
     Program program;
     List<EpochRun.StreamHash> holds = List.of();
     Allowance allowance = Allowance.UNLIMITED;
+
+    /** False to have updates meet the rows of their own epoch, as in earlier releases. */
+    boolean tellsParent = true;
+
     long opened;
     long committed;
 
@@ -96,6 +100,7 @@ final class Rig implements AutoCloseable {
                     tasks.add(new Program.Task(partition, updatesOf(partition.partition())));
             runs.add(program.begin(opened, time(opened), tasks, routing, workers));
             runs.getLast().hold(holds);
+            if (tellsParent) runs.getLast().succeed(time(committed));
             runs.getLast().limit(allowance);
         }
         List<List<byte[]>> sent = List.copyOf(routed);

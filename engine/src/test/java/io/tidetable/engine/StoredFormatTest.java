@@ -27,6 +27,7 @@ class StoredFormatTest {
     void lineageDigestsAndCheckpointsAreThoseOfTheFirstRelease() {
         try (Rig rig = new Rig(new ScriptedJob(Rig.time(4)), 2, 1);
                 Rig rebuilt = new Rig(new ScriptedJob(Rig.time(4)), 2, 1)) {
+            rig.tellsParent = false;
             for (int epoch = 0; epoch < 10; epoch++) {
                 rig.update("items", key(), new RowUpdate.Edit(0, false, Packing.pack(text())));
                 rig.update("items", key(), new RowUpdate.Edit(1, true, Packing.pack(random.nextLong())));

@@ -51,8 +51,9 @@ class TwinTest {
     }
 
     private void step() {
-        NaiveTwin twin = new NaiveTwin(twins.lastEntry().getValue(), Rig.time(rig.opened + 1), expiryMillis);
+        NaiveTwin twin = new NaiveTwin(twins.lastEntry().getValue(), Rig.time(rig.opened + 1));
         if (random.nextInt(4) > 0) feed(twin);
+        else twin.expire(expiryMillis);
         if (random.nextInt(6) == 0) rig.abortAfter(random.nextInt(3));
         else twins.put(rig.commit(), twin);
 
@@ -79,6 +80,7 @@ class TwinTest {
                 twin.set(key, 0, text);
             }
         }
+        twin.expire(expiryMillis);
         List<NaiveTwin.Event> events = new ArrayList<>();
         ScriptedJob.Action[] actions = ScriptedJob.Action.values();
         ScriptedJob.Action favourite = actions[random.nextInt(actions.length)];

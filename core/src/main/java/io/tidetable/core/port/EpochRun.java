@@ -80,6 +80,12 @@ public interface EpochRun {
     void hold(List<StreamHash> holds);
 
     /**
+     * Before the first round: the batch time of the last epoch that committed. Updates meet the rows that were live then, which
+     * are those that their senders could read. So a row cannot expire under a saved update, however late this epoch is.
+     */
+    void succeed(long parentMillis);
+
+    /**
      * Runs the next round. The first round's blocks come from {@link Program#route}, in the order that their records must
      * be folded. Empty ones must be there too, since a block's place ranks its records on every node (R4). Later rounds get
      * the nodes' blocks in any order.

@@ -18,6 +18,7 @@ final class Editors {
     private final List<RowEditor> editors = new ArrayList<>();
     private final BitSet bound = new BitSet();
     private final BitSet touched = new BitSet();
+    private boolean updating;
 
     Editors(CompiledProgram program, Sums sums) {
         this.program = program;
@@ -40,6 +41,15 @@ final class Editors {
         }
     }
 
+    /** Runs the task's updates, which meet the rows of an earlier time than its folds do. */
+    void forUpdates(TaskState task, Runnable updates) {
+        updating = task.updatesMillis != task.timeMillis;
+        if (updating) release(task);
+        updates.run();
+        if (updating) release(task);
+        updating = false;
+    }
+
     /** Leaves the partition, keeping its digests. */
     void release(TaskState task) {
         for (int table = 0; table < task.digests.length; table++)
@@ -53,6 +63,7 @@ final class Editors {
         long digest = table < task.digests.length ? task.digests[table] : 0;
         editors.get(table).bind(task.partition, task.epoch, task.timeMillis, task.overwrites, digest);
         editors.get(table).keepFor(task.timersKeepRows ? program.unfired(table) : UnfiredTimers.NONE);
+        if (updating) editors.get(table).showAsOf(task.updatesMillis);
         bound.set(table);
     }
 

@@ -78,14 +78,20 @@ final class Folder {
     byte[] run(TaskState task, int round, Buffer input) {
         task.timersKeepRows = timersKeepRows;
         if (timersKeepRows) recorded.markTimersKeepRows();
+        if (round == 0 && task.updatesMillis != task.timeMillis) recorded.markUpdatesAt(task.updatesMillis);
         foldAll(task, round, input);
         return recorded.take();
     }
 
     void runAgain(TaskState task, int round, byte[] input) {
-        task.timersKeepRows = RecordedInput.timersKeepRows(input);
-        int rest = RecordedInput.takeEarly(input, again);
-        if (again.size() > 0) foldRecords(task, round, again);
+        var preface = RecordedInput.Preface.of(input, task.timeMillis);
+        task.timersKeepRows = preface.timersKeepRows();
+        task.updatesMillis = preface.updatesMillis();
+        int rest = preface.end();
+        if (preface.earlyBytes() > 0) {
+            again.fill(input, rest - preface.earlyBytes(), preface.earlyBytes());
+            foldRecords(task, round, again);
+        }
         again.fill(input, rest, input.length - rest);
         foldAll(task, round, again);
     }
@@ -97,8 +103,10 @@ final class Folder {
             // Earlier releases let an update saturate. One that fails now leaves a dead letter, and so a recorded
             // input.
             boolean saturating = task.replaying && !RecordedInput.isOne(input);
+            editors.forUpdates(task, () -> {
             for (int from = 0; from < task.updates.size() && from == task.takenUpdates; from += ProbeBatch.SIZE)
                 update(task, from, saturating);
+            });
             if (failedUpdates.letters.size() > 0) foldRecords(task, round, failedUpdates.letters);
             failedUpdates.letters.truncate(0);
             if (!beingRestored)

@@ -6,7 +6,6 @@ import io.tidetable.engine.memory.Memory;
 import io.tidetable.engine.tuple.Columns;
 import io.tidetable.engine.tuple.Slots;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
  * Writes a task's input for one round as lineage keeps it, from the records that the fold has decoded anyway.
@@ -16,8 +15,13 @@ import java.util.Arrays;
  * run:          stage: varint | count of records: byte | their {@link Columns}
  * </pre>
  *
- * One of two things may come first. {@code 0x82 0x00} says that unfired timers kept their rows past their deadlines.
- * {@code 0x81 0x00 | length: int | input} is no longer written: it has imports that renewed such rows, ahead of the updates.
+ * A {@link Preface} may come first. Each of its parts may be missing:
+ *
+ * <pre>
+ * 0x82 0x00                          unfired timers kept their rows past their deadlines
+ * 0x83 0x00 | batch time: long       the updates met the rows that were live then
+ * 0x81 0x00 | length: int | input    no longer written: imports that renewed rows, ahead of the updates
+ * </pre>
  *
  * Earlier releases kept the {@link Gatherer}'s form. That starts with a stage as a varint, and no varint is written as those two bytes.
  */
@@ -27,10 +31,33 @@ final class RecordedInput {
     private static final byte[] MARK = {(byte) 0x80, 0};
     private static final byte[] EARLY_MARK = {(byte) 0x81, 0};
     private static final byte[] KEEPING_MARK = {(byte) 0x82, 0};
-    private static final int EARLY_HEADER_BYTES = MARK_BYTES + Integer.BYTES;
+    private static final byte[] UPDATES_MARK = {(byte) 0x83, 0};
     private static final byte[] NOTHING = {};
 
+    /**
+     * @param earlyBytes the size of the input with which it ends
+     * @param end where the runs start
+     */
+    record Preface(boolean timersKeepRows, long updatesMillis, int earlyBytes, int end) {
+        /** @param timeMillis the epoch's batch time */
+        static Preface of(byte[] input, long timeMillis) {
+            ByteBuffer in = ByteBuffer.wrap(input);
+            boolean timersKeepRows = takes(in, KEEPING_MARK);
+            long updatesMillis = takes(in, UPDATES_MARK) ? in.getLong() : timeMillis;
+            int earlyBytes = takes(in, EARLY_MARK) ? in.getInt() : 0;
+            return new Preface(timersKeepRows, updatesMillis, earlyBytes, in.position() + earlyBytes);
+        }
+
+        private static boolean takes(ByteBuffer in, byte[] mark) {
+            int at = in.position();
+            if (in.remaining() < MARK_BYTES || in.get(at) != mark[0] || in.get(at + 1) != mark[1]) return false;
+            in.position(at + MARK_BYTES);
+            return true;
+        }
+    }
+
     private final Buffer out = new Buffer();
+    private boolean hasRuns;
 
     static boolean isOne(Buffer input) {
         return input.size() >= MARK_BYTES
@@ -38,29 +65,22 @@ final class RecordedInput {
                 && Memory.getByte(input.start() + 1) == MARK[1];
     }
 
-    static boolean timersKeepRows(byte[] input) {
-        return input.length >= MARK_BYTES && Arrays.equals(input, 0, MARK_BYTES, KEEPING_MARK, 0, MARK_BYTES);
-    }
-
-    /** Fills the buffer with what was folded ahead of the updates, which is mostly nothing, and returns where the rest starts. */
-    static int takeEarly(byte[] input, Buffer early) {
-        early.truncate(0);
-        if (timersKeepRows(input)) return MARK_BYTES;
-        if (input.length < EARLY_HEADER_BYTES || !Arrays.equals(input, 0, MARK_BYTES, EARLY_MARK, 0, MARK_BYTES))
-            return 0;
-        early.add(input, EARLY_HEADER_BYTES, ByteBuffer.wrap(input).getInt(MARK_BYTES));
-        return EARLY_HEADER_BYTES + early.size();
-    }
-
     /** Call before the round's first record. */
     void markTimersKeepRows() {
         out.add(KEEPING_MARK, 0, MARK_BYTES);
     }
 
+    /** Call after that, and before the round's first record. */
+    void markUpdatesAt(long timeMillis) {
+        byte[] part = ByteBuffer.allocate(MARK_BYTES + Long.BYTES).put(UPDATES_MARK).putLong(timeMillis).array();
+        out.add(part, 0, part.length);
+    }
+
     /** Adds records that lie {@code stride} bytes apart; at most a batch. */
     void add(Plan.Stage stage, long slots, int stride, int count) {
         if (count == 0) return;
-        if (out.size() <= MARK_BYTES) out.add(MARK, 0, MARK_BYTES);
+        if (!hasRuns) out.add(MARK, 0, MARK_BYTES);
+        hasRuns = true;
         out.addSmall(stage.id());
         out.addSmall(count);
         Columns.write(stage.input(), slots, stride, count, out);
@@ -72,6 +92,7 @@ final class RecordedInput {
 
     /** What has been added since the last call. */
     byte[] take() {
+        hasRuns = false;
         if (out.size() == 0) return NOTHING;
         byte[] bytes = out.toArray();
         out.truncate(0);

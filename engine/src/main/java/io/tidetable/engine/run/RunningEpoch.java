@@ -70,6 +70,13 @@ final class RunningEpoch implements EpochRun {
     }
 
     @Override
+    public void succeed(long parentMillis) {
+        if (program.plan.tables().stream().allMatch(table -> table.expiryMillis() == 0)) return;
+        for (TaskState task : tasks)
+            if (!task.updates.isEmpty()) task.updatesMillis = Math.min(parentMillis, task.timeMillis);
+    }
+
+    @Override
     public void round(List<byte[]> blocks, Consumer<List<byte[]>> then) {
         if (aborted) return;
         if (running > 0 || rounds == program.rounds()) throw new IllegalStateException("no round is due");
@@ -170,7 +177,7 @@ final class RunningEpoch implements EpochRun {
         task.partition.write(() -> {
             if (round == 0) timers.prepare(task, program::unfired);
             if (round == 0)
-                task.partition.prepareFor(epoch, task.timeMillis, program.plan::isWatched, program::unfired);
+                task.partition.prepareFor(epoch, task.updatesMillis, program.plan::isWatched, program::unfired);
             task.inputs.add(lane.folder.run(task, round, input));
         });
         task.busyNanos += System.nanoTime() - start;

@@ -43,6 +43,9 @@ final class TaskState {
     /** Whether unfired timers keep their rows in this round. In the lineage of earlier releases they do not. */
     boolean timersKeepRows;
 
+    /** The batch time by which its updates tell whether a row has expired. Its sweep must not go further. */
+    long updatesMillis;
+
     /** How many of the first updates have been taken. */
     int takenUpdates;
 
@@ -61,6 +64,7 @@ final class TaskState {
         this.updates = task.updates();
         this.epoch = epoch;
         this.timeMillis = timeMillis;
+        this.updatesMillis = timeMillis;
         this.replaying = mode != Mode.LIVE;
         this.overwrites = mode == Mode.REPLAY;
         this.digests = new long[tables];

@@ -87,6 +87,11 @@ public class RowDraft {
         newForm = layout.form(deadline);
     }
 
+    /** Shows the rows that were live at that earlier batch time, until the next {@link #bind}. */
+    public final void showAsOf(long earlierMillis) {
+        timeMillis = earlierMillis;
+    }
+
     /** The timers that keep rows past their deadlines, from now on. */
     public final void keepFor(UnfiredTimers timers) {
         unfired = timers;

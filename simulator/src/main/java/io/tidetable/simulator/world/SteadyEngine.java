@@ -161,6 +161,11 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
+        public void succeed(long parentMillis) {
+            real.succeed(parentMillis);
+        }
+
+        @Override
         public void round(List<byte[]> blocks, Consumer<List<byte[]>> then) {
             real.round(blocks, then);
         }
