@@ -82,6 +82,7 @@ public final class Runner {
             this.early = early;
             work.listen(early);
             work.hold(open.holds());
+            work.succeed(context.state().recent(1).getFirst().timeMillis());
             work.limit(open.allowance());
         }
 
