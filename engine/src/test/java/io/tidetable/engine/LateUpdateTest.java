@@ -40,11 +40,14 @@ class LateUpdateTest {
         try (Rig rig = new Rig(carts(watched), 1, 1)) {
             rig.send("import:carts", Packing.pack("old", 5L)).commit();
             rig.opened += 8;
-            rig.send("import:carts", Packing.pack("updated", 5L), Packing.pack("idle", 5L)).commit();
+            rig.send("import:carts", Packing.pack("updated", 5L), Packing.pack("idle", 5L))
+                    .commit();
             rig.commit();
             rig.opened += 60;
             rig.abortAfter(1);
-            rig.update("carts", "updated", ONE_MORE).update("carts", "old", ONE_MORE).commit();
+            rig.update("carts", "updated", ONE_MORE)
+                    .update("carts", "old", ONE_MORE)
+                    .commit();
 
             Map<String, List<Object>> expected = Map.of("updated", List.of(6L), "old", List.of(1L));
             assertThat(rig.scan("carts", rig.committed)).isEqualTo(expected);
@@ -52,7 +55,12 @@ class LateUpdateTest {
             assertThat(rig.scan("carts", rig.committed)).isEqualTo(expected);
             Rows standby = rig.engine.create(0);
             for (Rig.Lineage entry : rig.lineage)
-                assertThat(entry.program().follow(entry.epoch(), Rig.time(entry.epoch()), new Program.Task(standby, entry.updates()), entry.outcome().inputs()))
+                assertThat(entry.program()
+                                .follow(
+                                        entry.epoch(),
+                                        Rig.time(entry.epoch()),
+                                        new Program.Task(standby, entry.updates()),
+                                        entry.outcome().inputs()))
                         .isEqualTo(entry.outcome().digests());
             for (int epoch = 0; epoch < 3; epoch++) rig.commit();
             assertThat(rig.scan("carts", rig.committed)).isEqualTo(expected);

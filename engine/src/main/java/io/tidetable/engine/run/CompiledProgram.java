@@ -116,8 +116,11 @@ public final class CompiledProgram implements Program {
         return inLane(lane -> {
             boolean open = state.partition.write(() -> {
                 state.partition.dropTimers();
-                long updatesMillis = inputs.isEmpty() ? timeMillis : RecordedInput.Preface.of(inputs.getFirst(), timeMillis).updatesMillis();
-state.partition.prepareFor(epoch, updatesMillis, plan::isWatched, this::unfired);
+                long updatesMillis = inputs.isEmpty()
+                        ? timeMillis
+                        : RecordedInput.Preface.of(inputs.getFirst(), timeMillis)
+                                .updatesMillis();
+                state.partition.prepareFor(epoch, updatesMillis, plan::isWatched, this::unfired);
                 foldAgain(lane, state, inputs);
             });
             if (!open) throw new Rows.GoneException();

@@ -104,8 +104,8 @@ final class Folder {
             // input.
             boolean saturating = task.replaying && !RecordedInput.isOne(input);
             editors.forUpdates(task, () -> {
-            for (int from = 0; from < task.updates.size() && from == task.takenUpdates; from += ProbeBatch.SIZE)
-                update(task, from, saturating);
+                for (int from = 0; from < task.updates.size() && from == task.takenUpdates; from += ProbeBatch.SIZE)
+                    update(task, from, saturating);
             });
             if (failedUpdates.letters.size() > 0) foldRecords(task, round, failedUpdates.letters);
             failedUpdates.letters.truncate(0);

@@ -72,7 +72,10 @@ final class RecordedInput {
 
     /** Call after that, and before the round's first record. */
     void markUpdatesAt(long timeMillis) {
-        byte[] part = ByteBuffer.allocate(MARK_BYTES + Long.BYTES).put(UPDATES_MARK).putLong(timeMillis).array();
+        byte[] part = ByteBuffer.allocate(MARK_BYTES + Long.BYTES)
+                .put(UPDATES_MARK)
+                .putLong(timeMillis)
+                .array();
         out.add(part, 0, part.length);
     }
 
