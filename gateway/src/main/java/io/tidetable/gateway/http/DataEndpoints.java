@@ -105,7 +105,7 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
     }
 
     /** The body goes as one batch, so it commits whole or not at all. */
-    CompletableFuture<Response> send(Tidetable client, Exchange request, Route.SendEvents events) {
+    CompletableFuture<Response> send(Tidetable client, Exchange request, Route.SendEvents events, PostOrder.Turn turn) {
         Session session = request.openSession(client);
         return work.runIf(request.hasLargeBody(), request::takeBody)
                 .thenCombine(
@@ -116,7 +116,7 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
                         client,
                         () -> post.pack(client)
                                 .thenCompose(batch -> posted.holdUntil(
-                                        client.send(events.stream(), events.offset(), batch),
+                                        turn.send(events.offset(), events.offset() + batch.count(), () -> client.send(events.stream(), events.offset(), batch)),
                                         new PostedBatches.Batch(
                                                 batch.source().number(),
                                                 events.stream(),

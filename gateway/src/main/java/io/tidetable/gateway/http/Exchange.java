@@ -32,7 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP request, from its headers to its answer. */
 final class Exchange implements Call {
-    private static final byte[] NO_BODY = {};
+    /** A post of events counts once more for each so many bytes, so that one pipeline cannot take all the room for uploads. */
+private static final int EVENT_BYTES_PER_WEIGHT = 128 << 10;
+
+private static final byte[] NO_BODY = {};
     private static final AsciiString SESSION = AsciiString.cached("Tidetable-Session");
     private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
 
@@ -40,6 +43,7 @@ final class Exchange implements Call {
     private final EventLoop loop;
     private final Upload upload;
     private final Endpoints endpoints;
+private final PostOrder postOrder;
     private final List<byte[]> body = new ArrayList<>(1);
     private @Nullable Route route;
     private @Nullable Login login;
@@ -49,11 +53,12 @@ final class Exchange implements Call {
     private boolean keepAlive;
     private long arrivalNanos;
 
-    Exchange(HttpRequest head, Channel channel, Budget uploads, Endpoints endpoints) {
+    Exchange(HttpRequest head, Channel channel, Budget uploads, Endpoints endpoints, PostOrder postOrder) {
         this.head = head;
         this.loop = channel.eventLoop();
         this.upload = new Upload(channel, uploads);
         this.endpoints = endpoints;
+this.postOrder = postOrder;
     }
 
     void setRoute(Route known) {
@@ -105,7 +110,11 @@ final class Exchange implements Call {
         return Objects.requireNonNull(login);
     }
 
-    EventLoop loop() {
+    PostOrder postOrder() {
+return postOrder;
+}
+
+EventLoop loop() {
         return loop;
     }
 
@@ -146,7 +155,9 @@ final class Exchange implements Call {
     public Footprint footprint() {
         if (route instanceof Route.ReadRows)
             return new Footprint(Footprint.Kind.READ, List.of(), KeysJson.mostKeysIn(upload.size()));
-        return head.method().equals(HttpMethod.POST) ? Footprint.EVERYTHING : Footprint.NOTHING;
+        if (route instanceof Route.SendEvents)
+return new Footprint(Footprint.Kind.EVENTS, List.of(), 1 + (int) (upload.size() / EVENT_BYTES_PER_WEIGHT));
+return head.method().equals(HttpMethod.POST) ? Footprint.EVERYTHING : Footprint.NOTHING;
     }
 
     @Override

@@ -35,6 +35,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private final Admission admission;
     private final Endpoints endpoints;
     private final Budget uploads;
+private final PostOrder postOrder = new PostOrder();
 
     /** Null between requests, and while a refused body is dropped. */
     private @Nullable Exchange arriving;
@@ -53,7 +54,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         if (ended) return;
         if (part instanceof HttpRequest head) {
             keepAlive = HttpUtil.isKeepAlive(head);
-            arriving = new Exchange(head, context.channel(), uploads, endpoints);
+            arriving = new Exchange(head, context.channel(), uploads, endpoints, postOrder);
         }
         boolean last = part instanceof LastHttpContent;
         Exchange exchange = arriving;

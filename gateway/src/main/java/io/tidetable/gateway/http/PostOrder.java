@@ -1,0 +1,76 @@
+package io.tidetable.gateway.http;
+
+import io.tidetable.client.ConflictException;
+import io.tidetable.client.Futures;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * Lets one connection's pipelined posts to a stream share an epoch, with the answers that they would get one at a time.
+ * A post that continues the one before it is sent right behind that. Any other waits for the earlier ones' answers.
+ */
+final class PostOrder {
+    private static final long NOT_SENT = -1;
+
+    private record Stream(String source, String name) {}
+
+    /**
+     * @param sent the offset after the post, once it is on its way
+     * @param ended completes once it and all before it have their answers
+     */
+    private record Progress(CompletableFuture<Long> sent, CompletableFuture<Void> ended) {
+        static final Progress NONE =
+                new Progress(CompletableFuture.completedFuture(NOT_SENT), CompletableFuture.completedFuture(null));
+    }
+
+    private final Map<Stream, Progress> last = new ConcurrentHashMap<>();
+
+    /** Call in the order of the requests. */
+    Turn next(Route.SendEvents post) {
+        return new Turn(new Stream(post.source(), post.stream()));
+    }
+
+    /** One post's place in its stream. Any thread. */
+    final class Turn {
+        private final Stream stream;
+        private final Progress own = new Progress(new CompletableFuture<>(), new CompletableFuture<>());
+        private final Progress before;
+
+        private Turn(Stream stream) {
+            this.stream = stream;
+            Progress earlier = last.put(stream, own);
+            before = earlier == null ? Progress.NONE : earlier;
+        }
+
+        /** Sends the offsets {@code from} up to {@code to}, when the posts before allow it. */
+        <T> CompletableFuture<T> send(long from, long to, Supplier<CompletableFuture<T>> sending) {
+            Supplier<CompletableFuture<T>> now = () -> {
+                CompletableFuture<T> answer = sending.get();
+                own.sent.complete(to);
+                return answer;
+            };
+            Supplier<CompletableFuture<T>> afterwards = () -> before.ended.thenCompose(_ -> now.get());
+            return before.sent.thenCompose(reached -> reached != from
+                    ? afterwards.get()
+                    // It may overtake an earlier post that has to be tried again.
+                    : now.get()
+                            .exceptionallyCompose(failure ->
+                                    leftGap(failure) ? afterwards.get() : CompletableFuture.failedFuture(failure)));
+        }
+
+        /** Call when the post has its answer, whether it was sent or not. */
+        void end() {
+            own.sent.complete(NOT_SENT);
+            var _ = before.ended.thenRun(() -> {
+                last.remove(stream, own);
+                own.ended.complete(null);
+            });
+        }
+    }
+
+    private static boolean leftGap(Throwable failure) {
+        return Futures.cause(failure) instanceof ConflictException conflict && !conflict.differs();
+    }
+}
