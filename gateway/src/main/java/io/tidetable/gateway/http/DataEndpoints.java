@@ -116,7 +116,10 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
                         client,
                         () -> post.pack(client)
                                 .thenCompose(batch -> posted.holdUntil(
-                                        turn.send(events.offset(), events.offset() + batch.count(), () -> client.send(events.stream(), events.offset(), batch)),
+                                        turn.send(
+                                                events.offset(),
+                                                events.offset() + batch.count(),
+                                                () -> client.send(events.stream(), events.offset(), batch)),
                                         new PostedBatches.Batch(
                                                 batch.source().number(),
                                                 events.stream(),

@@ -18,10 +18,12 @@ record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
             case Route.UpdateRow update ->
                 client(request).thenCompose(client -> data.update(client, request, update.row()));
             case Route.SendEvents events -> {
-CompletableFuture<Tidetable> connected = client(request);
-PostOrder.Turn turn = request.postOrder().next(events);
-yield connected.thenCompose(client -> data.send(client, request, events, turn)).whenComplete((_, _) -> turn.end());
-}
+                CompletableFuture<Tidetable> connected = client(request);
+                PostOrder.Turn turn = request.postOrder().next(events);
+                yield connected
+                        .thenCompose(client -> data.send(client, request, events, turn))
+                        .whenComplete((_, _) -> turn.end());
+            }
             case Route.Erase _ -> client(request).thenCompose(client -> ErasureEndpoints.begin(client, request));
             case Route.GetErasure get ->
                 client(request).thenCompose(client -> ErasureEndpoints.progress(client, get.number()));

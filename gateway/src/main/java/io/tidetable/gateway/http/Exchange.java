@@ -33,9 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** One HTTP request, from its headers to its answer. */
 final class Exchange implements Call {
     /** A post of events counts once more for each so many bytes, so that one pipeline cannot take all the room for uploads. */
-private static final int EVENT_BYTES_PER_WEIGHT = 128 << 10;
+    private static final int EVENT_BYTES_PER_WEIGHT = 128 << 10;
 
-private static final byte[] NO_BODY = {};
+    private static final byte[] NO_BODY = {};
     private static final AsciiString SESSION = AsciiString.cached("Tidetable-Session");
     private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
 
@@ -43,7 +43,7 @@ private static final byte[] NO_BODY = {};
     private final EventLoop loop;
     private final Upload upload;
     private final Endpoints endpoints;
-private final PostOrder postOrder;
+    private final PostOrder postOrder;
     private final List<byte[]> body = new ArrayList<>(1);
     private @Nullable Route route;
     private @Nullable Login login;
@@ -58,7 +58,7 @@ private final PostOrder postOrder;
         this.loop = channel.eventLoop();
         this.upload = new Upload(channel, uploads);
         this.endpoints = endpoints;
-this.postOrder = postOrder;
+        this.postOrder = postOrder;
     }
 
     void setRoute(Route known) {
@@ -111,10 +111,10 @@ this.postOrder = postOrder;
     }
 
     PostOrder postOrder() {
-return postOrder;
-}
+        return postOrder;
+    }
 
-EventLoop loop() {
+    EventLoop loop() {
         return loop;
     }
 
@@ -156,8 +156,8 @@ EventLoop loop() {
         if (route instanceof Route.ReadRows)
             return new Footprint(Footprint.Kind.READ, List.of(), KeysJson.mostKeysIn(upload.size()));
         if (route instanceof Route.SendEvents)
-return new Footprint(Footprint.Kind.EVENTS, List.of(), 1 + (int) (upload.size() / EVENT_BYTES_PER_WEIGHT));
-return head.method().equals(HttpMethod.POST) ? Footprint.EVERYTHING : Footprint.NOTHING;
+            return new Footprint(Footprint.Kind.EVENTS, List.of(), 1 + (int) (upload.size() / EVENT_BYTES_PER_WEIGHT));
+        return head.method().equals(HttpMethod.POST) ? Footprint.EVERYTHING : Footprint.NOTHING;
     }
 
     @Override

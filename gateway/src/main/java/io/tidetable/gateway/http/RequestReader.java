@@ -35,7 +35,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private final Admission admission;
     private final Endpoints endpoints;
     private final Budget uploads;
-private final PostOrder postOrder = new PostOrder();
+    private final PostOrder postOrder = new PostOrder();
 
     /** Null between requests, and while a refused body is dropped. */
     private @Nullable Exchange arriving;

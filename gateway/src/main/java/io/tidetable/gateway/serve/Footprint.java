@@ -17,9 +17,9 @@ public record Footprint(Kind kind, List<RowKey> rows, int weight) {
     public enum Kind {
         READ,
         WRITE,
-/** It runs beside other posts of events, so that they share an epoch, and beside nothing else. */
-EVENTS,
-/** It runs after all earlier requests, and before all later ones. */
+        /** It runs beside other posts of events, so that they share an epoch, and beside nothing else. */
+        EVENTS,
+        /** It runs after all earlier requests, and before all later ones. */
         ALONE
     }
 
@@ -29,7 +29,7 @@ EVENTS,
 
     boolean conflictsWith(Footprint other) {
         if (kind == Kind.ALONE || other.kind == Kind.ALONE) return true;
-if (kind == Kind.EVENTS || other.kind == Kind.EVENTS) return kind != other.kind;
+        if (kind == Kind.EVENTS || other.kind == Kind.EVENTS) return kind != other.kind;
         return (kind == Kind.WRITE || other.kind == Kind.WRITE) && !Collections.disjoint(rows, other.rows);
     }
 }

@@ -56,8 +56,8 @@ class PipelinedPostsTest {
     @Test
     void oneThatOvertakesARetriedPostIsNotToldOfAGap() throws IOException {
         AtomicInteger tries = new AtomicInteger();
-        gateway.node.interceptor =
-                request -> request instanceof Request.Produce batch && batch.from() == 0 && tries.incrementAndGet() < 4
+        gateway.node.interceptor = request ->
+                request instanceof Request.Produce batch && batch.from() == 0 && tries.incrementAndGet() < 4
                         ? new Reply.Refused(batch.id(), Refusal.BUSY, "not yet")
                         : null;
 
