@@ -17,16 +17,19 @@ import io.tidetable.gateway.serve.GatewayLimits;
 import io.tidetable.gateway.serve.HeavyWork;
 import io.tidetable.gateway.serve.Protocol;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** HTTP/1.1, as docs/http.md describes it. */
 public final class HttpProtocol implements Protocol {
     private final Admission admission;
+    private final StatusEndpoints status;
     private final Endpoints endpoints;
 
     public HttpProtocol(Accounts accounts, Clients clients, HeavyWork work, NodeView node, PostedBatches posted) {
         admission = new Admission(accounts);
-        endpoints = new Endpoints(clients, new DataEndpoints(work, posted, node), new StatusEndpoints(work, node));
+        status = new StatusEndpoints(work, node);
+        endpoints = new Endpoints(clients, new DataEndpoints(work, posted, node), status);
     }
 
     @Override
@@ -45,8 +48,16 @@ public final class HttpProtocol implements Protocol {
     }
 
     @Override
+    public Optional<Probe> probe() {
+        return Optional.of(new Probe("GET /healthz ", asLast(status.health())));
+    }
+
+    @Override
     public byte[] turnAway(Failure failure) {
-        Response response = Response.of(failure);
+        return asLast(Response.of(failure));
+    }
+
+    private static byte[] asLast(Response response) {
         byte[] head = response.head()
                 .add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
                 .toBytes();

@@ -18,6 +18,15 @@ public final class Budget {
         return false;
     }
 
+    /** Takes the amount even if that passes the limit. */
+    void take(long amount) {
+        used.addAndGet(amount);
+    }
+
+    boolean isSpent() {
+        return used.get() >= limit;
+    }
+
     public void giveBack(long amount) {
         used.addAndGet(-amount);
     }

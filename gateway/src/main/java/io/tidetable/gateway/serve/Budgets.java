@@ -1,13 +1,14 @@
 package io.tidetable.gateway.serve;
 
 /** What all of a node's gateway connections share; see {@link GatewayLimits}. */
-public record Budgets(Budget inFlight, Budget uploads, Budget largeReplies, Budget unread) {
+public record Budgets(Budget inFlight, Budget uploads, Budget largeReplies, Budget unread, Budget waitingReplies) {
     public Budgets() {
         this(
                 new Budget(GatewayLimits.IN_FLIGHT),
                 new Budget(GatewayLimits.UPLOAD_BYTES),
                 new Budget(GatewayLimits.LARGE_REPLY_BYTES),
-                new Budget(GatewayLimits.UNREAD_BYTES));
+                new Budget(GatewayLimits.UNREAD_BYTES),
+ new Budget(GatewayLimits.WAITING_REPLIES));
     }
 
     static Failure tooManyReplies() {

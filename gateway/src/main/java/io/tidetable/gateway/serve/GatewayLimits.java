@@ -7,6 +7,9 @@ public final class GatewayLimits {
     /** For each of the two ports. */
     public static final int CONNECTIONS = 4096;
 
+    /** So many more may be open for a moment, in case they are probes of the node's health. */
+    public static final int PROBE_CONNECTIONS = 64;
+
     public static final int KEYS_PER_READ = 1000;
 
     /** A read counts once for each key. */
@@ -14,6 +17,12 @@ public final class GatewayLimits {
 
     /** Past this a connection's requests wait their turn, and nothing is refused. */
     public static final int IN_FLIGHT_PER_CONNECTION = 128;
+
+    /**
+     * For all replies together that wait behind an earlier request of their connection. Past this each connection runs one
+     * request at a time, and nothing is refused. Those in flight may still join them.
+     */
+    public static final int WAITING_REPLIES = 8192;
 
     public static final int HEADER_BYTES = 16 << 10;
     public static final int REQUEST_BYTES = 2 << 20;

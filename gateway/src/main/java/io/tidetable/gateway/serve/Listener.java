@@ -55,6 +55,7 @@ public final class Listener {
         gauge("requests.in.flight", "Requests being run; a read counts once for each key", budgets.inFlight());
         gauge("upload.bytes", "Memory held by large requests", budgets.uploads());
         gauge("reply.bytes", "Memory held by large replies", budgets.largeReplies());
+        gauge("replies.waiting", "Replies that wait behind an earlier request", budgets.waitingReplies());
         gauge("unread.bytes", "Memory held by replies that clients are not reading", budgets.unread());
     }
 
@@ -62,6 +63,7 @@ public final class Listener {
     public InetSocketAddress listen(InetSocketAddress address, Protocol protocol) throws IOException {
         Budget connections = new Budget(GatewayLimits.CONNECTIONS);
         gauge("connections", "Open connections", connections, "protocol", protocol.name());
+        Budget probes = new Budget(GatewayLimits.PROBE_CONNECTIONS);
         RequestMeters meters = new RequestMeters(registry, protocol.name());
         ChannelFuture bound = new ServerBootstrap()
                 .group(loops)
@@ -77,7 +79,7 @@ public final class Listener {
                             serve(channel, protocol, meters);
                         } else {
                             meters.failed(Failure.Kind.BUSY);
-                            turnAway(channel, protocol);
+                            turnAway(channel, protocol, probes);
                         }
                     }
                 })
@@ -112,12 +114,19 @@ public final class Listener {
         return new Rounds((SingleThreadEventLoop) loop, round, now -> round.isPositive() && pacing.onRequest(now));
     }
 
-    /** Under TLS there is no message, since a handshake is the cost that the limit is there to spare. */
-    private void turnAway(Channel channel, Protocol protocol) {
-        Failure full =
-                Failure.Kind.BUSY.because("this port has its limit of " + GatewayLimits.CONNECTIONS + " connections");
-        channel.writeAndFlush(tls.isPresent() ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(protocol.turnAway(full)))
-                .addListener(ChannelFutureListener.CLOSE);
+    /** Under TLS only those that may be probes get a message, since a handshake is the cost that the limit is there to spare. */
+    private void turnAway(Channel channel, Protocol protocol, Budget probes) {
+        byte[] full = protocol.turnAway(
+                Failure.Kind.BUSY.because("this port has its limit of " + GatewayLimits.CONNECTIONS + " connections"));
+        Optional<Protocol.Probe> probe = protocol.probe();
+        if (probe.isPresent() && probes.tryTake(1)) {
+            channel.closeFuture().addListener(_ -> probes.giveBack(1));
+            tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
+            channel.pipeline().addLast(new ProbeOnly(probe.get(), full));
+        } else {
+            channel.writeAndFlush(tls.isPresent() ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(full))
+                    .addListener(ChannelFutureListener.CLOSE);
+        }
     }
 
     private void gauge(String name, String description, Budget budget, String... tags) {

@@ -46,6 +46,9 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         /** What its answer holds of the budget for large replies. */
         int charged;
 
+        /** Whether its answer counts among those that wait their turn. */
+        boolean waits;
+
         Slot(Call call) {
             this.call = call;
             this.footprint = call.footprint();
@@ -122,6 +125,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
 
     private boolean fitsBesideStarted(Slot next) {
         if (started.isEmpty()) return true;
+        if (budgets.waitingReplies().isSpent()) return false;
         if (startedWeight + next.footprint.weight() > GatewayLimits.IN_FLIGHT_PER_CONNECTION) return false;
         if (startedWrites + next.writes() == 0) return true;
         // An answered read still counts: it may have to run again, and must not see a write that was sent after it.
@@ -130,24 +134,37 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
 
     private void run(ChannelHandlerContext context, Slot slot) {
         slot.answer = null;
+        stopWaiting(slot);
         if (slot.charged > 0) budgets.largeReplies().giveBack(slot.charged);
         slot.charged = 0;
         int weight = slot.call.isLocal() ? 0 : slot.footprint.weight();
         if (weight > 0 && !budgets.inFlight().tryTake(weight)) {
-            slot.answer = refuse(slot, Failure.Kind.BUSY.because("too many requests are in flight on this node"));
+            hold(slot, refuse(slot, Failure.Kind.BUSY.because("too many requests are in flight on this node")));
             return;
         }
         turns.started();
         var _ = start(slot.call).handle((answer, error) -> {
             budgets.inFlight().giveBack(weight);
             Runnable finish = () -> {
-                slot.answer = error == null ? admit(slot, answer) : refuse(slot, error);
+                hold(slot, error == null ? admit(slot, answer) : refuse(slot, error));
                 advance(context);
             };
             if (context.executor().inEventLoop()) finish.run();
             else context.executor().execute(finish);
             return slot;
         });
+    }
+
+    /** The call is over, and a write cannot be refused now, so the answer is counted even past the limit. */
+    private void hold(Slot slot, Answer answer) {
+        slot.answer = answer;
+        slot.waits = !slot.equals(started.peekFirst());
+        if (slot.waits) budgets.waitingReplies().take(1);
+    }
+
+    private void stopWaiting(Slot slot) {
+        if (slot.waits) budgets.waitingReplies().giveBack(1);
+        slot.waits = false;
     }
 
     private static CompletableFuture<Answer> start(Call call) {
@@ -184,6 +201,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
                 continue;
             }
             Slot slot = started.removeFirst();
+            stopWaiting(slot);
             startedWeight -= slot.footprint.weight();
             startedWrites -= slot.writes();
             slot.call.release();

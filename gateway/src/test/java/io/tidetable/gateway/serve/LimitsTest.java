@@ -182,6 +182,8 @@ class LimitsTest {
                 .asString()
                 .startsWith("HTTP/1.1 503")
                 .contains("4096 connections");
+        assertThat(gateway.get(ROW).status()).isEqualTo(503);
+        assertThat(gateway.get("/healthz").status()).isEqualTo(200);
         assertThat(TestGateway.talk(gateway.respPort(), "PING\r\n")).isEqualTo("+PONG\r\n");
     }
 

@@ -13,11 +13,12 @@ import org.junit.jupiter.api.Test;
 class PipelineTest {
     private static final int LARGE = GatewayLimits.SMALL_REPLY_BYTES + 1;
 
-    private final Budgets budgets = new Budgets(new Budget(100), new Budget(0), new Budget(2L * LARGE), new Budget(0));
+    private final Budgets budgets = new Budgets(new Budget(100), new Budget(0), new Budget(2L * LARGE), new Budget(0), new Budget(5));
     private final Intake intake = new Intake();
     private final EmbeddedChannel channel = new EmbeddedChannel(
             intake, new Pipeline(intake, new AtOnce(), budgets, new RequestMeters(new SimpleMeterRegistry(), "test")));
     private final List<String> written = new ArrayList<>();
+    private int begun;
     private int released;
 
     @Test
@@ -34,6 +35,27 @@ class PipelineTest {
     }
 
     @Test
+    void noMoreCallsStartOnceSmallAnswersThatWaitTheirTurnHaveFilledTheirBudget() {
+        CompletableFuture<Answer> slow = submit();
+        for (int i = 0; i < 20; i++) submit().complete(answer("small", 1));
+        assertThat(begun).isEqualTo(1 + 5);
+
+        slow.complete(answer("slow", 1));
+
+        assertThat(written).hasSize(21).doesNotContain("busy");
+        assertThat(budgets.waitingReplies().used()).isZero();
+    }
+
+    @Test
+    void aConnectionGoesOnWhileOthersHoldTheBudgetForWaitingAnswers() {
+        budgets.waitingReplies().take(5);
+
+        for (String name : List.of("a", "b")) submit().complete(answer(name, 1));
+
+        assertThat(written).containsExactly("a", "b");
+    }
+
+    @Test
     void aClosedConnectionGivesEverythingBackOnceItsCallsEnd() {
         CompletableFuture<Answer> slow = submit();
         submit().complete(answer("a", LARGE));
@@ -43,7 +65,7 @@ class PipelineTest {
 
         assertThat(written).isEmpty();
         assertThat(released).isEqualTo(2);
-        assertThat(List.of(budgets.largeReplies(), budgets.inFlight())).allMatch(budget -> budget.used() == 0);
+        assertThat(List.of(budgets.largeReplies(), budgets.inFlight(), budgets.waitingReplies())).allMatch(budget -> budget.used() == 0);
     }
 
     private static final class AtOnce implements Turns {
@@ -85,6 +107,7 @@ class PipelineTest {
 
             @Override
             public CompletableFuture<Answer> start() {
+                begun++;
                 return outcome;
             }
 
