@@ -75,6 +75,12 @@ public interface Session {
     Session seeingUpdatesOf(String account);
 
     /**
+     * As {@link #seeingUpdatesOf}, but an owner that is cut off answers too, marked stale, so that there are rows without a
+     * quorum. Such an answer lacks any update that a successor of that owner has acknowledged to another session.
+     */
+    Session seeingUpdatesOrStale(String account);
+
+    /**
      * The same session, whose calls through this object use another client of the same cluster. A server with a client on
      * each of its threads can so share one session between them.
      */

@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A port answers by what is current, whatever its client has cached and whichever owner it still reaches. */
 class CurrentAnswersTest {
@@ -56,12 +58,32 @@ class CurrentAnswersTest {
 
     @Test
     void anAccountThatOnlyReadsGetsNoStaleRowFromAnOwnerThatIsCutOff() throws IOException {
-        String read = "AUTH reader secret\r\nREADONLY\r\nHGET viewers:a _stale\r\n";
+        String read = "AUTH reader secret\r\nHGET viewers:a _stale\r\n";
         gateway.node.stale = true;
         assertThat(TestGateway.talk(gateway.respPort(), read)).contains("true");
 
         gateway.node.cutOff = true;
 
         assertThat(TestGateway.talk(gateway.respPort(), read)).contains("-UNAVAILABLE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "AUTH reader secret\r\n"})
+    void afterReadOnlyANodeWithoutAQuorumGivesStaleRows(String login) throws IOException {
+        gateway.node.stale = true;
+        gateway.node.cutOff = true;
+
+        assertThat(TestGateway.talk(gateway.respPort(), login + "READONLY\r\nHGET viewers:a _stale\r\n"))
+                .endsWith("true\r\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "AUTH reader secret\r\n"})
+    void afterReadOnlyANodeWithAQuorumTakesNoRowFromAnOwnerThatIsCutOff(String login) throws IOException {
+        gateway.node.stale = true;
+        gateway.node.cutOffAsOwner = true;
+
+        assertThat(TestGateway.talk(gateway.respPort(), login + "READONLY\r\nHGET viewers:a _stale\r\n"))
+                .contains("-UNAVAILABLE");
     }
 }

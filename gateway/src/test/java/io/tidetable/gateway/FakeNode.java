@@ -68,6 +68,9 @@ public final class FakeNode implements AutoCloseable {
     /** Whether it is cut off, and so refuses the reads of an account's own updates. */
     public volatile boolean cutOff;
 
+    /** As if the port were in another node, which has its quorum. */
+    public volatile boolean cutOffAsOwner;
+
     public volatile Status status = Statuses.healthy(address());
 
     /** Answers in place of the node where it gives a reply. It may block, which delays only that request. */
@@ -133,6 +136,7 @@ public final class FakeNode implements AutoCloseable {
                 // No update is ever pending here, and there is no other owner, so the plain requests will do.
                 Request request = switch (sent) {
                     case Request.ReadOwn own -> own.read();
+                    case Request.ReadOwnOrStale own -> own.read();
                     case Request.AwaitSpread spread -> spread.await();
                     default -> sent;
                 };
@@ -140,7 +144,7 @@ public final class FakeNode implements AutoCloseable {
                 received.add(new Received(account, request));
                 var _ = threads.submit(() -> {
                     byte[] reply = Reply.CODEC.encode(
-                            cutOff && sent instanceof Request.ReadOwn
+                            (cutOff || cutOffAsOwner) && sent instanceof Request.ReadOwn
                                     ? new Reply.Refused(sent.id(), Refusal.UNAVAILABLE, "this node is cut off")
                                     : Objects.requireNonNullElseGet(interceptor.apply(request), () -> answer(request)));
                     synchronized (out) {

@@ -83,6 +83,23 @@ class FormerOwnerTest extends AccountScript {
                 .isInstanceOf(Reply.Refused.class);
     }
 
+    @Test
+    void anOwnerThatIsCutOffGivesAStaleRowToWhoAsksButNoneThatLacksAnUpdateWhichItHasSaved() {
+        List<Reply> saved = askAs(SERVICE, addOne(Request.Update.CALLER_KEY));
+        within(5, () -> !saved.isEmpty());
+        cutOffFormer();
+        world.timeline.runFor(2 * SECOND);
+
+        var read = new Request.Read(0, state.cluster(), ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
+        List<Reply> others = askAs(former, "other", new Request.ReadOwnOrStale(read, "other"));
+        List<Reply> own = askAs(former, SERVICE, new Request.ReadOwnOrStale(read, SERVICE));
+        within(5, () -> !others.isEmpty() && !own.isEmpty());
+
+        assertThat(saved).singleElement().isInstanceOf(Reply.Saved.class);
+        assertThat(others).singleElement().matches(reply -> reply instanceof Reply.Row row && row.stale() && !row.found());
+        assertThat(own).singleElement().isInstanceOf(Reply.Refused.class);
+    }
+
     private void expelFormer() {
         former.handicaps.slandered = true;
         within(5, () -> state.member(former.name) == null);

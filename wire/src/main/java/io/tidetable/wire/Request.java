@@ -60,6 +60,9 @@ public sealed interface Request {
      */
     record ReadOwn(Read read, String account) implements RowRead {}
 
+    /** A {@link ReadOwn} that an owner which is cut off answers too, marked stale. It waits for the updates that it knows of. */
+    record ReadOwnOrStale(Read read, String account) implements RowRead {}
+
     /**
      * A read that the partition's standby answers, as its owner does too.
      *

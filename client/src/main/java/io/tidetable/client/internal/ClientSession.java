@@ -34,7 +34,7 @@ final class ClientSession implements Session {
 
     private final Duration timeout;
     private final boolean overlay;
-    private final @Nullable String writer;
+    private final @Nullable Writer writer;
 
     ClientSession(Dispatcher dispatcher) {
         this(dispatcher, new SessionState(), new AtomicInteger(), null, false, null);
@@ -46,7 +46,7 @@ final class ClientSession implements Session {
             AtomicInteger callsUnderWay,
             @Nullable Duration ownTimeout,
             boolean overlay,
-            @Nullable String writer) {
+            @Nullable Writer writer) {
         this.dispatcher = dispatcher;
         this.state = state;
         this.callsUnderWay = callsUnderWay;
@@ -146,7 +146,12 @@ final class ClientSession implements Session {
 
     @Override
     public Session seeingUpdatesOf(String account) {
-        return new ClientSession(dispatcher, state, callsUnderWay, ownTimeout, overlay, account);
+        return new ClientSession(dispatcher, state, callsUnderWay, ownTimeout, overlay, new Writer(account, false));
+    }
+
+    @Override
+    public Session seeingUpdatesOrStale(String account) {
+        return new ClientSession(dispatcher, state, callsUnderWay, ownTimeout, overlay, new Writer(account, true));
     }
 
     @Override

@@ -32,7 +32,7 @@ final class MultiRead {
     private final long leastEpoch;
     private final long deadlineNanos;
     private final boolean patient;
-    private final @Nullable String writer;
+    private final @Nullable Writer writer;
     private final @Nullable ObjIntConsumer<Row> arrived;
 
     MultiRead(
@@ -41,7 +41,7 @@ final class MultiRead {
             long leastEpoch,
             Duration timeout,
             boolean patient,
-            @Nullable String writer,
+            @Nullable Writer writer,
             @Nullable ObjIntConsumer<Row> arrived) {
         this.arrived = arrived;
         this.writer = writer;

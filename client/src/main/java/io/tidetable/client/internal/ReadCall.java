@@ -20,7 +20,7 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
 
     private final long epoch;
     private final boolean exact;
-    private final @Nullable String writer;
+    private final @Nullable Writer writer;
     private @Nullable Topology lookedUpIn;
     private @Nullable Schema lookedUp;
     private int table;
@@ -36,8 +36,7 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
 
     private boolean awaitsStandby;
 
-    /** @param writer an account whose acknowledged updates of the row the read must show, or null */
-    ReadCall(Dispatcher dispatcher, RowKey row, long epoch, boolean exact, @Nullable String writer) {
+    ReadCall(Dispatcher dispatcher, RowKey row, long epoch, boolean exact, @Nullable Writer writer) {
         super(dispatcher, row);
         this.writer = writer;
         this.epoch = epoch;
@@ -94,7 +93,7 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
 
     @Override
     public final Request.RowRead request(long id) {
-        if (writer != null) return new Request.ReadOwn(read(id), writer);
+        if (writer != null) return writer.request(read(id));
         return ofCopy ? new Request.ReadCopy(read(id)) : read(id);
     }
 
@@ -169,7 +168,7 @@ class ReadCall extends RowCall<ReadResult> implements ReadHedges.Overdue {
         hedged = awaitsStandby = true;
         int askedTable = table;
         var ask = new SideRequest(
-                id -> new Request.ReadStandby(read(id), writer != null, Objects.requireNonNullElse(writer, "")),
+                id -> new Request.ReadStandby(read(id), writer != null, writer == null ? "" : writer.account()),
                 reply -> onStandby(reply, askedTable),
                 now + waitNanos);
         dispatcher.send(Objects.requireNonNull(dispatcher.standbys().of(partition)), Links.Lane.POINT, ask, now);

@@ -98,6 +98,8 @@ public final class FrontDoor {
                 loans.read(read, caller);
             } else if (request instanceof Request.ReadOwn(Request.Read read, String account)) {
                 ownReads.read(read, account, caller);
+            } else if (request instanceof Request.ReadOwnOrStale(Request.Read read, String account)) {
+                ownReads.readAfterKnownUpdates(read, account, caller);
             } else if (request instanceof Request.ReadStandby(Request.Read read, boolean own, String account)) {
                 if (own) ownReads.readAnyCopy(read, account, caller);
                 else reads.readAnyCopy(read, caller);

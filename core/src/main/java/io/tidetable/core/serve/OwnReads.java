@@ -31,10 +31,12 @@ public final class OwnReads {
     /** Any thread. A row with no such update is read at once. */
     void read(Request.Read read, String account, Caller caller) {
         // Another node may own the row by now, and have acknowledged updates that this one has not seen.
-        if (!read.exact() && !reads.vouches()) {
-            caller.reply(Reads.cutOff(read.id()));
-            return;
-        }
+        if (!read.exact() && !reads.vouches()) caller.reply(Reads.cutOff(read.id()));
+        else readAfterKnownUpdates(read, account, caller);
+    }
+
+    /** The answer is marked stale if this node cannot vouch that it knows of all updates. Any thread. */
+    void readAfterKnownUpdates(Request.Read read, String account, Caller caller) {
         View seen = reads.view();
         int partition = Partitioning.of(read.table(), read.key(), seen.served().length);
         long row = RowUpdate.rowHash(read.table(), read.key());

@@ -99,6 +99,10 @@ final class SharedSessions {
             return login;
         }
 
+        boolean isCutOff() {
+            return clients.isCutOff();
+        }
+
         CompletableFuture<Open> forUpdates() {
             if (opened == null || opened.isCompletedExceptionally())
                 opened = clients.of(login, loop).thenApply(client -> open(shared, client, login.account()));

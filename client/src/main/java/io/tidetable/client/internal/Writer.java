@@ -1,0 +1,14 @@
+package io.tidetable.client.internal;
+
+import io.tidetable.wire.Request;
+
+/**
+ * An account whose acknowledged updates of a row a read must show.
+ *
+ * @param orStale whether a stale answer will do from an owner that is cut off, and so may not know of them all
+ */
+record Writer(String account, boolean orStale) {
+    Request.RowRead request(Request.Read read) {
+        return orStale ? new Request.ReadOwnOrStale(read, account) : new Request.ReadOwn(read, account);
+    }
+}
