@@ -96,7 +96,9 @@ class FormerOwnerTest extends AccountScript {
         within(5, () -> !others.isEmpty() && !own.isEmpty());
 
         assertThat(saved).singleElement().isInstanceOf(Reply.Saved.class);
-        assertThat(others).singleElement().matches(reply -> reply instanceof Reply.Row row && row.stale() && !row.found());
+        assertThat(others)
+                .singleElement()
+                .matches(reply -> reply instanceof Reply.Row row && row.stale() && !row.found());
         assertThat(own).singleElement().isInstanceOf(Reply.Refused.class);
     }
 

@@ -24,17 +24,19 @@ record ReadCommands(Connection connection, HeavyWork work) {
                     open -> work.holding(
                             query.keys().size(),
                             held -> new RowFetch(open.session(), seat, query.keys(), held, read -> {
-                                if (read.stale() && !takesStale)
-                                    throw tooOld(read).wrapped();
-                                // The caller's next read may come through another node, which knows nothing of this
-                                // one.
-                                return Stages.then(
-                                        open.client().whenEverywhere(read.epoch()),
-                                        _ -> work.format(held, () -> {
-                                            query.format().write(open.client(), read, out);
-                                            return new Answer.AtEpoch(read.epoch(), out);
-                                        }));
-                            }).start(takesStale, readOnly)));
+                                        if (read.stale() && !takesStale)
+                                            throw tooOld(read).wrapped();
+                                        // The caller's next read may come through another node, which knows nothing of
+                                        // this
+                                        // one.
+                                        return Stages.then(
+                                                open.client().whenEverywhere(read.epoch()),
+                                                _ -> work.format(held, () -> {
+                                                    query.format().write(open.client(), read, out);
+                                                    return new Answer.AtEpoch(read.epoch(), out);
+                                                }));
+                                    })
+                                    .start(takesStale, readOnly)));
         });
     }
 

@@ -54,7 +54,8 @@ record RowFetch(
         return Futures.cause(failure) instanceof RefusedException refused && refused.reason() == Refusal.UNAVAILABLE;
     }
 
-    private CompletableFuture<Answer> fetch(Session through, Function<MultiReadResult, CompletableFuture<Answer>> then) {
+    private CompletableFuture<Answer> fetch(
+            Session through, Function<MultiReadResult, CompletableFuture<Answer>> then) {
         if (keys.size() > 1) return through.getAllAsync(keys, held::add).thenCompose(then);
         return through.getAsync(keys.getFirst()).thenCompose(one -> {
             held.add(one.row(), 0);

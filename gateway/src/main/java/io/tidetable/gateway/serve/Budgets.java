@@ -8,7 +8,7 @@ public record Budgets(Budget inFlight, Budget uploads, Budget largeReplies, Budg
                 new Budget(GatewayLimits.UPLOAD_BYTES),
                 new Budget(GatewayLimits.LARGE_REPLY_BYTES),
                 new Budget(GatewayLimits.UNREAD_BYTES),
- new Budget(GatewayLimits.WAITING_REPLIES));
+                new Budget(GatewayLimits.WAITING_REPLIES));
     }
 
     static Failure tooManyReplies() {

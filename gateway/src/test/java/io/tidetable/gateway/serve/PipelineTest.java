@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class PipelineTest {
     private static final int LARGE = GatewayLimits.SMALL_REPLY_BYTES + 1;
 
-    private final Budgets budgets = new Budgets(new Budget(100), new Budget(0), new Budget(2L * LARGE), new Budget(0), new Budget(5));
+    private final Budgets budgets =
+            new Budgets(new Budget(100), new Budget(0), new Budget(2L * LARGE), new Budget(0), new Budget(5));
     private final Intake intake = new Intake();
     private final EmbeddedChannel channel = new EmbeddedChannel(
             intake, new Pipeline(intake, new AtOnce(), budgets, new RequestMeters(new SimpleMeterRegistry(), "test")));
@@ -65,7 +66,8 @@ class PipelineTest {
 
         assertThat(written).isEmpty();
         assertThat(released).isEqualTo(2);
-        assertThat(List.of(budgets.largeReplies(), budgets.inFlight(), budgets.waitingReplies())).allMatch(budget -> budget.used() == 0);
+        assertThat(List.of(budgets.largeReplies(), budgets.inFlight(), budgets.waitingReplies()))
+                .allMatch(budget -> budget.used() == 0);
     }
 
     private static final class AtOnce implements Turns {
