@@ -87,7 +87,7 @@ final class Roles {
                 context.now(),
                 health.vitals(
                         Math.max(rows.keeper.diskWaitNanos(), log.copies.diskWaitNanos()),
-                        rows.programs.lacksOneThatRan()),
+                        rows.programs.lacksOneThatRan(), rows.replicas.rowRoom()),
                 rows.replicas.warm(),
                 membership.knocking(),
                 membership.retiring(),

@@ -1,5 +1,6 @@
 package io.tidetable.simulator;
 
+import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.Ledger;
@@ -32,6 +33,21 @@ class CheckpointPaceTest extends Script {
         within(3, () -> IntStream.range(0, state.partitions()).anyMatch(state::needsRepair));
 
         within(15, () -> IntStream.range(0, state.partitions()).noneMatch(state::needsRepair));
+    }
+
+    @Test
+    void aRepairDoesNotGiveWayToInputThatFullMemoryHasStopped() {
+        work();
+        quieten();
+        world.servers.forEach(server -> server.handicaps.memoryPressure = 1);
+        world.timeline.runFor(SECOND);
+        ask(leader(), move(0));
+        world.timeline.runFor(2 * SECOND);
+
+        follower().kill();
+        within(3, () -> IntStream.range(0, state.partitions()).anyMatch(state::needsRepair));
+
+        within(4, () -> IntStream.range(0, state.partitions()).noneMatch(state::needsRepair));
     }
 
     private void loadAndAwaitCheckpoints() {

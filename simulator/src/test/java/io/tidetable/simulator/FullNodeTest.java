@@ -1,5 +1,8 @@
 package io.tidetable.simulator;
 
+import io.tidetable.wire.Request;
+import io.tidetable.wire.Catalog;
+import java.util.Objects;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -73,6 +76,43 @@ class FullNodeTest extends Script {
         within(20, () -> !replies.isEmpty());
         assertThat(replies).singleElement().isInstanceOf(Reply.Committed.class);
         assertThat(state.passedOver(absent.name)).isTrue();
+    }
+
+    /** It owns no more than the others, but has less memory, or wider rows. */
+    @Test
+    void itHandsOnWhatDoesNotFitAndIsNotGivenItBack() {
+        work();
+        quieten();
+        Server small = follower();
+        long fitting = owned(small) / 2;
+        world.timeline.every(10 * MILLI, () -> {
+            long rowBytes = Objects.requireNonNull(small.incarnation()).rowBytes();
+            small.handicaps.memoryPressure = (double) owned(small) / fitting;
+            small.handicaps.pressurePerByte = small.handicaps.memoryPressure / Math.max(1, rowBytes);
+        });
+        world.timeline.runFor(SECOND);
+
+        assertThat(answer(leader(), move(0))).isInstanceOf(Reply.Committed.class);
+        assertThat(world.timeline.runUntil(() -> owned(small) >= fitting, 30 * SECOND)).isFalse();
+    }
+
+    @Test
+    void deadLettersCanStillBeSentAgainUntilTheRoomForUpdatesIsUsedUp() {
+        serve();
+        world.servers.forEach(server -> server.handicaps.memoryPressure = 1);
+        world.timeline.runFor(3 * SECOND);
+        List<Reply> other = ask(leader(), move(0));
+        int source = state.job().catalog().sourceIndex(Catalog.LETTER_SOURCE);
+        String stream = Catalog.RESEND_STREAM + "-again";
+
+        assertThat(answer(leader(), new Request.Produce(0, 0, source, stream, 0, 1, 0, new byte[0])))
+                .isInstanceOf(Reply.Committed.class);
+        follower().handicaps.memoryPressure = 1.2;
+        world.timeline.runFor(SECOND);
+        List<Reply> more = ask(leader(), new Request.Produce(0, 0, source, stream, 1, 2, 0, new byte[0]));
+        world.timeline.runFor(3 * SECOND);
+        assertThat(more).isEmpty();
+        assertThat(other).isEmpty();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidetable.simulator;
 
+import io.tidetable.core.message.RowRoom;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -342,7 +343,7 @@ class StaleReadsTest extends Script {
         var usual = Objects.requireNonNull(lastHeartbeat);
         var full = new ToController.Heartbeat(
                 usual.sentNanos(),
-                new ToController.Vitals(0, 0, 0, 0, true, false, List.of()),
+                new ToController.Vitals(0, 0, 0, 0, true, false, List.of(), RowRoom.NONE),
                 usual.warm(),
                 List.of(),
                 List.of(),

@@ -1,5 +1,7 @@
 package io.tidetable.simulator;
 
+import io.tidetable.core.port.Lane;
+import io.tidetable.wire.Limits;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -126,6 +128,41 @@ class StoredBatchTest extends SmallEpochs {
         assertThat(answer(owner(partition(ACCOUNT)), reset)).isInstanceOf(Reply.Saved.class);
         within(60, () -> !answers.isEmpty());
         assertThat(countNow()).isZero();
+    }
+
+    /** A client knows only readable epochs, however many pieces have come since. */
+    @Test
+    void aRequestIdDoesNotAgeWithThePieces() {
+        ask(leader(), batch("large", 20 * EVENTS));
+        within(60, () -> state.committed() > state.wholeEpoch() + Limits.REQUEST_ID_EPOCHS);
+        byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), true, List.of()));
+
+        assertThat(answer(owner(partition(ACCOUNT)), new Request.Update(0, 0, 7, 1, state.wholeEpoch(), body)))
+                .isInstanceOf(Reply.Saved.class);
+    }
+
+    /** No log holds such an update, so a read that asks for its account's updates would not wait for it. */
+    @Test
+    void aRetryOfAnUpdateThatOnlyAPartialEpochHoldsWaitsForTheLastPiece() {
+        Ledger.Key key = IntStream.range(0, 100)
+                .mapToObj(i -> new Ledger.Key(Ledger.ACCOUNTS, "k" + i))
+                .filter(one -> !state.placement(partition(one)).assigned().names().contains(leader().name))
+                .findFirst()
+                .orElseThrow();
+        Server owner = owner(partition(key));
+        ask(leader(), batch("large", 20 * EVENTS));
+        world.servers.stream()
+                .filter(server -> !server.equals(owner) && !server.equals(leader()))
+                .forEach(heir -> world.network.delay(owner, heir, Lane.PROMPT, 5 * SECOND));
+        addOne(key, 1);
+        within(2, () -> state.arrears().any());
+        owner.kill();
+        within(5, () -> !owner(partition(key)).equals(owner) && state.layout().settled());
+
+        List<Reply> retry = addOne(key, 1);
+        within(60, () -> !retry.isEmpty());
+        assertThat(state.arrears().any()).isFalse();
+        assertThat(retry).singleElement().isInstanceOf(Reply.Saved.class);
     }
 
     @Test

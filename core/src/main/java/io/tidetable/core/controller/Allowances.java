@@ -92,14 +92,24 @@ final class Allowances {
         long dueRecords = due.isReduced() ? due.amount() : Allowance.ANY;
         if (next != Work.ALL && (needsTime || state.arrears().any()))
             return plan(new Allowance(Work.DUE, limit(due), dueRecords, Allowance.ANY), _ -> false);
-        Collection<ToController.Report> offers =
-                reports.full().isEmpty() ? reports.byMember().values() : List.of();
+        Predicate<ToController.Range> hasRoom = memoryHasRoom(reports);
+        List<ToController.Range> offers = reports.byMember().values().stream()
+                .flatMap(report -> report.ranges().stream())
+                .filter(hasRoom)
+                .toList();
         Optional<ToController.Range> toStore = mayStore ? input.toStore(offers) : Optional.empty();
         if (toStore.isPresent()) return store(toStore.get());
         mayStore = true;
         return plan(
                 new Allowance(Work.ALL, mostBytes, due.isUnbounded() ? 0 : dueRecords, Allowance.ANY),
-                offers.isEmpty() ? _ -> false : input.admissible(offers));
+                hasRoom.and(input.admissible(offers)));
+    }
+
+    /** Dead letters may be what has filled a node, so they can be sent again for as long as it takes updates. */
+    private Predicate<ToController.Range> memoryHasRoom(Reports reports) {
+        if (reports.full().isEmpty()) return _ -> true;
+        if (reports.byMember().values().stream().anyMatch(ToController.Report::outOfRoom)) return _ -> false;
+        return range -> range.stream().resendsLetters(state.job().catalog());
     }
 
     private Plan store(ToController.Range range) {
@@ -126,6 +136,7 @@ final class Allowances {
 
     void overflowed(List<ToController.Range> admitted) {
         next = Work.UPDATES;
+        if (opened == Work.UPDATES || opened == Work.DUE) input.wasNotAtFault();
         switch (opened) {
             case STORE -> {}
             case PIECE -> Objects.requireNonNull(portions).overflowed();
@@ -163,6 +174,7 @@ final class Allowances {
             case DUE -> due.committed(fill);
             case ALL -> grow(fill);
         }
+        if (updatesLeft(reports)) input.wasNotAtFault();
         if (stored != null || updatesLeft(reports)) next = Work.UPDATES;
         else next = opened == Work.UPDATES || state.arrears().any() ? Work.DUE : Work.ALL;
         duePieces = opened == Work.DUE && state.arrears().any() ? duePieces + 1 : 0;

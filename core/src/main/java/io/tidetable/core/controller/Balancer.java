@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.core.message.RowRoom;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
@@ -120,8 +121,10 @@ final class Balancer {
     }
 
     private void nameSuccessors(List<Member> fit, Set<String> full, boolean forLoad, Map<Integer, Decision> moves) {
+        Map<String, RowRoom> rooms = new HashMap<>();
+        roster.heartbeats().forEach((peer, heartbeat) -> rooms.put(peer.name(), heartbeat.vitals().room()));
         List<Decision.Groom> successors = new OwnerMoves(
-                        state, fit, full, costs.costs(), context.tuning().standbys())
+                        state, fit, full, new Rooms(rooms), costs.costs(), context.tuning().standbys())
                 .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? OwnerMoves.LEVEL : TOLERANCE);
         // Each round of moves holds up updates, however few it has, so the last thousandth is not worth chasing.
         int few = state.partitions() / 1024;

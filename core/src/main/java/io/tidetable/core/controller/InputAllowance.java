@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import org.jspecify.annotations.Nullable;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.state.ClusterState;
@@ -28,6 +29,11 @@ final class InputAllowance {
     private final SequencedSet<StreamId> storing = new LinkedHashSet<>();
     private Quota bytes;
 
+    /** The quota as it was before the first overflow since input last committed, until that has been taken back. */
+    private @Nullable Quota beforeOverflow;
+
+    private boolean hasOverflowed;
+
     InputAllowance(ClusterState state, long mostBytes) {
         this.state = state;
         this.mostBytes = mostBytes;
@@ -40,20 +46,19 @@ final class InputAllowance {
     }
 
     /** Which of the offered ranges an ordinary epoch may admit. */
-    Predicate<ToController.Range> admissible(Collection<ToController.Report> reports) {
+    Predicate<ToController.Range> admissible(List<ToController.Range> offers) {
         if (bytes.amount() > Math.ceilDiv(mostBytes, ONE_RANGE_DIVISOR)) return range -> !range.stores();
-        Optional<ToController.Range> oldest = oldest(reports, false);
+        Optional<ToController.Range> oldest = oldest(offers, false);
         return range -> oldest.filter(range::equals).isPresent();
     }
 
     /** The batch that has waited longest to be stored. */
-    Optional<ToController.Range> toStore(Collection<ToController.Report> reports) {
-        return oldest(reports, true);
+    Optional<ToController.Range> toStore(List<ToController.Range> offers) {
+        return oldest(offers, true);
     }
 
-    private Optional<ToController.Range> oldest(Collection<ToController.Report> reports, boolean stores) {
-        return reports.stream()
-                .flatMap(report -> report.ranges().stream())
+    private Optional<ToController.Range> oldest(List<ToController.Range> offers, boolean stores) {
+        return offers.stream()
                 .filter(range -> range.stores() == stores
                         && range.span().from() == state.stream(range.stream()).next())
                 .max(Comparator.comparingLong(ToController.Range::ageNanos));
@@ -61,6 +66,8 @@ final class InputAllowance {
 
     void overflowed(List<ToController.Range> admitted) {
         if (admitted.isEmpty()) return;
+        beforeOverflow = hasOverflowed ? null : bytes.copy();
+        hasOverflowed = true;
         // At a quota of one byte, only one of a range's batches has made anything.
         if (admitted.size() > 1 || (admitted.getFirst().batches() > 1 && bytes.amount() > 1)) {
             bytes.overflowed();
@@ -71,8 +78,16 @@ final class InputAllowance {
         bytes = new Quota(mostBytes);
     }
 
+    /** The other work of the epoch that overflowed is too large by itself. A second overflow in a row counts against input all the same. */
+    void wasNotAtFault() {
+        if (beforeOverflow != null) bytes = beforeOverflow;
+        beforeOverflow = null;
+    }
+
     /** As {@link Quota#committed}. */
     void committed(double fill) {
+        beforeOverflow = null;
+        hasOverflowed = false;
         bytes.committed(fill);
     }
 

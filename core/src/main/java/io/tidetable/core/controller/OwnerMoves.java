@@ -20,13 +20,15 @@ final class OwnerMoves {
 
     private final ClusterState state;
     private final Set<String> full;
+    private final Rooms rooms;
     private final double[] costs;
     private final boolean standbys;
     private final Map<String, Double> weights = new HashMap<>();
     private final Map<String, Double> loads = new HashMap<>();
 
-    /** @param full the nodes at their memory limit. All input waits for them, so they are levelled whatever the tolerance. */
-    OwnerMoves(ClusterState state, List<Member> fit, Set<String> full, double[] costs, boolean standbys) {
+    /** @param full the nodes at their memory limit. All input waits for them, so they hand partitions to heirs that have room, and are levelled with the others whatever the tolerance. */
+    OwnerMoves(ClusterState state, List<Member> fit, Set<String> full, Rooms rooms, double[] costs, boolean standbys) {
+        this.rooms = rooms;
         this.full = full;
         this.standbys = standbys;
         this.state = state;
@@ -40,6 +42,7 @@ final class OwnerMoves {
                             : placement.assigned().owner().name(),
                     costs[partition],
                     Double::sum);
+            if (placement.hasSuccessor()) rooms.move(placement.assigned().owner().name(), placement.successor());
         }
     }
 
@@ -69,14 +72,18 @@ final class OwnerMoves {
                     .filter(node -> !full.contains(node) || !weights.containsKey(owner))
                     .min(Comparator.comparing((String node) ->
                                     hurried && !node.equals(placement.standby().name()))
+                            .thenComparing(node -> !rooms.fits(owner, node))
                             .thenComparingDouble(node -> load(node, cost)));
             if (heir.isEmpty()) continue;
+            boolean fits = rooms.fits(owner, heir.get());
             if (weights.containsKey(owner) && full.contains(owner)) {
-                if (load(owner, 0) <= LEVEL * load(heir.get(), cost) || drainBudget-- <= 0) continue;
+                boolean helps = (fits && rooms.isOver(owner)) || load(owner, 0) > LEVEL * load(heir.get(), cost);
+                if (!helps || drainBudget-- <= 0) continue;
             } else if (weights.containsKey(owner)) {
-                if (budget <= 0 || load(owner, 0) <= tolerance * load(heir.get(), cost)) continue;
+                if (budget <= 0 || !fits || load(owner, 0) <= tolerance * load(heir.get(), cost)) continue;
                 budget--;
             } else if (drainBudget-- <= 0) continue;
+            rooms.move(owner, heir.get());
             loads.merge(owner, -cost, Double::sum);
             loads.merge(heir.get(), cost, Double::sum);
             successors.add(new Decision.Groom(partition, heir.get()));

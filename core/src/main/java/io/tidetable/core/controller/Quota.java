@@ -26,6 +26,13 @@ final class Quota {
         amount = usual;
     }
 
+    Quota copy() {
+        Quota copy = new Quota(usual);
+        copy.amount = amount;
+        copy.patience = patience;
+        return copy;
+    }
+
     long amount() {
         return amount;
     }

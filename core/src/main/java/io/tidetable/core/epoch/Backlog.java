@@ -54,6 +54,10 @@ final class Backlog {
         taken = committed;
     }
 
+    StreamId id() {
+        return id;
+    }
+
     boolean continuedBy(Request.Produce request) {
         return request.from() <= taken && taken < request.to();
     }

@@ -47,13 +47,13 @@ public final class Intake {
     private long heldBytes;
     private int heldBatches;
 
-    public Intake(Context context, Lease lease, Programs programs, BooleanSupplier hasUpdates) {
+    public Intake(Context context, Lease lease, Programs programs, BooleanSupplier hasUpdates, BooleanSupplier outOfRoom) {
         this.context = context;
         this.state = context.state();
         this.lease = lease;
         witness = new Witness(context, this::checked);
         lag = new InputLag(context, streams, this::shareBytes);
-        reporter = new Reporter(context, programs, streams.values(), lag, hasUpdates);
+        reporter = new Reporter(context, programs, streams.values(), lag, hasUpdates, outOfRoom);
     }
 
     /** @param restored a backup's checksums of the offsets that an empty batch skips */

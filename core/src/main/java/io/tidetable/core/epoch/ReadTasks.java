@@ -1,5 +1,7 @@
 package io.tidetable.core.epoch;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.ToRunner;
@@ -24,7 +26,9 @@ final class ReadTasks {
     private final Runnable ended;
     private final List<Attempt> started = new ArrayList<>();
     private final Set<Attempt> running = new LinkedHashSet<>();
-    private @Nullable RoutingRoom room;
+    /** By whether it is for resent letters. A full cluster takes only those, while other input holds on to its room. */
+    private final Map<Boolean, RoutingRoom> rooms = new HashMap<>();
+
     private ToRunner.InputQuota quota;
     private long nextNumber;
     private int jobVersion;
@@ -43,11 +47,9 @@ final class ReadTasks {
     void start(Backlog stream, boolean all) {
         stream.follow(quota);
         if (!state.layout().routable() || !programs.ready() || !stream.hasUnrouted()) return;
-        if (room == null)
-            room = new RoutingRoom(
-                    state.layout().routing().nodes(),
-                    quota.bytes(),
-                    context.tuning().shuffleBytes() / 2);
+        RoutingRoom room = rooms.computeIfAbsent(
+                stream.id().resendsLetters(state.job().catalog()),
+                _ -> new RoutingRoom(state.layout().routing().nodes(), quota.bytes(), context.tuning().shuffleBytes() / 2));
         RoutingTurn turn = stream.turn;
         turn.seen(nextNumber);
         if (stream.storesNext()) {
@@ -117,14 +119,14 @@ final class ReadTasks {
 
     /** Call when all attempts have been voided. The owners may then be others. */
     void startOver() {
-        room = null;
+        rooms.clear();
     }
 
     /** Takes the controller's quota, and returns whether that is less than what the attempts were routed under. */
     boolean follow(ToRunner.InputQuota next) {
         boolean less = next.bytes() < quota.bytes();
         quota = next;
-        if (room != null) room.setQuota(next.bytes());
+        rooms.values().forEach(room -> room.setQuota(next.bytes()));
         return less;
     }
 

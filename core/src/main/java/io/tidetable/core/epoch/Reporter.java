@@ -34,6 +34,7 @@ final class Reporter {
     private final ClusterState state;
     private final Collection<Backlog> streams;
     private final BooleanSupplier hasUpdates;
+    private final BooleanSupplier outOfRoom;
     private final ReadTasks tasks;
     private final InputLag lag;
     private Shares shares;
@@ -53,7 +54,8 @@ final class Reporter {
     private long committedNanos;
 
     Reporter(
-            Context context, Programs programs, Collection<Backlog> streams, InputLag lag, BooleanSupplier hasUpdates) {
+            Context context, Programs programs, Collection<Backlog> streams, InputLag lag, BooleanSupplier hasUpdates, BooleanSupplier outOfRoom) {
+        this.outOfRoom = outOfRoom;
         this.context = context;
         this.streams = streams;
         this.lag = lag;
@@ -174,6 +176,7 @@ final class Reporter {
                 lag.takeBehind(),
                 hasUpdates.getAsBoolean(),
                 context.memoryFull(),
+ outOfRoom.getAsBoolean(),
                 context.host().wallMillis(),
                 tickNanos - committedNanos));
         for (Backlog stream : streams) {
@@ -192,12 +195,14 @@ final class Reporter {
         for (Attempt attempt : tasks.started()) {
             if (attempt.bulk != bulk) continue;
             long room = streamRoom.getOrDefault(attempt.stream, 2 * next.bytes(bulk));
-            attempt.offered = attempt.sent != null && room > 0 && (nodeRoom > 0 || attempt.stores);
+            // These get epochs that the other input has no part in, so that must not crowd them out.
+            boolean apart = attempt.stores || attempt.stream.resendsLetters(state.job().catalog());
+            attempt.offered = attempt.sent != null && room > 0 && (nodeRoom > 0 || apart);
             // Live input is routed while the epoch before runs. Bulk input waits for the commit, so as not to slow it.
             attempt.holdsShare = !attempt.offered || (bulk && !next.bulkAlone());
             streamRoom.put(attempt.stream, attempt.offered ? room - attempt.bytes : 0);
             if (attempt.sent == null || !attempt.offered) continue;
-            if (!attempt.stores) nodeRoom -= attempt.bytes;
+            if (!apart) nodeRoom -= attempt.bytes;
             ranges.add(new ToController.Range(
                     attempt.stream,
                     attempt.sent,

@@ -93,8 +93,9 @@ final class CheckpointPace {
         return state.layout().settled() && context.now() - lease.horizonNanos() < 2 * state.intervalNanos();
     }
 
+    /** A full node stops the input, so there is no backlog being worked off to give way to. */
     boolean givesWay() {
-        return !calm()
+        return !calm() && !(context.memoryFull() && state.layout().settled())
                 && context.now() - calmNanos
                         < GIVE_WAY_STALLS * tuning.stallAfter().toNanos();
     }

@@ -133,7 +133,7 @@ final class Loads {
                 context,
                 keeper,
                 replica,
-                new Replay(state.job().catalog(), programs.all(), context.host()),
+                new Replay(state.job().catalog(), programs.all(), state.wholeEpoch(), context.host()),
                 width(replica));
         if (running++ == 0) report.began(context.now());
         heldBytes += load.heldBytes();

@@ -15,8 +15,9 @@ import java.util.stream.Collectors;
  * Runs a partition's epochs again from their lineage, on a worker, for a load or for a standby.
  *
  * @param programs by job version
+ * @param wholeEpoch the newest readable one. Clients know no later one, so request ids do not age past it.
  */
-record Replay(Catalog catalog, Map<Integer, Program> programs, Host host) {
+record Replay(Catalog catalog, Map<Integer, Program> programs, long wholeEpoch, Host host) {
 
     /**
      * One epoch that has run again. Its request ids are not in the ledger yet, since they could not be taken back.
@@ -39,7 +40,7 @@ record Replay(Catalog catalog, Map<Integer, Program> programs, Host host) {
             bytes += part.bytes();
         }
         Lineage lineage = Lineage.of(parts.getLast());
-        replica.ledger().expire(parts.getLast().id().from(), lineage.timeMillis());
+        replica.ledger().expire(Math.min(parts.getLast().id().from(), wholeEpoch), lineage.timeMillis());
         List<byte[]> updates = new ArrayList<>(lineage.updates().size());
         for (LogEntry entry : lineage.updates()) updates.add(entry.body());
         var task = new Program.Task(replica.rows, updates);

@@ -1,5 +1,6 @@
 package io.tidetable.core.history;
 
+import io.tidetable.core.message.RowRoom;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
@@ -157,6 +158,10 @@ public final class Replicas {
         changed.run();
     }
 
+    public RowRoom rowRoom() {
+        return room.forOwned(serving.size(), standbys().size());
+    }
+
     /** R9: the replica, if this incarnation owns the partition and has run or replayed it through its head. */
     public @Nullable Replica serving(int partition) {
         Replica replica = replicas[partition];
@@ -192,7 +197,7 @@ public final class Replicas {
                 pinned[scans.length] = replica.pinned;
             }
             replica.rows.retain(oldest, pinned, replica.deltaFrom != 0 ? replica.deltaFrom : replica.head);
-            replica.ledger.expire(newest.epoch(), newest.timeMillis());
+            replica.ledger.expire(state.wholeEpoch(), newest.timeMillis());
         }
         for (Replica replica : unserved) replica.rows.retain(oldest, scans, replica.head);
         if (scans.length > 0) tidy();

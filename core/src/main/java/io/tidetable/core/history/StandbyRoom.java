@@ -1,5 +1,6 @@
 package io.tidetable.core.history;
 
+import io.tidetable.core.message.RowRoom;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import java.util.List;
@@ -15,6 +16,8 @@ record StandbyRoom(Context context, Lease lease) {
     /** Memory is only seen to be free after a while, so each look drops no more than this part of the standbys. */
     private static final int DROP_DIVISOR = 16;
 
+    private static final long MOST_ROOM_BYTES = 1L << 44;
+
     boolean mayBuild() {
         return CheckpointPace.calm(context, lease) && used() < BUILD_BELOW;
     }
@@ -22,6 +25,17 @@ record StandbyRoom(Context context, Lease lease) {
     /** One that is larger than the gap between the levels would be built and dropped by turns. */
     boolean wouldKeep(long bytes) {
         return context.host().memoryPressureWith(bytes) < KEEP_BELOW;
+    }
+
+    /** What is left for owned partitions below the level at which standbys go, and so with a margin to where input stops. */
+    RowRoom forOwned(int owned, int standbys) {
+        long rowBytes = context.ports().engine().memoryBytes();
+        long partitionBytes = rowBytes / Math.max(1, owned + standbys);
+        // Something else fills it, so handing on its partitions would not help.
+        if (context.host().memoryPressureWith(-rowBytes) >= KEEP_BELOW) return new RowRoom(0, partitionBytes);
+        long fits = -rowBytes;
+        for (long step = MOST_ROOM_BYTES; step > 0; step /= 2) if (wouldKeep(fits + step)) fits += step;
+        return new RowRoom(fits + standbys * partitionBytes, partitionBytes);
     }
 
     boolean isShort() {

@@ -177,7 +177,7 @@ public final class Updates {
                     || answerAsBefore(update, RequestId.asSent(request), 0, replica);
         long leastExpiry = request.birth() + lifetime(request);
         if (answerAsBefore(update, update.id, leastExpiry, replica)) return true;
-        if (leastExpiry >= state.committed()) return false;
+        if (leastExpiry >= state.wholeEpoch()) return false;
         String age = "is more than " + lifetime(request) + " epochs old";
         if (request.born() >= 0) update.caller.reply(new Reply.Unknown(request.id(), "the request id " + age));
         else
@@ -199,9 +199,11 @@ public final class Updates {
         RequestLedger.Answer first = replica.ledger().find(id.high(), id.low(), leastExpiry);
         if (first == null) return false;
         // A made-up key ends with its epochs, however long the ledger keeps it.
-        if (request.born() < Request.Update.CALLER_KEY && first.expires() < state.committed()) return false;
+        if (request.born() < Request.Update.CALLER_KEY && first.expires() < state.wholeEpoch()) return false;
         if (!first.isFor(request.body(), state.job().catalog().tables().size())) refuseReuse(update);
-        else Verdicts.tell(update, first, state.committed());
+        // Only a partial epoch's lineage has it, so no read would know to wait for it.
+        else if (first.stamp() > state.wholeEpoch()) verdicts.await(update, first.stamp());
+        else Verdicts.tell(update, first, state.wholeEpoch());
         return true;
     }
 
@@ -271,6 +273,11 @@ public final class Updates {
     public @Nullable RequestLedger ledger(int partition) {
         Replica replica = replicas.serving(partition);
         return replica == null ? null : replica.ledger();
+    }
+
+    /** Whether memory is full, and what it keeps for updates has been used up too. */
+    public boolean outOfRoom() {
+        return room.exhausted();
     }
 
     /** Whether any update that has reached this node waits for an epoch. */

@@ -1,5 +1,6 @@
 package io.tidetable.core.member;
 
+import io.tidetable.core.message.RowRoom;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Links;
 import io.tidetable.core.state.Member;
@@ -24,7 +25,7 @@ public final class Health {
     }
 
     /** @param diskWaitNanos the longest wait of a {@link DiskWatch} */
-    public ToController.Vitals vitals(long diskWaitNanos, boolean lacksJob) {
+    public ToController.Vitals vitals(long diskWaitNanos, boolean lacksJob, RowRoom room) {
         var now = new Reading(
                 context.now(), context.host().pausedNanos(), context.host().delayedNanos());
         Reading start = roundBefore(now);
@@ -35,7 +36,7 @@ public final class Health {
                 Math.max(diskWaitNanos, disk.waitNanos()),
                 disk.full(),
                 lacksJob,
-                stalls());
+                stalls(), room);
     }
 
     private Reading roundBefore(Reading now) {

@@ -62,6 +62,10 @@ public final class Incarnation {
         return node;
     }
 
+    public long rowBytes() {
+        return engine.memoryBytes();
+    }
+
     public PieceStore pieces() {
         return storage.pieces();
     }
