@@ -165,6 +165,18 @@ class StoredBatchTest extends SmallEpochs {
         assertThat(retry).singleElement().isInstanceOf(Reply.Saved.class);
     }
 
+    /** A purge of such an epoch could end before a delete with its stamp had been applied. */
+    @Test
+    void noPurgeCoversAnEpochWhoseUpdatesWaitForIt() {
+        ask(leader(), batch("large", EVENTS));
+        untilAPartIsApplied();
+        long whole = state.wholeEpoch();
+
+        assertThat(answer(leader(), new Request.Purge(0, state.committed()))).isInstanceOf(Reply.Refused.class);
+        assertThat(answer(leader(), new Request.Purge(0, whole))).isInstanceOf(Reply.Done.class);
+        assertThat(state.purges().wanted()).isEqualTo(whole);
+    }
+
     @Test
     void anotherStreamWaitsForOneSuchBatchAtMost() {
         List<List<Reply>> large = LongStream.range(0, 6)

@@ -151,7 +151,7 @@ final class AdminDesk {
             case Request.GetKeyFields _ -> findKeyFields(asked);
             case Request.AcceptReplay _ -> prepared = List.of(new Decision.AcceptReplay());
             case Request.Purge purge
-            when purge.epoch() > state.committed() -> refuse(asked, "epoch " + purge.epoch() + " has not committed");
+            when purge.epoch() > state.wholeEpoch() -> refuse(asked, "epoch " + purge.epoch() + " has not committed");
             case Request.Purge purge
             when purge.epoch() <= state.purges().wanted() -> {
                 done(asked);

@@ -64,7 +64,8 @@ public sealed interface ToController extends Message {
             long diskWaitNanos,
             boolean diskFull,
             boolean lacksJob,
-            List<Stall> stalls) {}
+            List<Stall> stalls,
+            RowRoom room) {}
 
     /** Messages to that member have not got through for so long. */
     record Stall(Peer peer, long nanos) {}
@@ -87,6 +88,7 @@ public sealed interface ToController extends Message {
      * @param behind the streams of sources with an event time that are known to have a backlog
      * @param hasUpdates whether logged updates wait for an epoch
      * @param full whether its memory is at the limit
+     * @param outOfRoom whether it is so far past the limit that it takes no more updates either
      * @param wallMillis its calendar clock
      * @param sinceCommitNanos for how long before the tick it had known of the last commit
      */
@@ -100,6 +102,7 @@ public sealed interface ToController extends Message {
             List<StreamId> behind,
             boolean hasUpdates,
             boolean full,
+            boolean outOfRoom,
             long wallMillis,
             long sinceCommitNanos)
             implements ToController {}

@@ -64,7 +64,7 @@ public sealed interface Decision {
     /** R15: gives the next epoch's number to the replayed state of the partitions whose digests differ. */
     record AcceptReplay() implements Disruptive {}
 
-    /** Asks for the history up to the newest committed epoch to be removed from all disks; see {@link Purges}. */
+    /** Asks for the history up to the newest readable epoch to be removed from all disks; see {@link Purges}. */
     record Purge() implements Decision {}
 
     /** The node has removed its files of that epoch and the earlier ones. */

@@ -51,7 +51,7 @@ final class Transitions {
             case Decision.Commit commit -> commit(commit);
             case Decision.Deploy deploy -> deploy(deploy);
             case Decision.AcceptReplay _ -> state.acceptedEpoch = state.nextEpoch++;
-            case Decision.Purge _ -> state.purges.want(state.committed());
+            case Decision.Purge _ -> state.purges.want(state.wholeEpoch());
             case Decision.Purged done -> state.purges.nodePurged(done);
         }
     }
