@@ -1,11 +1,22 @@
-# Heirs with little room stop all input (open)
+# Heirs with little room stopped all input, and can run out of memory (partly open)
 
-Found in [the failure scenarios](../../docs/failure-scenarios.md) and [the fault runs](../independent-check.md).
+**Found in** [the failure scenarios](../../docs/failure-scenarios.md) and [the fault runs](../independent-check.md), and shown by a model testing real nodes with small limits.
 
-**Shows:** after a node with much state died, all input stood still for 20 to 36 s. By reading, an heir can also run out of memory and exit.
+**How it showed.** One of five nodes had less memory than the rest. After another's death it owned ten partitions, as each survivor did, and was at its limit. All input stopped for good, while the others were at 0.55.
+With all survivors full, the repair did not begin for 12 s.
 
-**Cause:** a lost node's partitions and request ids are loaded whatever the heir's [memory limit](../memory-limit.md), and one node at its limit stops the input of all.
+**Cause.** A full node handed partitions on only until it owned as much as its heirs, since the balancer knew nothing of memory. And checkpoints gave way to a backlog that was not being worked off, because input had stopped.
 
-**Fix:** not attempted.
+**Fix.** Each heartbeat says how much room the node has for owned rows (`RowRoom`). A full node hands partitions to heirs that have room, until it is under 0.9 itself, and no move for balance goes to a node without room.
+A full node's checkpoints do not give way to input.
 
-**Test:** none shows it yet. The scenario `dead-wide-node` holds with its own limit of 16 GiB, and the stall was seen with 5 GiB.
+**Tests.** `FullNodeTest.itHandsOnWhatDoesNotFitAndIsNotGivenItBack` and `CheckpointPaceTest.aRepairDoesNotGiveWayToInputThatFullMemoryHasStopped`.
+
+**Cost.** Load stays uneven where memory allows no better. The room is reckoned with the mean size of a node's partitions, so very uneven ones can take several rounds of moves.
+
+**Did not repeat.** A stall during the repair, where the survivors had room. With limits of 1,500 MiB, 1.15 million rows of 1 kB and up to 60,000 events a second, one death took the survivors to a pressure of 0.95 to 1, and no post waited over 1.5 s.
+Two deaths left no room anywhere, and input rightly stopped. It went on 22 s after both nodes had been started again.
+
+**Still open.** If the survivors together cannot hold the rows and request ids, they load them all the same. One that passes its machine's memory, or `-Xmx`, is ended. Nothing is lost, and the cluster comes back with its lost nodes.
+Leaving partitions unloaded would stop every epoch, and with them the deletes that can free a full cluster, also where the limit is well below the machine's memory. It would also need a way to move a partition that nobody serves. That was not attempted.
+`FullNodeTest.expectedToFailHeirsLoadNoMoreThanTheirMemoryHolds` shows it.

@@ -1,5 +1,8 @@
 package io.tidetable.simulator;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tidetable.simulator.job.Ledger;
+import java.io.ByteArrayOutputStream;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Catalog;
 import java.util.Objects;
@@ -81,19 +84,19 @@ class FullNodeTest extends Script {
     /** It owns no more than the others, but has less memory, or wider rows. */
     @Test
     void itHandsOnWhatDoesNotFitAndIsNotGivenItBack() {
-        work();
-        quieten();
+        serve();
+        writeToAllPartitions();
         Server small = follower();
-        long fitting = owned(small) / 2;
-        world.timeline.every(10 * MILLI, () -> {
-            long rowBytes = Objects.requireNonNull(small.incarnation()).rowBytes();
-            small.handicaps.memoryPressure = (double) owned(small) / fitting;
-            small.handicaps.pressurePerByte = small.handicaps.memoryPressure / Math.max(1, rowBytes);
-        });
+        // Half of what it holds are standbys, so it has room for about half of what it owns.
+        small.handicaps.pressurePerByte = 4.0 / (double) rowBytes(small);
+        world.timeline.every(
+                10 * MILLI,
+                () -> small.handicaps.memoryPressure = (double) rowBytes(small) * small.handicaps.pressurePerByte);
         world.timeline.runFor(SECOND);
 
         assertThat(answer(leader(), move(0))).isInstanceOf(Reply.Committed.class);
-        assertThat(world.timeline.runUntil(() -> owned(small) >= fitting, 30 * SECOND)).isFalse();
+        assertThat(world.timeline.runUntil(() -> small.handicaps.memoryPressure >= 1, 30 * SECOND)).isFalse();
+        assertThat(owned(small)).isPositive();
     }
 
     @Test
@@ -123,5 +126,46 @@ class FullNodeTest extends Script {
         world.servers.forEach(server -> server.handicaps.memoryPressure = 1);
         world.timeline.runFor(20 * SECOND);
         assertThat(state.generation()).isEqualTo(generation);
+    }
+
+    /** Five nodes cannot hold what seven did, and should wait for room rather than be ended by their system. */
+    @Test
+    void expectedToFailHeirsLoadNoMoreThanTheirMemoryHolds() {
+        serve();
+        writeToAllPartitions();
+        long most = world.servers.stream().mapToLong(this::owned).max().orElseThrow();
+        world.timeline.every(
+                10 * MILLI,
+                () -> world.servers.forEach(server -> server.handicaps.memoryPressure = (double) owned(server) / most));
+        world.timeline.runFor(5 * SECOND);
+        long mostRowBytes = mostRowBytes();
+        world.servers.stream().filter(server -> !server.equals(leader())).limit(2).forEach(Server::kill);
+        world.timeline.runFor(10 * SECOND);
+
+        // Input stops at 85% of the limit.
+        assertThatThrownBy(() -> assertThat(0.85 * (double) mostRowBytes()).isLessThanOrEqualTo((double) mostRowBytes))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private long mostRowBytes() {
+        return world.servers.stream()
+                .filter(Server::running)
+                .mapToLong(FullNodeTest::rowBytes)
+                .max()
+                .orElseThrow();
+    }
+
+    private static long rowBytes(Server server) {
+        return Objects.requireNonNull(server.incarnation()).rowBytes();
+    }
+
+    private void writeToAllPartitions() {
+        int count = 3000;
+        var events = new ByteArrayOutputStream();
+        for (int i = 0; i < count; i++)
+            events.writeBytes(Ledger.event(
+                    "f" + i, new Ledger.Key(Ledger.ACCOUNTS, "a" + i), new Ledger.Key(Ledger.TARGETS, "t" + i), 2));
+        var batch = new Request.Produce(0, 0, move(0).source(), "fill", 0, count, count, events.toByteArray());
+        assertThat(answer(leader(), batch)).isInstanceOf(Reply.Committed.class);
     }
 }
