@@ -19,7 +19,12 @@ final class EpochRole implements Role {
     /** @param changed asks for all roles to be reconciled */
     EpochRole(Context context, Lease lease, ReplicaRole rows, UpdateRole log, Runnable changed) {
         state = context.state();
-        intake = new Intake(context, lease, rows.programs, () -> log.updates.anyPending() || !log.logs.allOpen(), log.updates::outOfRoom);
+        intake = new Intake(
+                context,
+                lease,
+                rows.programs,
+                () -> log.updates.anyPending() || !log.logs.allOpen(),
+                log.updates::outOfRoom);
         sources = new SourcePlanner(context);
         runner =
                 new Runner(context, rows.programs, rows.replicas, log.updates, log.logs::allOpen, rows.keeper, changed);

@@ -87,7 +87,8 @@ final class Roles {
                 context.now(),
                 health.vitals(
                         Math.max(rows.keeper.diskWaitNanos(), log.copies.diskWaitNanos()),
-                        rows.programs.lacksOneThatRan(), rows.replicas.rowRoom()),
+                        rows.programs.lacksOneThatRan(),
+                        rows.replicas.rowRoom()),
                 rows.replicas.warm(),
                 membership.knocking(),
                 membership.retiring(),

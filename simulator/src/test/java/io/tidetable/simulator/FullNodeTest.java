@@ -1,19 +1,19 @@
 package io.tidetable.simulator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tidetable.simulator.job.Ledger;
-import java.io.ByteArrayOutputStream;
-import io.tidetable.wire.Request;
-import io.tidetable.wire.Catalog;
-import java.util.Objects;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.io.ByteArrayOutputStream;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** One node at its memory limit stops all input, so it must not stay there while others have room. */
@@ -95,7 +95,8 @@ class FullNodeTest extends Script {
         world.timeline.runFor(SECOND);
 
         assertThat(answer(leader(), move(0))).isInstanceOf(Reply.Committed.class);
-        assertThat(world.timeline.runUntil(() -> small.handicaps.memoryPressure >= 1, 30 * SECOND)).isFalse();
+        assertThat(world.timeline.runUntil(() -> small.handicaps.memoryPressure >= 1, 30 * SECOND))
+                .isFalse();
         assertThat(owned(small)).isPositive();
     }
 
@@ -139,7 +140,10 @@ class FullNodeTest extends Script {
                 () -> world.servers.forEach(server -> server.handicaps.memoryPressure = (double) owned(server) / most));
         world.timeline.runFor(5 * SECOND);
         long mostRowBytes = mostRowBytes();
-        world.servers.stream().filter(server -> !server.equals(leader())).limit(2).forEach(Server::kill);
+        world.servers.stream()
+                .filter(server -> !server.equals(leader()))
+                .limit(2)
+                .forEach(Server::kill);
         world.timeline.runFor(10 * SECOND);
 
         // Input stops at 85% of the limit.

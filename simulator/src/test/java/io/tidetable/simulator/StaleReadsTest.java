@@ -1,12 +1,12 @@
 package io.tidetable.simulator;
 
-import io.tidetable.core.message.RowRoom;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.Envelope;
 import io.tidetable.core.message.Message;
+import io.tidetable.core.message.RowRoom;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Sources;

@@ -1,17 +1,17 @@
 package io.tidetable.simulator;
 
-import io.tidetable.core.port.Lane;
-import io.tidetable.wire.Limits;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Lane;
 import io.tidetable.core.state.StoredBatch;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
+import io.tidetable.wire.Limits;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
@@ -146,7 +146,8 @@ class StoredBatchTest extends SmallEpochs {
     void aRetryOfAnUpdateThatOnlyAPartialEpochHoldsWaitsForTheLastPiece() {
         Ledger.Key key = IntStream.range(0, 100)
                 .mapToObj(i -> new Ledger.Key(Ledger.ACCOUNTS, "k" + i))
-                .filter(one -> !state.placement(partition(one)).assigned().names().contains(leader().name))
+                .filter(one ->
+                        !state.placement(partition(one)).assigned().names().contains(leader().name))
                 .findFirst()
                 .orElseThrow();
         Server owner = owner(partition(key));

@@ -122,9 +122,16 @@ final class Balancer {
 
     private void nameSuccessors(List<Member> fit, Set<String> full, boolean forLoad, Map<Integer, Decision> moves) {
         Map<String, RowRoom> rooms = new HashMap<>();
-        roster.heartbeats().forEach((peer, heartbeat) -> rooms.put(peer.name(), heartbeat.vitals().room()));
+        roster.heartbeats()
+                .forEach((peer, heartbeat) ->
+                        rooms.put(peer.name(), heartbeat.vitals().room()));
         List<Decision.Groom> successors = new OwnerMoves(
-                        state, fit, full, new Rooms(rooms), costs.costs(), context.tuning().standbys())
+                        state,
+                        fit,
+                        full,
+                        new Rooms(rooms),
+                        costs.costs(),
+                        context.tuning().standbys())
                 .plan(moves.keySet(), !forLoad ? Double.POSITIVE_INFINITY : levelling ? OwnerMoves.LEVEL : TOLERANCE);
         // Each round of moves holds up updates, however few it has, so the last thousandth is not worth chasing.
         int few = state.partitions() / 1024;

@@ -1,17 +1,16 @@
 package io.tidetable.core.controller;
 
-import org.jspecify.annotations.Nullable;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.StreamId;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much input an epoch takes. After each overflow it takes less, until it fits or one batch is left. That batch is then

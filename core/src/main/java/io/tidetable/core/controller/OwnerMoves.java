@@ -42,7 +42,8 @@ final class OwnerMoves {
                             : placement.assigned().owner().name(),
                     costs[partition],
                     Double::sum);
-            if (placement.hasSuccessor()) rooms.move(placement.assigned().owner().name(), placement.successor());
+            if (placement.hasSuccessor())
+                rooms.move(placement.assigned().owner().name(), placement.successor());
         }
     }
 

@@ -47,7 +47,8 @@ public final class Intake {
     private long heldBytes;
     private int heldBatches;
 
-    public Intake(Context context, Lease lease, Programs programs, BooleanSupplier hasUpdates, BooleanSupplier outOfRoom) {
+    public Intake(
+            Context context, Lease lease, Programs programs, BooleanSupplier hasUpdates, BooleanSupplier outOfRoom) {
         this.context = context;
         this.state = context.state();
         this.lease = lease;

@@ -1,7 +1,5 @@
 package io.tidetable.core.epoch;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.ToRunner;
@@ -10,12 +8,13 @@ import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Layout;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Runs attempts on the workers, and has their blocks sent. */
 final class ReadTasks {
@@ -49,7 +48,10 @@ final class ReadTasks {
         if (!state.layout().routable() || !programs.ready() || !stream.hasUnrouted()) return;
         RoutingRoom room = rooms.computeIfAbsent(
                 stream.id().resendsLetters(state.job().catalog()),
-                _ -> new RoutingRoom(state.layout().routing().nodes(), quota.bytes(), context.tuning().shuffleBytes() / 2));
+                _ -> new RoutingRoom(
+                        state.layout().routing().nodes(),
+                        quota.bytes(),
+                        context.tuning().shuffleBytes() / 2));
         RoutingTurn turn = stream.turn;
         turn.seen(nextNumber);
         if (stream.storesNext()) {

@@ -54,7 +54,12 @@ final class Reporter {
     private long committedNanos;
 
     Reporter(
-            Context context, Programs programs, Collection<Backlog> streams, InputLag lag, BooleanSupplier hasUpdates, BooleanSupplier outOfRoom) {
+            Context context,
+            Programs programs,
+            Collection<Backlog> streams,
+            InputLag lag,
+            BooleanSupplier hasUpdates,
+            BooleanSupplier outOfRoom) {
         this.outOfRoom = outOfRoom;
         this.context = context;
         this.streams = streams;
@@ -176,7 +181,7 @@ final class Reporter {
                 lag.takeBehind(),
                 hasUpdates.getAsBoolean(),
                 context.memoryFull(),
- outOfRoom.getAsBoolean(),
+                outOfRoom.getAsBoolean(),
                 context.host().wallMillis(),
                 tickNanos - committedNanos));
         for (Backlog stream : streams) {
@@ -196,7 +201,8 @@ final class Reporter {
             if (attempt.bulk != bulk) continue;
             long room = streamRoom.getOrDefault(attempt.stream, 2 * next.bytes(bulk));
             // These get epochs that the other input has no part in, so that must not crowd them out.
-            boolean apart = attempt.stores || attempt.stream.resendsLetters(state.job().catalog());
+            boolean apart =
+                    attempt.stores || attempt.stream.resendsLetters(state.job().catalog());
             attempt.offered = attempt.sent != null && room > 0 && (nodeRoom > 0 || apart);
             // Live input is routed while the epoch before runs. Bulk input waits for the commit, so as not to slow it.
             attempt.holdsShare = !attempt.offered || (bulk && !next.bulkAlone());

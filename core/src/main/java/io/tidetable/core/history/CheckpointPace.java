@@ -95,7 +95,8 @@ final class CheckpointPace {
 
     /** A full node stops the input, so there is no backlog being worked off to give way to. */
     boolean givesWay() {
-        return !calm() && !(context.memoryFull() && state.layout().settled())
+        return !calm()
+                && !(context.memoryFull() && state.layout().settled())
                 && context.now() - calmNanos
                         < GIVE_WAY_STALLS * tuning.stallAfter().toNanos();
     }

@@ -1,9 +1,9 @@
 package io.tidetable.core.history;
 
-import io.tidetable.core.message.RowRoom;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
 import io.tidetable.core.member.Programs;
+import io.tidetable.core.message.RowRoom;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.port.Workers;

@@ -1,8 +1,8 @@
 package io.tidetable.core.history;
 
-import io.tidetable.core.message.RowRoom;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
+import io.tidetable.core.message.RowRoom;
 import java.util.List;
 
 /** Decides whether this node can afford standbys. They go well before its memory is full, when it would refuse input. */

@@ -36,7 +36,8 @@ public final class Health {
                 Math.max(diskWaitNanos, disk.waitNanos()),
                 disk.full(),
                 lacksJob,
-                stalls(), room);
+                stalls(),
+                room);
     }
 
     private Reading roundBefore(Reading now) {

@@ -1,6 +1,7 @@
 package io.tidetable.core.state;
 
 import io.tidetable.wire.Catalog;
+
 /** A stream of one source. R4 folds streams in this order. */
 public record StreamId(int source, String name) implements Comparable<StreamId> {
     /** Whether it carries dead letters that are sent again. They leave memory as they are taken. */
