@@ -2,7 +2,7 @@
 
 Found by a model attacking the fixes to resends.
 
-**Showed:** a post got 200. After a deploy that raised a field's lower bound, the same post got 400, which says that nothing was applied. A port that had done nothing but take posts went on accepting events below the bound.
+**Showed:** a post got 200. After a deploy that raised a field's lower bound, the same post got 400, which says that nothing was applied. A port that had done nothing but take posts went on answering 200 for events below the bound, which became dead letters.
 
 **Cause:** a port judged every event by the rules that it knew, before it looked at the stream. It learnt of a deploy only from reads and refusals.
 

@@ -43,7 +43,12 @@ public final class DrainCommand extends DataCommand {
                     .filter(each -> each.id().equals(node))
                     .findFirst()
                     .orElseThrow(() -> new IllegalStateException("node " + node + " left before it was drained"));
-            if (found.state().equals("drained")) return found.state();
+            if (found.state().equals("drained")) {
+                if (found.voter())
+                    remark("it keeps its seat in the control log, since no other node is free to take it. Add a node"
+                            + " before you remove this one: the promises need five");
+                return found.state();
+            }
             if (!found.state().equals("draining"))
                 throw new IllegalStateException("node " + node + " is " + found.state() + ", and no longer draining");
             if (polls % POLLS_BETWEEN_REMARKS == 0)

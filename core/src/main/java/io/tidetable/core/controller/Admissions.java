@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -25,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class Admissions {
     private static final Logger LOG = LoggerFactory.getLogger(Admissions.class);
     private static final long INVITE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long NAMESAKE_NANOS = 3 * Lease.LENGTH.toNanos();
+
+    private record Asking(Peer process, long sinceNanos) {}
 
     private final LeaderContext context;
     private final ClusterState state;
@@ -35,6 +39,9 @@ final class Admissions {
 
     /** Members in doubt at whose address a later process has been heard. */
     private final Set<Peer> superseded = new HashSet<>();
+
+    /** Processes that ask to join under a member's name, from another address. */
+    private final Map<String, Asking> namesakes = new TreeMap<>();
 
     private long invitedNanos;
     private boolean reviewDue = true;
@@ -78,6 +85,23 @@ final class Admissions {
                     new ToMember.Barred(peer.incarnation(), "node '" + peer.name() + "' has been retired"));
         else if (state.wasExpelled(peer)) context.hail(peer.address(), new ToMember.Expelled(peer.incarnation()));
         else if (state.member(peer.name()) == null) joining.put(peer.name(), join);
+        else barIfNamesake(peer, Objects.requireNonNull(state.member(peer.name())));
+    }
+
+    /**
+     * A second process with a member's name would wait, and take the member's place with another disk at its next restart.
+     * It is not the same node at a new address if the member is still heard well after it began to ask.
+     */
+    private void barIfNamesake(Peer process, Member member) {
+        if (member.peer().address().equals(process.address()) || member.draining()) return;
+        Asking asking = namesakes.compute(
+                process.name(),
+                (_, known) -> known != null && known.process.equals(process) ? known : new Asking(process, context.now()));
+        Roster.Heard heard = roster.latest(member.peer());
+        if (heard == null || heard.nanos() - asking.sinceNanos < NAMESAKE_NANOS) return;
+        String why = "the node at " + member.peer().address() + " is running with the id '" + member.name()
+                + "': give this one an id of its own";
+        context.hail(process.address(), new ToMember.Barred(process.incarnation(), why));
     }
 
     /** Dialling the member would tell the same, but a slow starter answers late. */
