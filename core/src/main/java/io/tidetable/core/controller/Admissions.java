@@ -96,7 +96,8 @@ final class Admissions {
         if (member.peer().address().equals(process.address()) || member.draining()) return;
         Asking asking = namesakes.compute(
                 process.name(),
-                (_, known) -> known != null && known.process.equals(process) ? known : new Asking(process, context.now()));
+                (_, known) ->
+                        known != null && known.process.equals(process) ? known : new Asking(process, context.now()));
         Roster.Heard heard = roster.latest(member.peer());
         if (heard == null || heard.nanos() - asking.sinceNanos < NAMESAKE_NANOS) return;
         String why = "the node at " + member.peer().address() + " is running with the id '" + member.name()
