@@ -31,6 +31,19 @@ class StaticFieldsTest {
         }
     }
 
+    public static final class FeesInAnArray implements Job {
+        private static final long[] FEE = new long[1];
+
+        @Override
+        public void define(JobBuilder job) {
+            FEE[0] = job.intParameter("fee", 1);
+            var events = job.source("events");
+            var accounts = job.table("accounts");
+            var paid = accounts.integer("paid");
+            events.keyBy(events.key("key")).fold("pay", accounts, (_, row, _) -> row.add(paid, FEE[0]));
+        }
+    }
+
     public static final class Scores implements Job {
         private static final long[] MODEL = new long[1000];
 
@@ -75,6 +88,24 @@ class StaticFieldsTest {
             rig.send("events", Packing.pack("ann")).commit();
 
             assertThat(rig.read("accounts", "ann")).containsExactly(1L);
+        }
+    }
+
+    @Test
+    void expectedToFailARefusedDeployLeavesAnObjectInAStaticFieldAlone() throws IOException {
+        byte[] jar = Jars.of(FeesInAnArray.class, FeesInAnArray.class.getName());
+        JobSpec running = new JobSpec(jar, List.of());
+        JobSpec misspelt =
+                new JobSpec(jar, List.of(new JobSpec.Parameter("fee", "1000"), new JobSpec.Parameter("feee", "3")));
+        try (Rig rig = new Rig(job -> JarLoader.instantiate(running).define(job), 1, 1);
+                OffHeapEngine controller = new OffHeapEngine()) {
+            assertThatThrownBy(() -> controller.describe(misspelt, rig.catalog)).hasMessageContaining("feee");
+
+            rig.send("events", Packing.pack("ann")).commit();
+
+            assertThatThrownBy(() -> assertThat(rig.read("accounts", "ann")).containsExactly(1L))
+                    .isInstanceOf(AssertionError.class)
+                    .hasMessageContaining("1000");
         }
     }
 }
