@@ -76,6 +76,8 @@ public final class Catalogs {
                     Stream.concat(Stream.of(KEY), table.fields().stream()).toList());
         int version = previous == null ? 1 : previous.version() + 1;
         Catalog declared = new Catalog(version, List.copyOf(tables.values()), List.copyOf(sources.values()));
+        // A stage whose source comes before the mark counts as an earlier release's.
+        job.timing.mark(job, previous).ifPresent(mark -> sources.put(mark.name(), mark));
         for (DeclaredStage stage : job.stages) {
             String name = retrySource(stage, declared);
             addLive(sources, name, job.timing.remembered(sources.get(name), Planner.placed(stage.input(), declared)));
@@ -83,7 +85,6 @@ public final class Catalogs {
         if (!job.timing.rounds.isVersion1())
             for (DeclaredSequence stage : job.timing.sequences)
                 sources.compute(stage.orderSource(), (_, old) -> stage.order(old));
-        job.timing.mark(job, previous).ifPresent(mark -> sources.put(mark.name(), mark));
         return new Catalog(version, declared.tables(), List.copyOf(sources.values()));
     }
 

@@ -68,9 +68,11 @@ record EventRounds(int version, Map<String, Integer> byStage) {
                         + " table that another feeds, so a row cannot have them in the order of their times: give the later stage a table of its own");
     }
 
+    /** A look-up of version 1 has no table of waiting records. It shows by its source, which is older than the mark. */
     private static boolean isKnown(DeclaredSequence stage, Catalog previous) {
+        int source = previous.sourceIndex(Catalog.RETRY_PREFIX + stage.name);
         return previous.tableIndex(stage.held.table.name) >= 0
-                || (!isMarked(previous) && previous.sourceIndex(Catalog.RETRY_PREFIX + stage.name) >= 0);
+                || (source >= 0 && (!isMarked(previous) || source < previous.sourceIndex(MARK.name())));
     }
 
     /** The stages whose table has one in another round. */
