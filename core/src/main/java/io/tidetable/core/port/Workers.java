@@ -13,8 +13,8 @@ public interface Workers {
         /** Read tasks, and other work that the next epoch would wait for. */
         INPUT,
         /**
-         * Pages of scans and backups. A caller waits for each and has few under way, so they delay little. Under overload
-         * the work below never ends, and a page behind it would time out.
+         * Pages of scans and backups. Under overload the work below never ends, and a page behind it would time out.
+         * That work still gets some turns, however many pages wait.
          */
         SCAN,
         /** Standbys that fold an epoch. Only a read whose owner is late waits for it. */

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
@@ -36,6 +37,8 @@ public final class WorkerPool implements Workers {
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long WATCH_NANOS = PATIENCE_NANOS / 10;
 
+    private static final int SCAN_TURNS_PER_GAP = 4;
+
     private record Task(Runnable work, long queuedNanos) {}
 
     /** Between them the tiers have a permit for each waiting task. */
@@ -50,6 +53,7 @@ public final class WorkerPool implements Workers {
     private final Queue<Runnable> longest = new ConcurrentLinkedQueue<>();
     private final Semaphore forLongest = new Semaphore(0);
     private final AtomicBoolean watching = new AtomicBoolean();
+    private final AtomicInteger scanTurns = new AtomicInteger();
     private final int spares;
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean mayYield = true;
@@ -235,10 +239,17 @@ public final class WorkerPool implements Workers {
     /** A pass can miss: others may take what was ahead while new work arrives behind. */
     private @Nullable Runnable mostUrgent() {
         while (!stopped && !host.ending().isDone())
-            for (Queue<Task> queue : queues) {
-                Task task = queue.poll();
+            for (int urgency = 0; urgency < queues.size(); urgency++) {
+                Task task = urgency == Urgency.SCAN.ordinal() ? nextScan() : queues.get(urgency).poll();
                 if (task != null) return task.work;
             }
+        return null;
+    }
+
+    /** Callers decide how many pages wait, so now and then this gives none, and checkpoints and standbys have a turn. */
+    private @Nullable Task nextScan() {
+        Queue<Task> scans = queues.get(Urgency.SCAN.ordinal());
+        if (scans.isEmpty() || scanTurns.incrementAndGet() % SCAN_TURNS_PER_GAP != 0) return scans.poll();
         return null;
     }
 

@@ -51,6 +51,20 @@ class WorkerPoolTest {
     }
 
     @Test
+    void aCheckpointGetsATurnHoweverManyPagesWait() throws InterruptedException {
+        BlockingQueue<Urgency> done = new LinkedBlockingQueue<>();
+        WorkerPool oneThread = new WorkerPool(host, 1, 1, WorkerPriority.NORMAL);
+        occupy(oneThread);
+        oneThread.run(Urgency.BACKGROUND, () -> Urgency.BACKGROUND, done::add);
+        for (int page = 0; page < 100; page++) oneThread.run(Urgency.SCAN, () -> Urgency.SCAN, done::add);
+        release.complete(null);
+
+        assertThat(List.of(done.take(), done.take(), done.take(), done.take())).contains(Urgency.BACKGROUND);
+        for (int left = 97; left > 0; left--) assertThat(done.take()).isEqualTo(Urgency.SCAN);
+        oneThread.stop().join();
+    }
+
+    @Test
     void anErrorOnAWorkerEndsTheIncarnationAndNothingRunsAfterIt() {
         Error error = new OutOfMemoryError("off-heap");
         pool.run(
