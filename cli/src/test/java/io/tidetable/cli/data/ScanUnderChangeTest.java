@@ -11,6 +11,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import io.tidetable.client.RowPage;
+import io.tidetable.client.Session;
+import io.tidetable.client.Update;
+import io.tidetable.wire.Partitioning;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -71,6 +78,37 @@ class ScanUnderChangeTest {
         assertThat(sums).hasSize(USERS).containsOnly(paid);
         assertThat(epochs).hasSizeGreaterThan(1);
         cluster.revive();
+    }
+
+    @Test
+    void scansOfOneTableInOneSnapshotDoNotDisturbEachOther() {
+        int visitors = 4000;
+        Run.on(cluster, "job", "deploy", "--param", "extended=1").json();
+        List<String> keys = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> i + "-".repeat(900))
+                .filter(key -> Partitioning.of(1, key.getBytes(UTF_8), 24) == 0)
+                .limit(visitors)
+                .toList();
+        Session session = client.session();
+        DataCommand.inGroups(keys, 500, key -> session.updateAsync(Update.of("viewers", key).set("banned", "yes")));
+
+        List<Integer> outer = new ArrayList<>();
+        List<Integer> inner = new ArrayList<>();
+        try (Snapshot snapshot = client.snapshot()) {
+            snapshot.scan("viewers", 1, page -> {
+                outer.add(rowsOf(page));
+                if (outer.size() == 1) snapshot.scan("viewers", 1, other -> inner.add(rowsOf(other)));
+            });
+        }
+        assertThat(outer).hasSizeGreaterThan(1);
+        assertThat(List.of(outer, inner))
+                .allMatch(pages -> pages.stream().mapToInt(rows -> rows).sum() == visitors);
+    }
+
+    private static int rowsOf(RowPage page) {
+        AtomicInteger rows = new AtomicInteger();
+        page.forEach((_, _) -> rows.incrementAndGet());
+        return rows.get();
     }
 
     /** Gives what each user has paid by now. */

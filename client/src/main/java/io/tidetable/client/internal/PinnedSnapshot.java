@@ -14,6 +14,9 @@ import io.tidetable.wire.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -35,6 +38,10 @@ final class PinnedSnapshot implements Snapshot {
     private static final int TRIES = 10;
     private static final int READS = 5;
 
+    /** A node keeps one cursor for each of these in a snapshot. */
+    private record CursorId(int table, int partition) {}
+
+    private final Set<CursorId> cursorsInUse = ConcurrentHashMap.newKeySet();
     private final Dispatcher dispatcher;
     private final Topology topology;
 
@@ -170,25 +177,59 @@ final class PinnedSnapshot implements Snapshot {
                 .join();
     }
 
-    /** A node keeps a partition that moves away for as long as it is pinned, but one may have moved just before the pins. */
     private void scanPartition(Schema table, int partition, Consumer<RowPage> pages) {
-        String owner = topology.owner(partition);
-        Reply.Page reply;
+        var cursor = new CursorId(table.number(), partition);
+        if (!cursorsInUse.add(cursor)) {
+            scanBySlices(table, partition, pages);
+            return;
+        }
         try {
-            reply = page(owner, table, partition, 0);
+            scanByCursor(table, partition, pages);
+        } finally {
+            cursorsInUse.remove(cursor);
+        }
+    }
+
+    private void scanByCursor(Schema table, int partition, Consumer<RowPage> pages) {
+        First<Reply.Page> first = first(partition, node -> page(node, table, partition, 0));
+        Reply.Page reply = first.reply;
+        for (int number = 1; ; number++) {
+            if (reply.rows().length > 0) pages.accept(new RowPage(table, reply.rows()));
+            if (reply.last()) return;
+            reply = page(first.node, table, partition, number);
+        }
+    }
+
+    /** Slower, but needs no cursor. */
+    private void scanBySlices(Schema table, int partition, Consumer<RowPage> pages) {
+        if (table.find(Deadlines.FIELD.name()) >= 0)
+            throw RefusedException.invalid("a scan with deadlines cannot start beside another of its table in one snapshot");
+        First<Reply.Slice> first = first(partition, node -> slice(node, table, partition, 0));
+        for (Reply.Slice reply = first.reply; ; reply = slice(first.node, table, partition, reply.next())) {
+            if (reply.rows().length > 0) pages.accept(new RowPage(table, reply.rows()));
+            if (reply.next() >>> Integer.SIZE > 0) return;
+        }
+    }
+
+    private record First<T>(String node, T reply) {}
+
+    /** A node keeps a partition that moves away for as long as it is pinned, but one may have moved just before the pins. */
+    private <T> First<T> first(int partition, Function<String, T> ask) {
+        String owner = topology.owner(partition);
+        try {
+            return new First<>(owner, ask.apply(owner));
         } catch (RefusedException e) {
             if (e.reason() != Refusal.NOT_OWNER) throw e;
             Futures.await(dispatcher.submit(MapCall.any(dispatcher).onlyTo(owner)));
             String next = dispatcher.view().topology().owner(partition);
             if (next.equals(owner)) throw e;
-            owner = next;
-            reply = page(owner, table, partition, 0);
+            return new First<>(next, ask.apply(next));
         }
-        for (int number = 1; ; number++) {
-            if (reply.rows().length > 0) pages.accept(new RowPage(table, reply.rows()));
-            if (reply.last()) return;
-            reply = page(owner, table, partition, number);
-        }
+    }
+
+    private Reply.Slice slice(String node, Schema table, int partition, long rank) {
+        return Futures.await(
+                ask(node, Reply.Slice.class, id -> new Request.ScanFrom(id, scan, table.number(), partition, rank)));
     }
 
     private Reply.Page page(String node, Schema table, int partition, int number) {
