@@ -2,10 +2,8 @@ package io.tidetable.cli.data;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import io.tidetable.client.ConflictException;
 import io.tidetable.client.EventBatch;
-import io.tidetable.client.Futures;
-import io.tidetable.client.OverlapException;
+import io.tidetable.client.ResendStream;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.kafka.RecordDecoder;
@@ -31,27 +29,23 @@ import picocli.CommandLine.Option;
  * Each letter is sent as a {@link Resent}, which the cluster removes in the epoch that applies it. So the letters in a
  * snapshot are exactly those still to be sent, whatever became of earlier runs.
  *
- * <p>All runs use one stream, from where it stood in their snapshot, one batch at a time. If another run's batch gets in
- * first, this one's is refused whole, and it takes a new snapshot.
+ * <p>All runs use the {@link ResendStream}, from where it stood in their snapshot, one batch at a time. If another run or an
+ * erasure gets in first, this one's is refused whole, and it takes a new snapshot.
  */
 @Command(
         name = "resend",
         description =
                 "Sends dead letters again to the stage where they failed, once each, and removes them. One that fails again is a new dead letter. Those that no source can take stay, and are named.")
 final class ResendCommand extends DataCommand {
-    private static final String STREAM = Catalog.RESEND_STREAM + "-again";
     private static final int BATCH_BYTES = Limits.BATCH_BYTES / 2;
 
     /** A node must route a batch whole, however many records the job makes of each letter. */
     private static final int BATCH_LETTERS = 16_384;
 
-    /** More than a batch has events. A node cuts a batch to fit its stream only if each offset has an event. */
-    private static final long OFFSETS_PER_BATCH = 1 << 24;
-
     private static final int KEYS_NAMED = 10;
 
     /** @param letters in the order of their events */
-    private record Pending(List<DeadLetter> letters, ResendMarks marks) {}
+    private record Pending(List<DeadLetter> letters, ResendMarks marks, ResendStream stream) {}
 
     @Option(names = "--stage", paramLabel = "NAME", description = "Only those of this stage.")
     private @Nullable String stage;
@@ -72,10 +66,12 @@ final class ResendCommand extends DataCommand {
         // A record that fails again makes a new letter, which is left for the next run.
         Pending left = first;
         for (boolean done = keys.isEmpty(); !done; ) {
-            done = send(client, left);
+            if (left.stream.isOpen()) done = send(client, left);
+            else left.stream.toggle(client);
             left = client.withSnapshot(this::scan);
             left.letters.removeIf(letter -> !keys.contains(letter.identity()));
         }
+        if (!keys.isEmpty() && left.stream.isOpen()) left.stream.toggle(client);
         advanceMarks(client, first.letters, left);
 
         List<String> refusals = new ArrayList<>();
@@ -104,25 +100,21 @@ final class ResendCommand extends DataCommand {
         List<DeadLetter> letters = new ArrayList<>();
         DeadLetter.scan(snapshot, stage, letters::add);
         letters.sort(DeadLetter.OLDEST_FIRST);
-        return new Pending(letters, new ResendMarks(snapshot, marksName));
+        return new Pending(letters, new ResendMarks(snapshot, marksName), ResendStream.in(snapshot));
     }
 
-    /** Returns false if another run got in between. */
+    /** Returns false if another run or an erasure got in between. */
     private boolean send(Tidetable client, Pending pending) {
         var batch = new EventBatch(client.source(Catalog.LETTER_SOURCE));
-        long offset = pending.marks.position(STREAM);
+        ResendStream stream = pending.stream;
         for (var letters = pending.letters.iterator(); letters.hasNext(); ) {
             DeadLetter letter = letters.next();
             if (!pending.marks.mayHaveBeenSent(letter))
                 pack(client, letter).ifPresent(event -> batch.addPacked(event, 0, event.length));
             boolean full = batch.sizeBytes() >= BATCH_BYTES || batch.count() == BATCH_LETTERS;
             if (batch.count() == 0 || (!full && letters.hasNext())) continue;
-            try {
-                Futures.await(client.send(STREAM, offset, offset + OFFSETS_PER_BATCH, batch));
-            } catch (ConflictException | OverlapException _) {
-                return false;
-            }
-            offset += OFFSETS_PER_BATCH;
+            if (!stream.send(client, batch)) return false;
+            stream = stream.next();
             batch.clear();
         }
         return true;

@@ -4,6 +4,7 @@ import io.tidetable.client.Erasure;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutcomeUnknownException;
 import io.tidetable.client.RefusedException;
+import io.tidetable.client.ResendStream;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
@@ -60,15 +61,21 @@ final class Eraser {
             int passesLeft = client.map().catalog().tables().size();
             int letters = 0;
             Traces traces = Traces.NONE;
-            do {
+            ResendStream whenLettersWent = null;
+            while (true) {
+                boolean deletesLetters = !traces.ownLetters().isEmpty();
                 delete(session, traces.ownLetters());
                 letters += traces.ownLetters().size();
                 delete(session, List.copyOf(rows));
                 session.sync();
                 traces = client.withSnapshot(snapshot -> Traces.find(snapshot, rows, keyFields));
-            } while (passesLeft-- > 0
-                    && !(traces.ownLetters().isEmpty()
-                            && existing(session, List.copyOf(rows)).isEmpty()));
+                if (whenLettersWent == null || deletesLetters) whenLettersWent = traces.resends();
+                // A resend that has read a letter before it went would still apply it.
+                if (traces.resends().isOpenSince(whenLettersWent)) traces.resends().toggle(client);
+                else if (passesLeft-- == 0
+                        || (traces.ownLetters().isEmpty()
+                                && existing(session, List.copyOf(rows)).isEmpty())) break;
+            }
 
             Set<String> keptIn = new LinkedHashSet<>();
             existing(session, inEveryTable(rows)).forEach(row -> keptIn.add(row.table()));

@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import io.tidetable.client.ResendStream;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.Snapshot;
 import io.tidetable.wire.Catalog;
@@ -19,9 +20,10 @@ import java.util.stream.Collectors;
  * @param ownLetters the dead letters of those rows, which go with them
  * @param namedLetters the keys of some of the letters that only mention a key. They may be anyone's, and so stay.
  * @param tables those in which a key was found
+ * @param resends shows whether a resend may hold letters in its memory
  */
-record Traces(List<RowKey> ownLetters, List<String> namedLetters, Set<String> tables) {
-    static final Traces NONE = new Traces(List.of(), List.of(), Set.of());
+record Traces(List<RowKey> ownLetters, List<String> namedLetters, Set<String> tables, ResendStream resends) {
+    static final Traces NONE = new Traces(List.of(), List.of(), Set.of(), new ResendStream(0));
 
     private static final int SCAN_THREADS = 4;
     private static final int MOST_NAMED = 1000;
@@ -63,6 +65,6 @@ record Traces(List<RowKey> ownLetters, List<String> namedLetters, Set<String> ta
                             if (keys.contains(ByteBuffer.wrap(key))) tables.add(table.name());
                         }));
         }
-        return new Traces(List.copyOf(own), others.stream().limit(MOST_NAMED).toList(), tables);
+        return new Traces(List.copyOf(own), others.stream().limit(MOST_NAMED).toList(), tables, ResendStream.in(snapshot));
     }
 }

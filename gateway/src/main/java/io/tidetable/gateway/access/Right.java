@@ -1,5 +1,6 @@
 package io.tidetable.gateway.access;
 
+import io.tidetable.client.ResendStream;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ public enum Right {
                     Request.GetUsage _,
                     Request.GetStatus _ -> Optional.of(READ);
             case Request.Update _, Request.UpdateBefore _ -> Optional.of(UPDATE);
+            case Request.Produce batch when togglesResends(batch) -> Optional.of(UPDATE);
             case Request.Produce batch -> Optional.of(batch.closes() ? ADMIN : INGEST);
             case Request.Admin _,
                     Request.GetTicket _,
@@ -46,6 +48,11 @@ public enum Right {
                     Request.RestoreKeys _ -> Optional.of(ADMIN);
             case Request.Watermark _, Request.Leave _ -> Optional.of(INGEST);
         };
+    }
+
+    /** An erasure does that too, and its account need not be one that ingests. */
+    private static boolean togglesResends(Request.Produce batch) {
+        return batch.count() == 0 && batch.to() - batch.from() == 1 && !batch.closes() && batch.stream().equals(ResendStream.NAME);
     }
 
     /**
