@@ -22,7 +22,10 @@ class SmallHeapTest {
                 LocalCluster.start(dir, LocalCluster.Options.DEFAULTS.with("partitions", 8), launcher)) {
             Run.on(cluster, "update", "viewers", "ann", "--add", "strikes=3").json();
 
-            assertThat(Run.on(cluster, "get", "viewers", "ann", "--sync").json().at("/rows/0/strikes").asInt())
+            assertThat(Run.on(cluster, "get", "viewers", "ann", "--sync")
+                            .json()
+                            .at("/rows/0/strikes")
+                            .asInt())
                     .isEqualTo(3);
             assertThat(Files.readString(cluster.node("n1").log())).contains("-Xmx512m");
         }

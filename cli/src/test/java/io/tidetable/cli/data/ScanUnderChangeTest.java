@@ -1,23 +1,23 @@
 package io.tidetable.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.cluster.LocalCluster;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.Producer;
+import io.tidetable.client.RowPage;
+import io.tidetable.client.Session;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.Update;
+import io.tidetable.wire.Partitioning;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import io.tidetable.client.RowPage;
-import io.tidetable.client.Session;
-import io.tidetable.client.Update;
-import io.tidetable.wire.Partitioning;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -90,7 +90,8 @@ class ScanUnderChangeTest {
                 .limit(visitors)
                 .toList();
         Session session = client.session();
-        DataCommand.inGroups(keys, 500, key -> session.updateAsync(Update.of("viewers", key).set("banned", "yes")));
+        DataCommand.inGroups(
+                keys, 500, key -> session.updateAsync(Update.of("viewers", key).set("banned", "yes")));
 
         List<Integer> outer = new ArrayList<>();
         List<Integer> inner = new ArrayList<>();

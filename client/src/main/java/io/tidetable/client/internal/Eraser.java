@@ -71,7 +71,8 @@ final class Eraser {
                 traces = client.withSnapshot(snapshot -> Traces.find(snapshot, rows, keyFields));
                 if (whenLettersWent == null || deletesLetters) whenLettersWent = traces.resends();
                 // A resend that has read a letter before it went would still apply it.
-                if (traces.resends().isOpenSince(whenLettersWent)) traces.resends().toggle(client);
+                if (traces.resends().isOpenSince(whenLettersWent))
+                    traces.resends().toggle(client);
                 else if (passesLeft-- == 0
                         || (traces.ownLetters().isEmpty()
                                 && existing(session, List.copyOf(rows)).isEmpty())) break;

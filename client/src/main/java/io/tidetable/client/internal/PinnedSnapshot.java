@@ -15,9 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -26,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
@@ -203,7 +203,8 @@ final class PinnedSnapshot implements Snapshot {
     /** Slower, but needs no cursor. */
     private void scanBySlices(Schema table, int partition, Consumer<RowPage> pages) {
         if (table.find(Deadlines.FIELD.name()) >= 0)
-            throw RefusedException.invalid("a scan with deadlines cannot start beside another of its table in one snapshot");
+            throw RefusedException.invalid(
+                    "a scan with deadlines cannot start beside another of its table in one snapshot");
         First<Reply.Slice> first = first(partition, node -> slice(node, table, partition, 0));
         for (Reply.Slice reply = first.reply; ; reply = slice(first.node, table, partition, reply.next())) {
             if (reply.rows().length > 0) pages.accept(new RowPage(table, reply.rows()));

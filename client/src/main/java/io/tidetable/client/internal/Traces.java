@@ -65,6 +65,7 @@ record Traces(List<RowKey> ownLetters, List<String> namedLetters, Set<String> ta
                             if (keys.contains(ByteBuffer.wrap(key))) tables.add(table.name());
                         }));
         }
-        return new Traces(List.copyOf(own), others.stream().limit(MOST_NAMED).toList(), tables, ResendStream.in(snapshot));
+        return new Traces(
+                List.copyOf(own), others.stream().limit(MOST_NAMED).toList(), tables, ResendStream.in(snapshot));
     }
 }

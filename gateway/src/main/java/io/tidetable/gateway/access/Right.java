@@ -52,7 +52,10 @@ public enum Right {
 
     /** An erasure does that too, and its account need not be one that ingests. */
     private static boolean togglesResends(Request.Produce batch) {
-        return batch.count() == 0 && batch.to() - batch.from() == 1 && !batch.closes() && batch.stream().equals(ResendStream.NAME);
+        return batch.count() == 0
+                && batch.to() - batch.from() == 1
+                && !batch.closes()
+                && batch.stream().equals(ResendStream.NAME);
     }
 
     /**

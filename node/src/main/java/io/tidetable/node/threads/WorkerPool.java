@@ -240,7 +240,9 @@ public final class WorkerPool implements Workers {
     private @Nullable Runnable mostUrgent() {
         while (!stopped && !host.ending().isDone())
             for (int urgency = 0; urgency < queues.size(); urgency++) {
-                Task task = urgency == Urgency.SCAN.ordinal() ? nextScan() : queues.get(urgency).poll();
+                Task task = urgency == Urgency.SCAN.ordinal()
+                        ? nextScan()
+                        : queues.get(urgency).poll();
                 if (task != null) return task.work;
             }
         return null;
