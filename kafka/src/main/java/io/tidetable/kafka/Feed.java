@@ -26,13 +26,18 @@ import org.slf4j.LoggerFactory;
 
 /** One topic of one source on this node. Its thread watches the topic's partitions and their ends, and keeps the share read. */
 final class Feed implements AutoCloseable {
-    /** What a feed is made for. Any change makes a new one. */
+    /**
+     * What a feed is made for. Any change makes a new one.
+     *
+     * @param pendingBytes the most uncommitted input of this topic on this node
+     */
     record Task(
             SourceSettings settings,
             boolean inEventTime,
             List<String> nodes,
             String self,
             long patienceNanos,
+            int pendingBytes,
             Sources.Positions positions) {
         /** The stream's committed offset, or one a moment old. */
         CompletableFuture<Long> position(String stream) {

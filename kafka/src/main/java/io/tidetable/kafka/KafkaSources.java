@@ -21,6 +21,9 @@ public final class KafkaSources implements Sources, AutoCloseable {
     /** P6. */
     private static final int FRESH_INTERVALS = 2;
 
+    /** Uncommitted input on this node, of one topic and of all. */
+    private static final int TOPIC_BYTES = 32 << 20, NODE_BYTES = 128 << 20;
+
     private final String self;
     private final ClientOptions clientOptions;
     private final MeterRegistry meters;
@@ -63,13 +66,14 @@ public final class KafkaSources implements Sources, AutoCloseable {
         long patienceNanos = TimeUnit.MILLISECONDS.toNanos((long) FRESH_INTERVALS * plan.intervalMillis());
         Map<SourceSettings, Feed.Task> tasks = new HashMap<>();
         List<SourceSettings> sources = SourceSettings.parseAll(plan.parameters(), plan.catalog());
+        int pendingBytes = Math.min(TOPIC_BYTES, NODE_BYTES / Math.max(1, sources.size()));
         fetches = !sources.isEmpty();
         running.keySet().retainAll(sources);
         sources.forEach(this::fieldsOf);
         if (plan.nodes().contains(self)) {
             for (SourceSettings settings : sources) {
                 boolean inEventTime = plan.catalog().hasEventTime(settings.sourceNumber());
-                tasks.put(settings, new Feed.Task(settings, inEventTime, plan.nodes(), self, patienceNanos, positions));
+                tasks.put(settings, new Feed.Task(settings, inEventTime, plan.nodes(), self, patienceNanos, pendingBytes, positions));
             }
         }
         feeds.forEach((source, feed) -> {

@@ -35,6 +35,7 @@ final class Reader implements Runnable {
     private final RecordDecoder events;
     private final Runnable endReading;
     private final Topic topic;
+    private final int fetchBytes;
     private volatile boolean stopped;
     private volatile @Nullable String problem;
 
@@ -44,7 +45,9 @@ final class Reader implements Runnable {
             Topic topic,
             List<PartitionStream> streams,
             FieldCensus fields,
+            int fetchBytes,
             Runnable endReading) {
+        this.fetchBytes = fetchBytes;
         this.settings = settings;
         this.topic = topic;
         this.events = new RecordDecoder(settings.format(), fields);
@@ -84,7 +87,7 @@ final class Reader implements Runnable {
 
     private void consume() throws InterruptedException {
         var watch = new TopicWatch(topic);
-        var consumer = watch.openConsumer(settings.kafkaConfig());
+        var consumer = watch.openConsumer(settings.consumerConfig(fetchBytes));
         try {
             consumer.assign(streams.keySet());
             // Polling needs a position for each, though none is fetched until the cluster has given the real one.
@@ -116,6 +119,7 @@ final class Reader implements Runnable {
         ConsumerRecords<ByteBuffer, ByteBuffer> records;
         try {
             for (PartitionStream stream : ready) stopIfReplaced(consumer, watch, stream);
+            watch.renew();
             records = consumer.poll(POLL);
         } catch (OffsetOutOfRangeException e) {
             watch.requireSameTopic();

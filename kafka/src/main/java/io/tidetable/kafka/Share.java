@@ -12,9 +12,6 @@ import org.apache.kafka.common.TopicPartition;
 
 /** The partitions of a topic that this node reads, and the threads that read them. */
 final class Share implements AutoCloseable {
-    /** Uncommitted input of one topic on one node. */
-    private static final int PENDING_BYTES = 32 << 20;
-
     private final List<PartitionStream> streams = new ArrayList<>();
     private final Map<Reader, Thread> readers = new LinkedHashMap<>();
 
@@ -28,7 +25,7 @@ final class Share implements AutoCloseable {
             FieldCensus fields,
             Runnable endReading) {
         var options = ProducerOptions.of(settings.source().name())
-                .withPendingBytes(PENDING_BYTES / Math.max(1, partitions.size()));
+                .withPendingBytes(task.pendingBytes() / Math.max(1, partitions.size()));
         partitions.forEach((partition, progress) -> streams.add(new PartitionStream(
                 partition,
                 progress,
@@ -41,7 +38,7 @@ final class Share implements AutoCloseable {
         for (int i = 0; i < threads; i++) {
             List<PartitionStream> own = new ArrayList<>();
             for (int at = i; at < streams.size(); at += threads) own.add(streams.get(at));
-            var reader = new Reader(settings, topic, own, fields, endReading);
+            var reader = new Reader(settings, topic, own, fields, task.pendingBytes() / 2, endReading);
             readers.put(
                     reader,
                     Thread.ofPlatform()

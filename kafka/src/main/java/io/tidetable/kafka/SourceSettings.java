@@ -55,7 +55,6 @@ record SourceSettings(
             ConsumerConfig.METRIC_REPORTER_CLASSES_CONFIG, "",
             ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "4000",
             ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "100",
-            ConsumerConfig.FETCH_MAX_BYTES_CONFIG, "16777216",
             ConsumerConfig.RECEIVE_BUFFER_CONFIG, "-1");
 
     /** @throws IllegalArgumentException naming the source and the cause, and no secret */
@@ -173,6 +172,13 @@ record SourceSettings(
         Map<String, Object> config = new HashMap<>(DEFAULTS);
         config.putAll(passedOn);
         config.putAll(FIXED);
+        return config;
+    }
+
+    /** @param fetchBytes the most that one fetch brings, unless the parameters say */
+    Map<String, Object> consumerConfig(int fetchBytes) {
+        Map<String, Object> config = kafkaConfig();
+        config.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, Integer.toString(fetchBytes));
         return config;
     }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A consumer follows its topic's name, so it would read another topic of that name at the old one's offsets. This looks at
  * every id that one consumer learns for the name. Kafka tells only a consumer's deserializers of new metadata.
  */
-final class TopicWatch extends ByteBufferDeserializer implements ClusterResourceListener {
+final class TopicWatch extends PollBudget implements ClusterResourceListener {
     private final Topic topic;
     private volatile @Nullable Metadata metadata;
     private boolean identified;

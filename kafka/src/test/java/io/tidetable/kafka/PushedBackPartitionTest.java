@@ -61,7 +61,7 @@ class PushedBackPartitionTest {
             ((LongConsumer) arguments[2]).accept(0);
             return null;
         });
-        var task = new Feed.Task(SETTINGS, true, List.of("n1"), "n1", 0, atTheStart);
+        var task = new Feed.Task(SETTINGS, true, List.of("n1"), "n1", 0, 1 << 20, atTheStart);
         stream = new PartitionStream(
                 new TopicPartition("clicks", 0),
                 new Progress(System.nanoTime(), Duration.ofDays(1).toNanos()),

@@ -91,6 +91,20 @@ class KafkaSourceTest extends KafkaFixture {
             awaitEvents(partition, LongStream.rangeClosed(1, 20));
     }
 
+    /** One fetch brings them all, and the budget ends several polls in the middle of it. */
+    @Test
+    void largeCompressedRecordsAreEachReadOnce() throws Exception {
+        broker.createTopic(topic, 1);
+        try (var zipping = broker.producer(Map.of("compression.type", "gzip"))) {
+            for (int number = 1; number <= 40; number++) {
+                String value = event(0, number).value().replace("[1]", "[" + " ".repeat(900_000) + "]");
+                zipping.send(new ProducerRecord<>(topic, number % 2 == 0 ? null : "key", value)).get();
+            }
+        }
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 40));
+    }
+
     @Test
     void startsAtNamedOffsetsOrATime() throws Exception {
         broker.createTopic(topic, 2);
