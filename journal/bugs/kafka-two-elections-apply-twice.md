@@ -8,8 +8,13 @@ Found by a model testing the Kafka connectors.
 
 **Fix:** the check of [the last record read](kafka-restored-log-skipped.md) finds A's record where B's was, and the topic waits for a start.
 
-**Still wrong:** if B wrote past the end of A's log, the leader names that end as the place where the logs part. Reading goes on there, and the letter names too few offsets. Records of A's tail that were never read are skipped. To know better, a reader would have to store where each leader epoch began.
+If B had written past the end of A's log, the leader named that end as the place where the logs part, and the records of A's tail were skipped.
+So a reader also stores where the last leader epoch but one ended in what it read (`EpochHistory`). If the leader's goes further, or the leader lacks that epoch too, the place is unknown, and the topic waits for a start.
 
-**Tests:** `LogCheckTest.theLogOfAnEarlierLeaderThatComesBackIsNotReadOn`.
+**Left:** the history is stored an epoch or two after its batch, and a source that an earlier release ran has none until its next election. A reader that starts without it believes the leader.
 
-**Cost:** one more fetch after each election.
+**No fix is possible** for the lost records themselves, which stay applied. A fold cannot be undone, and Kafka gives no sign that a record which it has shown will be lost. The dead letter names their offsets.
+
+**Tests:** `LogCheckTest.theLogOfAnEarlierLeaderThatComesBackIsNotReadOn`, `EpochHistoryTest`.
+
+**Cost:** one more fetch after each election, and one more stream for each partition that has had one. A loss that spans two whole leader epochs now waits for a start.

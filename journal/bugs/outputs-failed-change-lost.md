@@ -10,7 +10,9 @@ Found by a model testing outputs.
 The letter names that source, so `list` shows its fields, and a resend converts it by field name and passes it to the running job's steps.
 
 **Left:** a job that an earlier release deployed has no such source until its next deploy, so that its lineage replays as it ran. Letters from before that deploy still cannot be sent.
+Such a letter holds packed values without names, and `before(a)` packs like `after(b)`, so only the jar that made it can read it. For a jar that has been replaced and forgotten, no fix is possible.
+For the one that runs at the first deploy after the upgrade, that deploy could load it and keep its fields with its first epoch. That was not built.
 
-**Tests:** `DeadLetterTest.aChangeThatFailedIsTakenAgainByAJobThatAsksForOtherFields`.
+**Tests:** `DeadLetterTest.aChangeThatFailedIsTakenAgainByAJobThatAsksForOtherFields`. `expectedToFailSoIsOneThatFailedInAJobThatTheFifthReleaseDeployed` shows what is left.
 
 **Cost:** one more source in the catalog for each table whose changes are taken.

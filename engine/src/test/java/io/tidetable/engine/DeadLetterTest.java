@@ -3,6 +3,8 @@ package io.tidetable.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Catalog;
 import io.tidetable.api.Changes;
 import io.tidetable.api.ChoiceField;
 import io.tidetable.api.IntegerField;
@@ -284,6 +286,25 @@ class DeadLetterTest {
             rig.recoverAll();
             assertThat(rig.read("totals", "a")).containsExactly(29L);
             assertThat(rig.scan("dead_letters", rig.committed)).isEmpty();
+        }
+    }
+
+    /** Its catalog has no source that keeps the fields of changes. */
+    @Test
+    void expectedToFailSoIsOneThatFailedInAJobThatTheFifthReleaseDeployed() {
+        try (Rig rig = new Rig(totalling(1), 4, 2)) {
+            rig.catalog = new Catalog(
+                    rig.catalog.version(),
+                    rig.catalog.tables(),
+                    rig.catalog.sources().stream().filter(source -> !source.name().startsWith("retry:changes:")).toList());
+            rig.program = rig.engine.load(new JobSpec(new byte[0], List.of()), rig.catalog, rig.rows.length);
+            rig.send("events", Packing.pack("a", 1L), Packing.pack("a", 13L)).commit();
+            assertThat(rig.scan("dead_letters", rig.committed)).hasSize(1);
+
+            rig.deploy(totalling(3));
+            resend(rig).commit();
+            var totals = rig.read("totals", "a");
+            assertThatThrownBy(() -> assertThat(totals).containsExactly(14L)).isInstanceOf(AssertionError.class);
         }
     }
 

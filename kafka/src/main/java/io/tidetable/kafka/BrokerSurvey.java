@@ -37,8 +37,14 @@ final class BrokerSurvey implements AutoCloseable {
     /**
      * @param disputed the ids of the brokers that some list and others do not
      * @param agreed the addresses of those that all list
+     * @param unheard those of them that have no say
      */
-    record Verdict(Set<Integer> disputed, Set<String> agreed) {
+    record Verdict(Set<Integer> disputed, Set<String> agreed, Set<String> unheard) {
+        /** Whether the brokers that answer are too few to speak for Kafka. The others may have elected leaders without them. */
+        boolean isOfMinority() {
+            return agreed.size() > 1 && 2 * unheard.size() >= agreed.size();
+        }
+
         /** Settings for a client that learns of Kafka from the agreed brokers, and so never hears of a deposed one. */
         Map<String, String> steer(Map<String, String> settings) {
             if (disputed.isEmpty()) return settings;
@@ -74,7 +80,7 @@ final class BrokerSurvey implements AutoCloseable {
     /** Connections that are not waited for until they answer again, so that a dead broker slows one round only. */
     private final Set<String> silent = new HashSet<>();
 
-    private Verdict last = new Verdict(Set.of(), Set.of());
+    private Verdict last = new Verdict(Set.of(), Set.of(), Set.of());
 
     /** One broker of each round is asked about this topic too, which saves the admin client's two round trips. */
     private final @Nullable String topic;
@@ -120,6 +126,10 @@ final class BrokerSurvey implements AutoCloseable {
         return verdict;
     }
 
+    Verdict last() {
+        return last;
+    }
+
     /** From the last round. Empty if the broker was silent or lacks the topic, or if any is in dispute. */
     Optional<Sighting> sighting() {
         return Optional.ofNullable(sighting).filter(_ -> last.disputed().isEmpty());
@@ -161,7 +171,11 @@ final class BrokerSurvey implements AutoCloseable {
         } while (!awaited.isEmpty() && Time.SYSTEM.hiResClockMs() < deadline);
         silent.addAll(awaited);
         lists.keySet().retainAll(targets().stream().map(Node::idString).toList());
-        return judge(lists.values());
+        Verdict verdict = judge(lists.values());
+        nodes.forEach((address, node) -> {
+            if (verdict.agreed().contains(address) && !lists.containsKey(node.idString())) verdict.unheard().add(address);
+        });
+        return verdict;
     }
 
     private void sight(MetadataResponse answer, long askedNanos) {
@@ -197,7 +211,7 @@ final class BrokerSurvey implements AutoCloseable {
         List<Set<Integer>> ids = lists.stream()
                 .map(list -> list.stream().map(Node::id).collect(Collectors.toSet()))
                 .toList();
-        var verdict = new Verdict(new TreeSet<>(), new TreeSet<>());
+        var verdict = new Verdict(new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
         lists.stream().flatMap(Collection::stream).forEach(broker -> {
             if (ids.stream().allMatch(list -> list.contains(broker.id())))
                 verdict.agreed().add(address(broker));

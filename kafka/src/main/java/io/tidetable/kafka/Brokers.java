@@ -1,5 +1,11 @@
 package io.tidetable.kafka;
 
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.Config;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -35,6 +41,24 @@ final class Brokers implements AutoCloseable {
         TopicDescription topic = topics.values().iterator().next();
         return new Topic(
                 topic.name(), topic.topicId().toString(), topic.partitions().size());
+    }
+
+    /** Whether the topic is certainly not compacted. False too if the brokers do not say, as for want of the right. */
+    static boolean keepsAll(SourceSettings settings) {
+        var topic = new ConfigResource(ConfigResource.Type.TOPIC, settings.topic());
+        try (var brokers = new Brokers(settings)) {
+            ConfigEntry policy = brokers.admin
+                    .describeConfigs(List.of(topic), new DescribeConfigsOptions().timeoutMs(TIMEOUT_MILLIS))
+                    .all()
+                    .get()
+                    .getOrDefault(topic, new Config(List.of()))
+                    .get(TopicConfig.CLEANUP_POLICY_CONFIG);
+            return policy != null && TopicConfig.CLEANUP_POLICY_DELETE.equals(policy.value());
+        } catch (ExecutionException e) {
+            return false;
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        }
     }
 
     /** Leaves out a partition that has no such offset. */

@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import io.tidetable.client.HomeNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.tidetable.client.ClientOptions;
@@ -38,6 +39,7 @@ final class Feed implements AutoCloseable {
             String self,
             long patienceNanos,
             int pendingBytes,
+            long kafkaFormat,
             Sources.Positions positions) {
         /** The stream's committed offset, or one a moment old. */
         CompletableFuture<Long> position(String stream) {
@@ -93,7 +95,8 @@ final class Feed implements AutoCloseable {
         this.task = task;
         this.settings = task.settings();
         this.steered = settings;
-        this.clientOptions = clientOptions;
+        HomeNode home = clientOptions.home();
+        this.clientOptions = home == null ? clientOptions : clientOptions.withHome(home.packingAs(task.kafkaFormat()));
         this.fields = fields;
         this.meters =
                 new FeedMeters(this, Tags.of("source", settings.source().name(), "topic", settings.topic()), registry);
@@ -233,6 +236,9 @@ final class Feed implements AutoCloseable {
         Map<TopicPartition, Progress> own = Objects.requireNonNull(partitions);
         if (ends == null || !ends.isOf(connected, own)) ends = new EndsProbe(connected, own, task.inEventTime());
         ends.await();
+        if (survey.last().isOfMinority())
+            throw new IllegalStateException("the brokers " + survey.last().unheard()
+                    + " do not answer, so those that do may be cut off from Kafka's controller, and lack new records");
     }
 
     /** A client that knows a deposed broker stays with it, so all of them are made anew when the brokers' dispute changes. */
@@ -276,7 +282,7 @@ final class Feed implements AutoCloseable {
                 topic = now;
             }
         }
-        describedNanos = seen.askedNanos();
+        if (!survey.last().isOfMinority()) describedNanos = seen.askedNanos();
         Map<TopicPartition, Progress> own = partitions;
         if (share != null || own == null) return;
         if (cluster.map().catalog().sources().size() <= settings.sourceNumber())

@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import io.tidetable.wire.KafkaFormat;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.core.port.Sources;
@@ -73,7 +74,7 @@ public final class KafkaSources implements Sources, AutoCloseable {
         if (plan.nodes().contains(self)) {
             for (SourceSettings settings : sources) {
                 boolean inEventTime = plan.catalog().hasEventTime(settings.sourceNumber());
-                tasks.put(settings, new Feed.Task(settings, inEventTime, plan.nodes(), self, patienceNanos, pendingBytes, positions));
+                tasks.put(settings, new Feed.Task(settings, inEventTime, plan.nodes(), self, patienceNanos, pendingBytes, KafkaFormat.of(settings.source(), plan.parameters()), positions));
             }
         }
         feeds.forEach((source, feed) -> {

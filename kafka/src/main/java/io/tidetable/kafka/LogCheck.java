@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import java.util.function.BooleanSupplier;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
@@ -22,6 +23,8 @@ final class LogCheck {
 
     private static final int UNSEEN = -2;
 
+    private final BooleanSupplier keepsAll;
+
     private State state = State.SAME;
     private @Nullable Mark mark;
 
@@ -29,6 +32,11 @@ final class LogCheck {
     private int leaderEpoch = UNSEEN;
 
     private long silences;
+
+    /** @param keepsAll asks the brokers whether the topic is certainly not compacted */
+    LogCheck(BooleanSupplier keepsAll) {
+        this.keepsAll = keepsAll;
+    }
 
     State state() {
         return state;
@@ -61,8 +69,10 @@ final class LogCheck {
     /** Whether what was fetched may be applied. If not, the consumer must go back to where the reading stands. */
     boolean admits(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
         if (state == State.FETCHING) {
-            if (records.isEmpty() || !isFetching(records.getFirst().offset())) startFrom(null);
-            else compare(records.getFirst());
+            if (!records.isEmpty() && isFetching(records.getFirst().offset())) compare(records.getFirst());
+            // A transaction's marker or an aborted record is where the mark was, or else compaction has been there.
+            else if (keepsAll.getAsBoolean()) state = State.DIFFERENT;
+            else startFrom(null);
             return false;
         }
         if (state == State.SAME && mark != null && !records.isEmpty() && epochOf(records.getFirst()) != leaderEpoch) {

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Keeps a partition's last committed {@link Mark} as the offset of a stream without events, for whoever reads next. */
+/** Keeps a partition's last committed {@link Mark}, or its {@link EpochHistory}, as the offset of a stream without events, for whoever reads next. */
 final class MarkStream {
     private final Feed.Task task;
     private final Tidetable cluster;
@@ -28,8 +28,8 @@ final class MarkStream {
     }
 
     /** Any thread. */
-    void onCommitted(Mark mark, Position reached) {
-        wanted.set(mark.streamOffset(reached));
+    void onCommitted(long offset) {
+        wanted.set(offset);
     }
 
     /** Sends the newest mark, unless one is on its way. Does not block. */

@@ -32,17 +32,19 @@ final class PartitionStream {
 
     final TopicPartition partition;
     final Progress progress;
-    final LogCheck check = new LogCheck();
+    final LogCheck check;
+    final EpochHistory history = new EpochHistory();
 
     private final Tidetable cluster;
     private final Function<String, CompletableFuture<Long>> positions;
     private final MarkStream marks;
+    private final MarkStream histories;
     private final ProducerOptions options;
 
     /** Whether the cluster may refuse this partition until another has caught up, which the same thread may have to read. */
     private final boolean inEventTime;
 
-    private record Stored(long position, long mark) {}
+    private record Stored(long position, long mark, long history) {}
 
     private record Jump(Position to, String why) {}
 
@@ -60,7 +62,9 @@ final class PartitionStream {
             Progress progress,
             Tidetable cluster,
             Function<String, CompletableFuture<Long>> positions,
+            LogCheck check,
             MarkStream marks,
+            MarkStream histories,
             ProducerOptions options,
             boolean inEventTime) {
         this.inEventTime = inEventTime;
@@ -68,17 +72,20 @@ final class PartitionStream {
         this.progress = progress;
         this.cluster = cluster;
         this.positions = positions;
+        this.check = check;
         this.marks = marks;
+        this.histories = histories;
         this.options = options;
     }
 
     /** Takes the next step towards reading, without blocking. Whether the partition may be fetched now. */
     boolean prepare(Consumer<Position> seek, RecordDecoder events) {
         marks.store();
+        histories.store();
         if (producer != null && broken.get()) rewindAfter(RETRY);
         if (producer != null) return finishJump(events) && !(inEventTime && progress.stalled(System.nanoTime()));
         if (System.nanoTime() - resumeNanos < 0) return false;
-        if (position == null) position = positions.apply(options.stream()).thenCombine(marks.load(), Stored::new);
+        if (position == null) position = load();
         if (!position.isDone()) return false;
         Stored stored = position.resultNow();
         long offset = stored.position();
@@ -92,8 +99,16 @@ final class PartitionStream {
         producer = cluster.producer(options.withStream(options.stream(), offset));
         progress.onRewound(offset);
         check.startFrom(Mark.stored(stored.mark(), at));
+        history.startFrom(at, stored.history());
         seek.accept(at);
         return true;
+    }
+
+    private CompletableFuture<Stored> load() {
+        CompletableFuture<Long> offset = positions.apply(options.stream());
+        CompletableFuture<Long> mark = marks.load();
+        CompletableFuture<Long> past = histories.load();
+        return CompletableFuture.allOf(offset, mark, past).thenApply(_ -> new Stored(offset.join(), mark.join(), past.join()));
     }
 
     /** How far records have been handed over, or null while the partition is not being read. */
@@ -113,6 +128,7 @@ final class PartitionStream {
         if (from == null) return true;
         for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
             events.add(record);
+            history.onRecord(record.leaderEpoch().orElse(-1), record.offset());
             if (events.batch().sizeBytes() >= BATCH_BYTES
                     && !handUnlessStalled(events, from.advance(record.offset() + 1, record.leaderEpoch()), record))
                 return false;
@@ -158,10 +174,12 @@ final class PartitionStream {
         if (producer != null && to > producer.nextOffset()) {
             AtomicBoolean flag = broken;
             Mark mark = check.mark();
+            long past = history.streamOffset();
             CompletableFuture<Long> committed = producer.send(events.batch(), to);
             progress.onHanded(to, System.nanoTime());
             var _ = committed.whenComplete((epoch, failure) -> {
-                if (failure == null && mark != null) marks.onCommitted(mark, next);
+                if (failure == null && mark != null) marks.onCommitted(mark.streamOffset(next));
+                if (failure == null) histories.onCommitted(past);
                 if (failure == null) progress.onCommitted(to, System.nanoTime());
                 else if (!flag.getAndSet(true))
                     LOG.debug("Stream {} rewinds: {}", options.stream(), failure.getMessage());

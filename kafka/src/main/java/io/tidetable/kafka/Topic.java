@@ -49,6 +49,11 @@ record Topic(String name, String id, int partitions, int attempt) {
         return startStream() + "#" + partition + ":mark";
     }
 
+    /** See {@link EpochHistory}. */
+    String historyStream(int partition) {
+        return startStream() + "#" + partition + ":past";
+    }
+
     /** A stream with no events, whose offset is the reading's state. */
     String startStream() {
         return namePrefix() + reading();

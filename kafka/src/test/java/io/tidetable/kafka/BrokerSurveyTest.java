@@ -1,6 +1,7 @@
 package io.tidetable.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.io.DataInputStream;
@@ -66,6 +67,29 @@ class BrokerSurveyTest {
         assertThat(BrokerSurvey.once(Map.of("bootstrap.servers", two.address() + "," + one.address()))
                         .agreed())
                 .containsExactlyInAnyOrder(one.address(), two.address());
+    }
+
+    @Test
+    void aBrokerThatIsTheOnlyOneInReachDoesNotSpeakForThoseThatItLists() throws Exception {
+        one.listed = List.of(one, two);
+        two.server.close();
+        Map<String, String> settings = Map.of("bootstrap.servers", one.address());
+        assertThat(BrokerSurvey.once(settings).isOfMinority()).isTrue();
+        // One that hears from the controller stops listing a dead broker.
+        one.listed = List.of(one);
+        assertThat(BrokerSurvey.once(settings).isOfMinority()).isFalse();
+    }
+
+    /** Two brokers are cut off from the controller and from the third, which leads now. They look as if that had just died. */
+    @Test
+    void expectedToFailMostBrokersThatAreCutOffTogetherAreNotBelieved() throws Exception {
+        var three = new Stub(3);
+        three.server.close();
+        one.listed = two.listed = List.of(one, two, three);
+        BrokerSurvey.Verdict verdict = BrokerSurvey.once(Map.of("bootstrap.servers", one.address()));
+        assertThat(verdict.unheard()).containsExactly(three.address());
+        assertThatThrownBy(() -> assertThat(verdict.isOfMinority() || !verdict.disputed().isEmpty()).isTrue())
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

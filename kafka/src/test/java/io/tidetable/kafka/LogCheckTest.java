@@ -2,6 +2,7 @@ package io.tidetable.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,7 +14,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LogCheckTest {
-    private final LogCheck check = new LogCheck();
+    private boolean compacted = true;
+    private final LogCheck check = new LogCheck(() -> !compacted);
 
     @BeforeEach
     void read() {
@@ -46,6 +48,24 @@ class LogCheckTest {
         assertThat(check.admits(next)).isFalse();
         assertThat(check.begin(1)).isEmpty();
         assertThat(check.admits(next)).isTrue();
+    }
+
+    @Test
+    void aRestoredLogThatHasAMarkerWhereTheLastRecordWasIsNotReadOn() {
+        compacted = false;
+        assertThat(afterGapAtTheMark()).isEqualTo(LogCheck.State.DIFFERENT);
+    }
+
+    @Test
+    void expectedToFailNorIsThatOfACompactedTopic() {
+        LogCheck.State found = afterGapAtTheMark();
+        assertThatThrownBy(() -> assertThat(found).isEqualTo(LogCheck.State.DIFFERENT)).isInstanceOf(AssertionError.class);
+    }
+
+    private LogCheck.State afterGapAtTheMark() {
+        assertThat(check.begin(1)).hasValue(59);
+        assertThat(check.admits(List.of(record(1, 60, "of another log")))).isFalse();
+        return check.state();
     }
 
     @Test

@@ -61,13 +61,13 @@ class PushedBackPartitionTest {
             ((LongConsumer) arguments[2]).accept(0);
             return null;
         });
-        var task = new Feed.Task(SETTINGS, true, List.of("n1"), "n1", 0, 1 << 20, atTheStart);
+        var task = new Feed.Task(SETTINGS, true, List.of("n1"), "n1", 0, 1 << 20, 0, atTheStart);
         stream = new PartitionStream(
                 new TopicPartition("clicks", 0),
                 new Progress(System.nanoTime(), Duration.ofDays(1).toNanos()),
                 cluster,
                 _ -> CompletableFuture.completedFuture(0L),
-                new MarkStream(task, cluster, "marks"),
+                new LogCheck(() -> false), new MarkStream(task, cluster, "marks"), new MarkStream(task, cluster, "marks"),
                 ProducerOptions.of("events").withStream("clicks-0", 0),
                 true);
         assertThat(mayFetch()).isTrue();

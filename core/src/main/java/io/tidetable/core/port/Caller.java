@@ -16,6 +16,11 @@ public interface Caller {
         return 0;
     }
 
+    /** What the client has said in {@link Request.PackedAs}, or 0. Any thread. */
+    default long kafkaFormat() {
+        return 0;
+    }
+
     /**
      * Whether the client notices by itself that a restore has given a table another number. If it asks for the old number, it
      * then means the rows that the restore put aside. On the thread that brought the request.
