@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param catalogVersion the newest that the node knows, or 0
  * @param kafkaFormat that of all the client's batches, or 0; see {@link Request.PackedAs}
  */
-public record HomeNode(String address, Reads reads, Supplier<Duration> cutOffFor, IntSupplier catalogVersion, long kafkaFormat) {
+public record HomeNode(
+        String address, Reads reads, Supplier<Duration> cutOffFor, IntSupplier catalogVersion, long kafkaFormat) {
     public HomeNode(String address, Reads reads, Supplier<Duration> cutOffFor, IntSupplier catalogVersion) {
         this(address, reads, cutOffFor, catalogVersion, 0);
     }

@@ -3,8 +3,6 @@ package io.tidetable.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidetable.wire.JobSpec;
-import io.tidetable.wire.Catalog;
 import io.tidetable.api.Changes;
 import io.tidetable.api.ChoiceField;
 import io.tidetable.api.IntegerField;
@@ -16,6 +14,8 @@ import io.tidetable.api.Table;
 import io.tidetable.api.Tuple;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.wire.Bundle;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Resent;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -296,7 +296,9 @@ class DeadLetterTest {
             rig.catalog = new Catalog(
                     rig.catalog.version(),
                     rig.catalog.tables(),
-                    rig.catalog.sources().stream().filter(source -> !source.name().startsWith("retry:changes:")).toList());
+                    rig.catalog.sources().stream()
+                            .filter(source -> !source.name().startsWith("retry:changes:"))
+                            .toList());
             rig.program = rig.engine.load(new JobSpec(new byte[0], List.of()), rig.catalog, rig.rows.length);
             rig.send("events", Packing.pack("a", 1L), Packing.pack("a", 13L)).commit();
             assertThat(rig.scan("dead_letters", rig.committed)).hasSize(1);

@@ -173,7 +173,8 @@ final class BrokerSurvey implements AutoCloseable {
         lists.keySet().retainAll(targets().stream().map(Node::idString).toList());
         Verdict verdict = judge(lists.values());
         nodes.forEach((address, node) -> {
-            if (verdict.agreed().contains(address) && !lists.containsKey(node.idString())) verdict.unheard().add(address);
+            if (verdict.agreed().contains(address) && !lists.containsKey(node.idString()))
+                verdict.unheard().add(address);
         });
         return verdict;
     }

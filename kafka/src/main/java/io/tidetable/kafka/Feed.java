@@ -1,9 +1,9 @@
 package io.tidetable.kafka;
 
-import io.tidetable.client.HomeNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.tidetable.client.ClientOptions;
+import io.tidetable.client.HomeNode;
 import io.tidetable.client.Tidetable;
 import io.tidetable.core.port.Sources;
 import io.tidetable.wire.Catalog;

@@ -1,11 +1,11 @@
 package io.tidetable.kafka;
 
-import io.tidetable.wire.KafkaFormat;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.core.port.Sources;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.KafkaFormat;
 import io.tidetable.wire.Status;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,7 +74,17 @@ public final class KafkaSources implements Sources, AutoCloseable {
         if (plan.nodes().contains(self)) {
             for (SourceSettings settings : sources) {
                 boolean inEventTime = plan.catalog().hasEventTime(settings.sourceNumber());
-                tasks.put(settings, new Feed.Task(settings, inEventTime, plan.nodes(), self, patienceNanos, pendingBytes, KafkaFormat.of(settings.source(), plan.parameters()), positions));
+                tasks.put(
+                        settings,
+                        new Feed.Task(
+                                settings,
+                                inEventTime,
+                                plan.nodes(),
+                                self,
+                                patienceNanos,
+                                pendingBytes,
+                                KafkaFormat.of(settings.source(), plan.parameters()),
+                                positions));
             }
         }
         feeds.forEach((source, feed) -> {

@@ -108,7 +108,8 @@ final class PartitionStream {
         CompletableFuture<Long> offset = positions.apply(options.stream());
         CompletableFuture<Long> mark = marks.load();
         CompletableFuture<Long> past = histories.load();
-        return CompletableFuture.allOf(offset, mark, past).thenApply(_ -> new Stored(offset.join(), mark.join(), past.join()));
+        return CompletableFuture.allOf(offset, mark, past)
+                .thenApply(_ -> new Stored(offset.join(), mark.join(), past.join()));
     }
 
     /** How far records have been handed over, or null while the partition is not being read. */

@@ -185,7 +185,10 @@ final class Reader implements Runnable {
         if (at == null || at.offset() != offset) return;
         if (failure instanceof LogTruncationException truncation) {
             OffsetAndMetadata divergent = truncation.divergentOffsets().get(stream.partition);
-            if (divergent == null || !stream.history.partsAt(new Position(divergent.leaderEpoch().orElse(-1), divergent.offset()))) onLostTrack(stream, offset);
+            if (divergent == null
+                    || !stream.history.partsAt(
+                            new Position(divergent.leaderEpoch().orElse(-1), divergent.offset())))
+                onLostTrack(stream, offset);
             else {
                 String lost = offsets(stream, divergent.offset(), offset)
                         + " were lost by Kafka after they had been read. They stay applied, and the records that take their offsets are read too";

@@ -1,8 +1,8 @@
 package io.tidetable.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -88,7 +88,9 @@ class BrokerSurveyTest {
         one.listed = two.listed = List.of(one, two, three);
         BrokerSurvey.Verdict verdict = BrokerSurvey.once(Map.of("bootstrap.servers", one.address()));
         assertThat(verdict.unheard()).containsExactly(three.address());
-        assertThatThrownBy(() -> assertThat(verdict.isOfMinority() || !verdict.disputed().isEmpty()).isTrue())
+        assertThatThrownBy(() -> assertThat(
+                                verdict.isOfMinority() || !verdict.disputed().isEmpty())
+                        .isTrue())
                 .isInstanceOf(AssertionError.class);
     }
 

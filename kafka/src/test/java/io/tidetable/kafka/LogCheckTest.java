@@ -59,7 +59,8 @@ class LogCheckTest {
     @Test
     void expectedToFailNorIsThatOfACompactedTopic() {
         LogCheck.State found = afterGapAtTheMark();
-        assertThatThrownBy(() -> assertThat(found).isEqualTo(LogCheck.State.DIFFERENT)).isInstanceOf(AssertionError.class);
+        assertThatThrownBy(() -> assertThat(found).isEqualTo(LogCheck.State.DIFFERENT))
+                .isInstanceOf(AssertionError.class);
     }
 
     private LogCheck.State afterGapAtTheMark() {

@@ -67,7 +67,9 @@ class PushedBackPartitionTest {
                 new Progress(System.nanoTime(), Duration.ofDays(1).toNanos()),
                 cluster,
                 _ -> CompletableFuture.completedFuture(0L),
-                new LogCheck(() -> false), new MarkStream(task, cluster, "marks"), new MarkStream(task, cluster, "marks"),
+                new LogCheck(() -> false),
+                new MarkStream(task, cluster, "marks"),
+                new MarkStream(task, cluster, "marks"),
                 ProducerOptions.of("events").withStream("clicks-0", 0),
                 true);
         assertThat(mayFetch()).isTrue();

@@ -98,7 +98,8 @@ class KafkaSourceTest extends KafkaFixture {
         try (var zipping = broker.producer(Map.of("compression.type", "gzip"))) {
             for (int number = 1; number <= 40; number++) {
                 String value = event(0, number).value().replace("[1]", "[" + " ".repeat(900_000) + "]");
-                zipping.send(new ProducerRecord<>(topic, number % 2 == 0 ? null : "key", value)).get();
+                zipping.send(new ProducerRecord<>(topic, number % 2 == 0 ? null : "key", value))
+                        .get();
             }
         }
         deploy();
