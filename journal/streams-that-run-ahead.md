@@ -39,6 +39,6 @@ Two senders had to change:
 
 ## Left open
 
-- **The slow stream still stops at the memory limit.** Letting it in would free waiting records, but it also makes rows, without bound if it is a day behind. The only room past the limit is that which is kept for updates.
+- The slow stream stopped at the memory limit. It [now has room past it](bugs/event-time-stalls-when-memory-is-full.md).
 - Pushing back takes effect up to three epochs late. In the trial of `ingest`, 90 MB had committed by then. A key can pass its limit within those, or within one epoch of a single stream. Only waiting records that span several rows would end that.
 - While room stays short, a replay's streams take turns, and each producer's window starts small again. Judging a stream by its time before the epoch would keep them side by side, but lets one more epoch in.

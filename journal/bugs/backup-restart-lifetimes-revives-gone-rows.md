@@ -9,4 +9,4 @@ Found by a model testing backups.
 **Fix:** in such a table, a row whose deadline was no later than the backup's batch time keeps it, and its expiry is reported. The backup reads that time before it copies the rows.
 An `import` of a backup's file still takes every line.
 
-**Test:** `RestartLifetimesTest`. **Cost:** a row of such a table that only an unfired timer kept gets no new lifetime.
+**Test:** `RestartLifetimesTest`. **Cost:** none.

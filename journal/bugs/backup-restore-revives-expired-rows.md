@@ -6,7 +6,7 @@ Found by a model attacking the fixes to backup and restore.
 
 **Cause:** [an unfired timer keeps its row](edges-timer-lost-in-outage.md), and the firing gave it a lifetime from the present epoch, however old the timer was.
 
-**Fix:** the catalog has the batch time at which the restore ended. If a row's deadline had passed by then, its timer fires, and the lifetime counts from the timer's time, as in the first cluster.
+**Fix:** the catalog has the batch times of the backup and of the restore's end. If a row's deadline fell between them, its timer fires, and the lifetime counts from the timer's time, as in the first cluster.
 A row whose fold sets a timer again gets the usual lifetime if it would lose that timer otherwise, since it would have lived on there too.
 
 **Test:** `UnfiredTimersTest.aRestoredRowFiresItsTimerAndExpiresWhenItWouldHave`. **Cost:** such a row can be read until its timer has fired.

@@ -67,7 +67,7 @@ final class Rig implements AutoCloseable {
 
     void deploy(Job next) {
         job = next;
-        catalog = TimerDates.dated(engine.describe(NO_PARAMETERS, catalog), time(committed), false);
+        catalog = TimerDates.dated(engine.describe(NO_PARAMETERS, catalog), time(committed));
         program = engine.load(NO_PARAMETERS, catalog, rows.length);
     }
 

@@ -39,6 +39,10 @@ public record DataFolder(Path root, boolean mayBeInMemory) {
         return root.resolve("store");
     }
 
+    Path stopwatch() {
+        return root.resolve("stopwatch");
+    }
+
     Path control() {
         return root.resolve("control");
     }

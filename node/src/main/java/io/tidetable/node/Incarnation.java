@@ -1,5 +1,6 @@
 package io.tidetable.node;
 
+import io.tidetable.core.port.Stopwatch;
 import io.micrometer.core.instrument.Timer;
 import io.tidetable.client.HomeNode;
 import io.tidetable.core.Node;
@@ -46,7 +47,8 @@ final class Incarnation implements AutoCloseable {
             ControlLog controlLog,
             Sources sources,
             DamageLog damage,
-            MemoryAccount memory) {}
+            MemoryAccount memory,
+ Stopwatch stopwatch) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
     private static final long WORKERS_END_MILLIS = 1_000;
@@ -109,7 +111,7 @@ final class Incarnation implements AutoCloseable {
                 storage.scrubber(),
                 around.damage,
                 engine,
-                around.sources);
+                around.sources, around.stopwatch);
         host.execute(() -> {
             node.complete(new Node(config.protocol().forIncarnation(self), ports));
             node.join().start();

@@ -3,7 +3,6 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.core.port.Sources;
 import io.tidetable.simulator.job.Alarms;
@@ -113,7 +112,7 @@ class StreamAheadTest extends Script {
 
     /** Only that stream would move the clock, and so free the memory. */
     @Test
-    void expectedToFailTheSlowStreamGetsInThoughWaitingRecordsHaveFilledMemory() {
+    void theSlowStreamGetsInThoughWaitingRecordsHaveFilledMemory() {
         batchEvents = SMALL;
         sendFast(5, () -> {});
         world.servers.forEach(server -> server.handicaps.memoryPressure = 1);
@@ -121,8 +120,29 @@ class StreamAheadTest extends Script {
         List<Reply> answers =
                 ask(taker, new Request.Produce(0, 0, source, "slow", 1, 2, 1, event("slow1", ACCOUNT, END)));
         world.timeline.runFor(10 * SECOND);
-        assertThatThrownBy(() -> assertThat(answers).singleElement().isInstanceOf(Reply.Committed.class))
-                .isInstanceOf(AssertionError.class);
+        assertThat(answers).singleElement().isInstanceOf(Reply.Committed.class);
+    }
+
+    @Test
+    void atTheLimitNoOtherStreamGetsInAndTheSlowOneOnlyWhileSpareMemoryLasts() {
+        batchEvents = SMALL;
+        sendFast(2, () -> {});
+        int before = committedBatches;
+        world.servers.forEach(server -> server.handicaps.memoryPressure = 1);
+        sendFast(15, () -> {});
+        assertThat(committedBatches).isBetween(before, before + 1).isLessThan(BATCHES);
+        sendSlow(1, SLOW + 1);
+
+        world.servers.forEach(server -> server.handicaps.memoryPressure = 1.06);
+        world.timeline.runFor(2 * SECOND);
+        List<Reply> answers =
+                ask(taker, new Request.Produce(0, 0, source, "slow", 2, 3, 1, event("slow2", ACCOUNT, END)));
+        sendFast(5, () -> {});
+        assertThat(answers).isEmpty();
+
+        world.servers.forEach(server -> server.handicaps.memoryPressure = 0);
+        sendFast(20, () -> {});
+        assertAllFolded();
     }
 
     @Test

@@ -155,7 +155,7 @@ public final class JobTester implements AutoCloseable {
                 parameters.entrySet().stream()
                         .map(entry -> new JobSpec.Parameter(entry.getKey(), entry.getValue()))
                         .toList());
-        Catalog catalog = TimerDates.dated(engine.describe(spec, previous), lastEpochMillis, false);
+        Catalog catalog = TimerDates.dated(engine.describe(spec, previous), lastEpochMillis);
         if (previous != null) {
             List<OutputDeadline> deadlines = partitions.outputDeadlines(previous);
             catalog = OutputFloors.raised(previous, catalog, table -> OutputDeadline.last(deadlines, table));

@@ -15,8 +15,17 @@ public final class TimerDates {
     /** Stands for the time at which the deploy takes effect, until that is known. */
     public static final long UNDATED = Long.MAX_VALUE;
 
-    /** Names the time at which the cluster's restore ended. No timer has this name. */
-    public static final String RESTORED = ":restored";
+    /** Name the ends of the {@link Gap}. No timer has such a name. */
+    private static final String BACKED_UP = ":backed-up", RESTORED = ":restored";
+
+    /** The batch time from a backup to the end of its restore, in which the first cluster went on firing timers. */
+    public record Gap(long fromMillis, long toMillis) {
+        public static final Gap NONE = new Gap(0, 0);
+
+        public boolean holds(long timeMillis) {
+            return fromMillis < timeMillis && timeMillis <= toMillis;
+        }
+    }
 
     private static final String SOURCE = Catalog.DECLARED_PREFIX + "timers";
 
@@ -35,9 +44,26 @@ public final class TimerDates {
         return dates;
     }
 
-    /** The catalog with those dates and no others. */
-    public static Catalog with(Catalog catalog, Map<String, Long> dates) {
-        if (dates.isEmpty() && !areIn(catalog)) return catalog;
+    public static Gap gap(Catalog catalog) {
+        Map<String, Long> dates = of(catalog);
+        return new Gap(dates.getOrDefault(BACKED_UP, 0L), dates.getOrDefault(RESTORED, 0L));
+    }
+
+    /** The catalog with those timers' dates and no others. */
+    public static Catalog with(Catalog catalog, Map<String, Long> timers) {
+        return with(catalog, timers, gap(catalog));
+    }
+
+    /** Whether a timer that has yet to fire keeps a row with that deadline. */
+    public static boolean keeps(long timerMillis, long sinceMillis, long deadline) {
+        return timerMillis != 0 && timerMillis < deadline && deadline > sinceMillis;
+    }
+
+    private static Catalog with(Catalog catalog, Map<String, Long> timers, Gap gap) {
+        if (timers.isEmpty() && !areIn(catalog)) return catalog;
+        Map<String, Long> dates = new LinkedHashMap<>(timers);
+        dates.put(BACKED_UP, gap.fromMillis);
+        dates.put(RESTORED, gap.toMillis);
         List<Catalog.Field> entries = new ArrayList<>();
         dates.forEach(
                 (name, date) -> entries.add(new Catalog.Field(name, FieldType.INTEGER, 0, List.of(), date, false)));
@@ -49,10 +75,15 @@ public final class TimerDates {
      *
      * @param timeMillis the batch time of the last epoch that committed before it
      */
-    public static Catalog dated(Catalog catalog, long timeMillis, boolean endsRestore) {
+    public static Catalog dated(Catalog catalog, long timeMillis) {
+        if (!areIn(catalog)) return catalog;
         Map<String, Long> dates = of(catalog);
         dates.replaceAll((name, date) -> date == UNDATED ? timeMillis : date);
-        if (endsRestore && !dates.isEmpty()) dates.put(RESTORED, timeMillis);
         return with(catalog, dates);
+    }
+
+    /** The catalog of the deploy that ends a restore. */
+    public static Catalog restored(Catalog catalog, Gap gap) {
+        return with(catalog, of(catalog), gap);
     }
 }

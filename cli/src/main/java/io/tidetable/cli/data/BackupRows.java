@@ -1,5 +1,7 @@
 package io.tidetable.cli.data;
 
+import java.util.Optional;
+import io.tidetable.wire.TimerDates;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Row;
@@ -96,7 +98,7 @@ final class BackupRows implements AutoCloseable {
             byte[] key = Arrays.copyOfRange(bytes, in.skip(in.length()), in.position());
             long deadline = spool.hasDeadlines() ? Packed.unzigzag(in.varint()) : Deadlines.NEVER;
             var row = new Row(schema, Arrays.copyOfRange(bytes, in.position(), from + length));
-            visitor.row(key, deadline == Deadlines.NEVER || !spool.keeps(deadline) ? Long.MAX_VALUE : deadline, row);
+            visitor.row(key, deadline == Deadlines.NEVER || !spool.keeps(deadline, bytes, in.position(), from + length) ? Long.MAX_VALUE : deadline, row);
         });
     }
 
@@ -110,6 +112,20 @@ final class BackupRows implements AutoCloseable {
         return new Schema(table, number, catalog.tables().get(number).fields());
     }
 
+    /** Finds the rows that were gone at that batch time. One that an unfired timer kept past its deadline was not. */
+    private Spool.DeadlineRule expiredBy(long timeMillis, Schema table) {
+        Map<String, Long> dates = TimerDates.of(catalog);
+        Map<String, Long> timers = new LinkedHashMap<>();
+        for (Catalog.Field field : table.fields())
+            Optional.ofNullable(dates.get(table.name() + "." + field.name())).ifPresent(since -> timers.put(field.name(), since));
+        return (deadline, bytes, from, to) -> {
+            if (deadline == Deadlines.NEVER || deadline > timeMillis) return false;
+            var row = new Row(table, Arrays.copyOfRange(bytes, from, to));
+            return timers.entrySet().stream()
+                    .noneMatch(timer -> TimerDates.keeps(row.getLong(timer.getKey()), timer.getValue(), deadline));
+        };
+    }
+
     private void read(BackupManifest.Table table, JsonLinesReader.LineFormat format) throws IOException {
         int number = catalog.sourceIndex(Catalog.IMPORT_PREFIX + table.name());
         Catalog.Source source = catalog.sources().get(number);
@@ -119,7 +135,7 @@ final class BackupRows implements AutoCloseable {
         boolean hasExpired = backupMillis > 0 && catalog.isWatched(catalog.tableIndex(table.name()));
         List<Catalog.Field> fields = dated || hasExpired ? Deadlines.insert(source.fields(), 1) : source.fields();
         Spool spool = new Spool(new Schema(source.name(), number, fields));
-        if (!dated) spool.keepDeadlinesUpTo(backupMillis);
+        if (!dated) spool.keepDeadlines(expiredBy(backupMillis, schemaOf(table.name())));
         Spool before = spools.put(table.name(), spool);
         if (before != null) before.close();
         Path file = BackupManifest.tableFile(folder, manifest.tables().indexOf(table));

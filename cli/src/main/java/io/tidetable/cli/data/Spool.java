@@ -48,12 +48,17 @@ final class Spool implements AutoCloseable {
         void record(byte[] bytes, int from, int length);
     }
 
+    /** Says whether a row keeps its deadline. Its packed fields lie between those positions. */
+    interface DeadlineRule {
+        boolean keeps(long deadline, byte[] bytes, int from, int to);
+    }
+
     private final Schema source;
     private final FileChannel file;
     private final DataOutputStream out;
     private final BitSet given = new BitSet();
     private long records;
-    private long lastKeptDeadline = Long.MAX_VALUE;
+    private DeadlineRule rule = (_, _, _, _) -> true;
 
     Spool(Schema source) throws IOException {
         this.source = source;
@@ -73,17 +78,17 @@ final class Spool implements AutoCloseable {
         return records;
     }
 
-    /** For rows that have their deadlines: those with a later one, or with none, are sent as in an import and get a new lifetime. */
-    void keepDeadlinesUpTo(long timeMillis) {
-        lastKeptDeadline = timeMillis;
+    /** For rows that have their deadlines: the others are sent as in an import, and get a new lifetime. */
+    void keepDeadlines(DeadlineRule only) {
+        rule = only;
     }
 
     boolean hasDeadlines() {
         return source.find(Deadlines.FIELD.name()) >= 0;
     }
 
-    boolean keeps(long deadline) {
-        return (deadline == Deadlines.NEVER ? Long.MAX_VALUE : deadline) <= lastKeptDeadline;
+    boolean keeps(long deadline, byte[] bytes, int from, int to) {
+        return rule.keeps(deadline, bytes, from, to);
     }
 
     void add(EventBatch batch) throws IOException {
@@ -199,7 +204,8 @@ final class Spool implements AutoCloseable {
         PackedReader in = new PackedReader(bytes, from, from + length);
         in.skip(in.length());
         int keyEnd = in.position();
-        byte[] record = keeps(in.hasMore() ? Packed.unzigzag(in.varint()) : Deadlines.NEVER)
+        long deadline = in.hasMore() ? Packed.unzigzag(in.varint()) : Deadlines.NEVER;
+ byte[] record = keeps(deadline, bytes, in.position(), from + length)
                 ? Deadlines.flagged(bytes, from, length)
                 : ByteBuffer.allocate(length - (in.position() - keyEnd))
                         .put(bytes, from, keyEnd - from)

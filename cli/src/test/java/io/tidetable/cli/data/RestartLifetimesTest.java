@@ -22,15 +22,20 @@ class RestartLifetimesTest {
     /** So many that the sweeper needs 128 epochs to report all their expiries. */
     private static final int EXPIRED = 9000;
 
-    /** A mute lasts for {@code seconds}, and leaves a row in another table when it expires. */
+    /** A mute lasts for {@code seconds}, and leaves a row in another table when it expires. That of "u0" has a timer. */
     public static final class Mutes implements Job {
         @Override
         public void define(JobBuilder job) {
             var reports = job.source("reports");
             var user = reports.key("user");
             var mutes = job.table("mutes").expireAfter(Duration.ofSeconds(job.intParameter("seconds", 1)));
+            var review = mutes.timer("review_at");
             var muted = mutes.bool("muted");
-            reports.keyBy(user).fold("mute", mutes, (_, row, _) -> row.set(muted, true));
+            reports.keyBy(user).fold("mute", mutes, (report, row, context) -> {
+row.set(muted, true);
+if (report.get(user).equals("u0")) row.setTimer(review, context.timeMillis());
+});
+review.onFire("review", (_, _, _) -> {});
             var lifted = job.table("lifted");
             var times = lifted.integer("times");
             var changes = mutes.changes();
@@ -50,17 +55,21 @@ class RestartLifetimesTest {
         Path backup = folder.resolve("backup");
         try (var first = LocalCluster.start(folder.resolve("first"), options.with("job", jar));
                 Tidetable client = connect(first)) {
-            mute(client, 0, EXPIRED);
-            while (rows(client, "mutes") > 0) Thread.sleep(200);
+            Run.on(first, "job", "deploy", jar, "--param", "timers.paused=true").json();
+            mute(client, 0, 1 + EXPIRED);
+            while (rows(client, "mutes") > 1) Thread.sleep(200);
             Run.on(first, "job", "deploy", jar, "--param", "seconds=3600").json();
-            mute(client, EXPIRED, 1);
+            mute(client, 1 + EXPIRED, 1);
             Run.on(first, "backup", backup).json();
         }
         try (var second = LocalCluster.start(folder.resolve("second"), options.with("interval", "100ms"))) {
             Run.on(second, "restore", backup, "--restart-lifetimes").json();
             try (Tidetable client = connect(second)) {
-                assertThat(rows(client, "mutes")).isEqualTo(1);
+                assertThat(rows(client, "mutes")).isEqualTo(2);
                 while (rows(client, "lifted") < EXPIRED) Thread.sleep(200);
+                Run.on(second, "job", "deploy", jar, "--drop-param", "timers.paused").json();
+                mute(client, 2 + EXPIRED, 1);
+                assertThat(rows(client, "mutes")).as("once the timer has fired").isEqualTo(3);
             }
         }
     }

@@ -16,22 +16,45 @@ import java.util.Set;
  * pushed back -> free,        when it is no longer ahead
  * </pre>
  *
- * A clock's slowest stream is never ahead, so it always gets in. Nothing here is saved: a new controller frees all streams,
+ * A clock's slowest stream is never ahead. While a node is at its memory limit, the slowest streams alone are taken, as far as
+ * the nodes' spare memory goes, since only they can free what waits. Nothing here is saved: a new controller frees all streams,
  * and learns again from its epochs.
  */
 final class Alignment {
     private Set<StreamHash> pushedBack = Set.of();
+
+    private List<StreamHash> slowest = List.of();
+
+    /** Those of the last tick. */
+    private List<StreamHash> only = List.of();
+
+    private boolean needsRelief;
+
+    /** Call for each tick: the streams that it lets in if memory keeps all others out, or else none. */
+    List<StreamHash> only() {
+        only = needsRelief ? slowest : List.of();
+        return only;
+    }
+
+    /** Call with the answers to each tick. Returns whether memory lets its epoch take the input that they offer. */
+    boolean takesInput(Collection<ToController.Report> reports) {
+        boolean full = reports.stream().anyMatch(ToController.Report::full);
+        needsRelief = full && reports.stream().allMatch(report -> !report.full() || report.takesSlowStreams());
+        return !full || (needsRelief && !only.isEmpty());
+    }
 
     void committed(Collection<ToController.Prepared> reports) {
         Set<StreamHash> ahead = new LinkedHashSet<>();
         reports.forEach(report -> ahead.addAll(report.timers().waiting().ahead()));
         if (reports.stream().noneMatch(ToController.Prepared::crowded)) ahead.retainAll(pushedBack);
         pushedBack = ahead;
+        slowest = reports.stream().flatMap(report -> report.timers().waiting().slowest().stream()).toList();
     }
 
     /** Call for a tick that needed no epoch. The job then has no event time, though the one before it may have had. */
     void clear() {
         pushedBack = Set.of();
+        slowest = List.of();
     }
 
     List<StreamHash> pushedBack() {
@@ -39,6 +62,7 @@ final class Alignment {
     }
 
     boolean pushesBack(StreamId stream) {
-        return pushedBack.contains(StreamHash.of(stream.source(), stream.name()));
+        StreamHash hash = StreamHash.of(stream.source(), stream.name());
+        return pushedBack.contains(hash) || (!only.isEmpty() && !only.contains(hash));
     }
 }

@@ -79,8 +79,8 @@ final class Allowances {
         return next != Work.ALL || state.arrears().any();
     }
 
-    /** For the epoch that is about to open. */
-    Plan open(Reports reports, boolean needsTime) {
+    /** For the epoch that is about to open. Memory has room for what the nodes offer if it {@code takesInput}. */
+    Plan open(Reports reports, boolean needsTime, boolean takesInput) {
         stored = null;
         Optional<StoredBatch> batch = state.arrears().batch();
         if (batch.isPresent()) return piece(batch.get());
@@ -92,7 +92,7 @@ final class Allowances {
         long dueRecords = due.isReduced() ? due.amount() : Allowance.ANY;
         if (next != Work.ALL && (needsTime || state.arrears().any()))
             return plan(new Allowance(Work.DUE, limit(due), dueRecords, Allowance.ANY), _ -> false);
-        Predicate<ToController.Range> hasRoom = memoryHasRoom(reports);
+        Predicate<ToController.Range> hasRoom = takesInput ? _ -> true : pastTheLimit(reports);
         List<ToController.Range> offers = reports.byMember().values().stream()
                 .flatMap(report -> report.ranges().stream())
                 .filter(hasRoom)
@@ -106,8 +106,7 @@ final class Allowances {
     }
 
     /** Dead letters may be what has filled a node, so they can be sent again for as long as it takes updates. */
-    private Predicate<ToController.Range> memoryHasRoom(Reports reports) {
-        if (reports.full().isEmpty()) return _ -> true;
+    private Predicate<ToController.Range> pastTheLimit(Reports reports) {
         if (reports.byMember().values().stream().anyMatch(ToController.Report::outOfRoom)) return _ -> false;
         return range -> range.stream().resendsLetters(state.job().catalog());
     }

@@ -129,7 +129,7 @@ final class Barrier {
         tasks.ticked();
         freshness.ticked(now);
         var message = new ToRunner.Tick(
-                ++tick, state.version(), now, sizer.shares(), allowances.inputQuota(), alignment.pushedBack());
+                ++tick, state.version(), now, sizer.shares(), allowances.inputQuota(), alignment.pushedBack(), alignment.only());
         state.participants().forEach(member -> context.send(member.peer(), message));
         context.after(dueNanos - now, wake);
     }
@@ -150,19 +150,20 @@ final class Barrier {
             clock.standStill();
         } else if (reports.fromMajority()) {
             readClocks();
-        } else if (state.committed() == 0 || beginningRestore().isPresent()) {
-            // Many have joined since the tick. With no time yet to go on from, the epoch would be dated 1970.
+        } else if (state.committed() == 0 || !clock.hasBeenRead() || beginningRestore().isPresent()) {
+            // Many have joined since the tick. The epoch would be dated 1970, or before a stop whose length its commit would hide.
             phase = Phase.WAITING;
             return;
         }
         reports.close();
         full = reports.full();
+        boolean hasRoom = alignment.takesInput(reports.byMember().values());
         boolean needsEpoch = allowances.heldWorkBack();
         Catalog catalog = state.job().catalog();
         boolean needsTime =
                 catalog.hasTimers() || catalog.tables().stream().anyMatch(table -> table.expiryMillis() != 0);
-        Allowances.Plan plan = allowances.open(reports, needsTime);
-        admitsInput = full.isEmpty() && plan.allowance().work() == Allowance.Work.ALL;
+        Allowances.Plan plan = allowances.open(reports, needsTime, hasRoom);
+        admitsInput = hasRoom && plan.allowance().work() == Allowance.Work.ALL;
         manifest = Manifest.admitting(reports.byMember(), state, plan.admissible());
         // A late member may hold updates. Expiry and timers need batch time to pass, and accepted state a new epoch.
         // Only an epoch frees the memory of rows that were deleted.
@@ -205,7 +206,7 @@ final class Barrier {
     }
 
     private void readClocks() {
-        clock.measured(committedMillis() + TimeUnit.NANOSECONDS.toMillis(reports.sinceCommitNanos()));
+        clock.measured(committedMillis() + TimeUnit.NANOSECONDS.toMillis(reports.sinceCommitNanos()), reports.sawItAll());
         clock.follow(reports.wallMillis(), tickNanos, state.job().catalog());
         beginningRestore().ifPresent(restore -> clock.goOnFrom(restore, reports.wallMillis()));
     }

@@ -29,11 +29,12 @@ final class BatchClock {
     private long behindMillis;
     private long inStepNanos;
 
-    /** No monotonic clock may span the time since the last controller's last epoch, so a first lead is no sign of a step. */
+    /** A first lead is no sign of a step, unless some monotonic clock spans the time since the last controller's last epoch. */
     private boolean first = true;
 
     private boolean accepted;
     private long measuredMillis;
+    private boolean measuredWhole;
     private boolean stoodStill;
 
     /** @param committedMillis 0 in a new cluster, which takes whatever time the clocks give */
@@ -46,10 +47,13 @@ final class BatchClock {
 
     /**
      * Some member's monotonic clock shows that batch time would have got this far, had the last controller stayed. Only a
-     * stop of all members leaves time that nobody has measured.
+     * restart of all machines leaves time that nobody has measured.
+     *
+     * @param whole whether no such time is left, so that calendars which are further ahead have been stepped
      */
-    void measured(long batchMillis) {
+    void measured(long batchMillis, boolean whole) {
         measuredMillis = batchMillis;
+        measuredWhole = whole;
     }
 
     /** Call at each tick that a majority answered, with the median of their clocks. */
@@ -61,7 +65,7 @@ final class BatchClock {
         // While the clocks are behind it goes at half speed, so that rows still expire.
         millis = Math.clamp(wallMillis, millis + passed / 2, millis + passed + Math.ceilDiv(passed, GAIN_DIVISOR));
         if (first) millis = Math.max(millis, Math.min(wallMillis, measuredMillis));
-        boolean believed = first || nowNanos - inStepNanos >= PROBATION.toNanos();
+        boolean believed = (first && !measuredWhole) || nowNanos - inStepNanos >= PROBATION.toNanos();
         if (accepted || (believed && wallMillis - millis <= harmlessMillis(catalog)))
             millis = Math.max(millis, wallMillis);
         behindMillis = wallMillis - millis;
@@ -92,6 +96,10 @@ final class BatchClock {
                 .orElse(Long.MAX_VALUE);
         // Timers fire for good too. They skip only a lag that is too short for status to ask for an operator.
         return catalog.hasTimers() ? Math.min(forRows, PROBATION.toMillis()) : forRows;
+    }
+
+    boolean hasBeenRead() {
+        return !first;
     }
 
     long millis() {

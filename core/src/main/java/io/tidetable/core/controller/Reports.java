@@ -104,6 +104,11 @@ final class Reports {
                 .orElseThrow();
     }
 
+    /** Whether that is all the time since. */
+    boolean sawItAll() {
+        return reports.values().stream().anyMatch(ToController.Report::sawItAll);
+    }
+
     List<ToController.Demand> demands() {
         return reports.values().stream()
                 .flatMap(report -> report.demands().stream())

@@ -28,6 +28,7 @@ import java.util.function.BooleanSupplier;
 public final class Intake {
     private static final int MOST_BATCHES = 50_000;
     private static final String SIDELINED = "this node is sidelined, and takes no input";
+    private static final String YIELDS = "must wait, because memory is at its limit until event time has caught up";
 
     /** The refusal of a stream that runs ahead waits this part of an interval, since its sender tries again almost at once. */
     private static final int PUSH_BACK_DIVISOR = 2;
@@ -42,19 +43,23 @@ public final class Intake {
     private final Map<StreamId, Backlog> streams = new LinkedHashMap<>();
     private final Set<StreamId> checked = new LinkedHashSet<>();
     private Set<EpochRun.StreamHash> ahead = Set.of();
+
+    /** While memory is at its limit, the only streams that are taken. Otherwise none. */
+    private Set<EpochRun.StreamHash> only = Set.of();
+
     private long generation = -1;
     private long version = -1;
     private long heldBytes;
     private int heldBatches;
 
     public Intake(
-            Context context, Lease lease, Programs programs, BooleanSupplier hasUpdates, BooleanSupplier outOfRoom) {
+            Context context, Lease lease, Programs programs, BooleanSupplier hasUpdates, BooleanSupplier outOfRoom, BooleanSupplier roomForSlowStreams) {
         this.context = context;
         this.state = context.state();
         this.lease = lease;
         witness = new Witness(context, this::checked);
         lag = new InputLag(context, streams, this::shareBytes);
-        reporter = new Reporter(context, programs, streams.values(), lag, hasUpdates, outOfRoom);
+        reporter = new Reporter(context, programs, streams.values(), lag, hasUpdates, outOfRoom, roomForSlowStreams);
     }
 
     /** @param restored a backup's checksums of the offsets that an empty batch skips */
@@ -76,7 +81,7 @@ public final class Intake {
             caller.reply(refusal.get());
             return;
         }
-        if (runsAhead(request, position)) {
+        if (mustWait(request, position)) {
             pushBack(submission, caller, position.stream());
             return;
         }
@@ -99,11 +104,23 @@ public final class Intake {
     }
 
     /** Such a stream may still ask where it stands, send again what is committed, and be closed. */
-    private boolean runsAhead(Request.Produce request, StreamPosition position) {
-        return !ahead.isEmpty()
-                && request.to() > Math.max(request.from(), position.next())
+    private boolean mustWait(Request.Produce request, StreamPosition position) {
+        return request.to() > Math.max(request.from(), position.next())
                 && !request.closes()
-                && ahead.contains(EpochRun.StreamHash.of(request.source(), request.stream()));
+                && (yieldsToSlowest(position.stream()) || (!ahead.isEmpty() && ahead.contains(hash(position.stream()))));
+    }
+
+    private boolean yieldsToSlowest(StreamId stream) {
+        return !only.isEmpty() && !only.contains(hash(stream)) && !stream.resendsLetters(state.job().catalog());
+    }
+
+    private static EpochRun.StreamHash hash(StreamId stream) {
+        return EpochRun.StreamHash.of(stream.source(), stream.name());
+    }
+
+    private String whyItWaits(StreamId stream) {
+        boolean inEventTime = state.job().catalog().hasEventTime(stream.source());
+        return "stream '" + stream.name() + "' " + (inEventTime ? Request.Produce.RUNS_AHEAD : YIELDS);
     }
 
     /**
@@ -112,8 +129,7 @@ public final class Intake {
      */
     private void pushBack(Submission submission, Caller caller, StreamId stream) {
         Request.Produce request = submission.request();
-        var refusal = new Reply.Refused(
-                request.id(), Refusal.BUSY, "stream '" + request.stream() + "' " + Request.Produce.RUNS_AHEAD);
+        var refusal = new Reply.Refused(request.id(), Refusal.BUSY, whyItWaits(stream));
         long waitNanos = state.intervalNanos() / PUSH_BACK_DIVISOR;
         long queuedNanos = submission.queuedNanos();
         lag.pushedBack(stream, queuedNanos);
@@ -226,6 +242,14 @@ public final class Intake {
 
     public void tick(ToRunner.Tick tick) {
         ahead = Set.copyOf(tick.ahead());
+        only = Set.copyOf(tick.only());
+        // The others' batches would hold the backlog, the read tasks and the part of an epoch that the slowest need.
+        streams.forEach((id, stream) -> {
+            if (stream.idle() || !yieldsToSlowest(id)) return;
+            lag.pushedBack(id, stream.queuedNanos());
+            stream.abandon(whyItWaits(id));
+        });
+        if (!only.isEmpty()) answer();
         reporter.tick(tick);
     }
 

@@ -1,5 +1,7 @@
 package io.tidetable.core.epoch;
 
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.Shares;
@@ -34,6 +36,7 @@ final class Reporter {
     private final ClusterState state;
     private final Collection<Backlog> streams;
     private final BooleanSupplier hasUpdates;
+    private final BooleanSupplier roomForSlowStreams;
     private final BooleanSupplier outOfRoom;
     private final ReadTasks tasks;
     private final InputLag lag;
@@ -53,13 +56,17 @@ final class Reporter {
     /** When this node learnt of that commit. */
     private long committedNanos;
 
+    /** Whether it has answered a tick since. */
+    private boolean hasReported;
+
     Reporter(
             Context context,
             Programs programs,
             Collection<Backlog> streams,
             InputLag lag,
             BooleanSupplier hasUpdates,
-            BooleanSupplier outOfRoom) {
+            BooleanSupplier outOfRoom, BooleanSupplier roomForSlowStreams) {
+ this.roomForSlowStreams = roomForSlowStreams;
         this.outOfRoom = outOfRoom;
         this.context = context;
         this.streams = streams;
@@ -85,10 +92,19 @@ final class Reporter {
     }
 
     void reconcile() {
-        if (committed != state.committed()) committedNanos = context.now();
+        if (committed != state.committed()) {
+            committedNanos = context.now();
+            // A commit that is only read from the log may be of any age.
+            if (hasReported) context.ports().stopwatch().set(committedMillis());
+            hasReported = false;
+        }
         committed = state.committed();
         tasks.reconcile();
         inTurn().forEach(this::route);
+    }
+
+    private long committedMillis() {
+        return state.recent(1).getFirst().timeMillis();
     }
 
     /** The streams, in the order in which they get the room that there is. */
@@ -171,6 +187,9 @@ final class Reporter {
         }
         shares = next;
         recovering = false;
+        hasReported = true;
+        OptionalLong measured = context.ports().stopwatch().batchMillis();
+        long sinceCommitNanos = measured.isEmpty() ? 0 : TimeUnit.MILLISECONDS.toNanos(measured.getAsLong() - committedMillis()) - (now - tickNanos);
         context.tellController(new ToController.Report(
                 answered.tick(),
                 ranges,
@@ -182,8 +201,9 @@ final class Reporter {
                 hasUpdates.getAsBoolean(),
                 context.memoryFull(),
                 outOfRoom.getAsBoolean(),
+ roomForSlowStreams.getAsBoolean(),
                 context.host().wallMillis(),
-                tickNanos - committedNanos));
+                Math.max(sinceCommitNanos, tickNanos - committedNanos), measured.isPresent()));
         for (Backlog stream : streams) {
             stream.takeAll();
             route(stream);

@@ -1,5 +1,7 @@
 package io.tidetable.core.log;
 
+import io.tidetable.wire.Catalog;
+import java.util.stream.IntStream;
 import io.tidetable.core.history.Replica;
 import io.tidetable.core.history.Replicas;
 import io.tidetable.core.history.RequestLedger;
@@ -65,7 +67,7 @@ public final class Updates {
 
     private static final Duration MEMORY_PERIOD = Duration.ofMillis(100);
 
-    private final UpdateRoom room = new UpdateRoom();
+    private final SpareMemory room = new SpareMemory();
     private final Context context;
     private final ClusterState state;
     private final Lease lease;
@@ -222,8 +224,14 @@ public final class Updates {
 
     private void followMemory() {
         double pressure = context.host().memoryPressure();
-        room.follow(
-                pressure, state.committed(), pressure >= 1 && !state.layout().settled());
+        Catalog catalog = state.job().catalog();
+        boolean hasEventTime = pressure >= 1 && IntStream.range(0, catalog.sources().size()).anyMatch(catalog::hasEventTime);
+        room.follow(pressure, hasEventTime, state.committed(), pressure >= 1 && !state.layout().settled());
+    }
+
+    /** Whether memory past the limit is left for the streams that event time waits for. */
+    public boolean leavesRoomForSlowStreams() {
+        return room.takesSlowStreams() && !context.host().heapExhausted();
     }
 
     private void append(Checked update, OwnedLog log, Rows rows) {
@@ -244,7 +252,7 @@ public final class Updates {
                     update,
                     Refusal.BUSY,
                     "this node's heap is full, so no update is taken until request ids have expired");
-        } else if (!update.change.delete() && room.exhausted()) {
+        } else if (!update.change.delete() && !room.takesUpdates()) {
             refuse(
                     update,
                     Refusal.BUSY,
@@ -277,7 +285,7 @@ public final class Updates {
 
     /** Whether memory is full, and what it keeps for updates has been used up too. */
     public boolean outOfRoom() {
-        return room.exhausted();
+        return !room.takesUpdates();
     }
 
     /** Whether any update that has reached this node waits for an epoch. */

@@ -89,8 +89,10 @@ public sealed interface ToController extends Message {
      * @param hasUpdates whether logged updates wait for an epoch
      * @param full whether its memory is at the limit
      * @param outOfRoom whether it is so far past the limit that it takes no more updates either
+     * @param takesSlowStreams whether it has room past the limit for the streams that event time waits for
      * @param wallMillis its calendar clock
-     * @param sinceCommitNanos for how long before the tick it had known of the last commit
+     * @param sinceCommitNanos how long before the tick the last commit was at least
+     * @param sawItAll whether its machine has measured all that time, and not only since the node started
      */
     record Report(
             long tick,
@@ -103,8 +105,9 @@ public sealed interface ToController extends Message {
             boolean hasUpdates,
             boolean full,
             boolean outOfRoom,
+ boolean takesSlowStreams,
             long wallMillis,
-            long sinceCommitNanos)
+            long sinceCommitNanos, boolean sawItAll)
             implements ToController {}
 
     /**

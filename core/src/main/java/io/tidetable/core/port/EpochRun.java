@@ -44,8 +44,9 @@ public interface EpochRun {
      * @param bytes the memory that their tables take
      * @param keyCrowded whether a key's records have come near their limit in this epoch
      * @param ahead the streams that are well ahead of their clock, if this node has the clocks. No slowest stream is among them.
+     * @param slowest the streams that stages in event time wait for, if this node has the clocks
      */
-    record Waiting(long bytes, boolean keyCrowded, List<StreamHash> ahead) {}
+    record Waiting(long bytes, boolean keyCrowded, List<StreamHash> ahead, List<StreamHash> slowest) {}
 
     /** Names a stream to its source's event time. It has a hash for the name, since a replay may have thousands in each epoch. */
     record StreamHash(int source, long stream) {

@@ -12,4 +12,5 @@ public record Ports(
         Scrubber scrubber,
         DamageLog damage,
         Engine engine,
-        Sources sources) {}
+        Sources sources,
+ Stopwatch stopwatch) {}

@@ -1,5 +1,8 @@
 package io.tidetable.core.state;
 
+import java.util.Optional;
+import io.tidetable.wire.Restoring;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.TimerDates;
@@ -65,11 +68,14 @@ final class Transitions {
 
     private void deploy(Decision.Deploy deploy) {
         boolean restoring = deploy.job().restoring().isPresent();
-        boolean wasRestoring =
-                !state.jobs.isEmpty() && state.job().spec().restoring().isPresent();
         // No row has expired in the empty cluster of a restore.
         long timeMillis = restoring ? 0 : state.recent.getLast().timeMillis();
-        Catalog catalog = TimerDates.dated(deploy.catalog(), timeMillis, wasRestoring && !restoring);
+        Catalog catalog = TimerDates.dated(deploy.catalog(), timeMillis);
+        Optional<Restoring> before = state.jobs.isEmpty() ? Optional.empty() : state.job().spec().restoring();
+        if (before.isPresent() && !restoring) {
+            boolean paused = deploy.job().parameters().contains(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true"));
+            catalog = TimerDates.restored(catalog, paused ? TimerDates.Gap.NONE : new TimerDates.Gap(before.get().batchMillis(), timeMillis));
+        }
         state.jobs.add(new JobVersion(deploy.job(), catalog, state.nextEpoch));
     }
 

@@ -69,7 +69,7 @@ class BatchClockTest {
         assertThat(offsetMillis()).isZero();
     }
 
-    /** At a start, clocks that are ahead look the same as a stop of that length. */
+    /** After a restart of all machines, clocks that are ahead look the same as a stop of that length. */
     @Test
     void expectedToFailAStartWithWrongClocksLeavesNoTrace() {
         run(1, 30 * DAY, 0);

@@ -35,11 +35,11 @@ class ManifestTest {
         reports.put(
                 A,
                 new ToController.Report(
-                        1, fromA, List.of(), 0, 0, ToController.Outside.NONE, List.of(), false, false, false, 0, 0));
+                        1, fromA, List.of(), 0, 0, ToController.Outside.NONE, List.of(), false, false, false, true, 0, 0, false));
         reports.put(
                 B,
                 new ToController.Report(
-                        1, fromB, List.of(), 0, 0, ToController.Outside.NONE, List.of(), false, false, false, 0, 0));
+                        1, fromB, List.of(), 0, 0, ToController.Outside.NONE, List.of(), false, false, false, true, 0, 0, false));
         return Manifest.of(reports, new ClusterState(), true);
     }
 

@@ -130,7 +130,6 @@ final class DeclaredTiming {
         for (DeclaredTimer timer : timers)
             if (!timer.inEventTime && !timer.builtIn)
                 dates.put(timer.name(), known.getOrDefault(timer.name(), firstDate(timer, previous)));
-        if (known.containsKey(TimerDates.RESTORED)) dates.put(TimerDates.RESTORED, known.get(TimerDates.RESTORED));
         return TimerDates.with(catalog, dates);
     }
 
@@ -159,7 +158,7 @@ final class DeclaredTiming {
                     dates.getOrDefault(timer.name(), 0L)));
         return new Timing(
                 paused,
-                dates.getOrDefault(TimerDates.RESTORED, 0L),
+                TimerDates.gap(catalog),
                 planned,
                 planner.clocks().stream()
                         .map(clock -> new Timing.Clock(clock, clock.source.name, planner.stageId(clock.stage)))

@@ -40,7 +40,7 @@ public final class EventClock implements EventTime {
     private static final long LONGEST_TICK_MILLIS = 1000;
 
     /** A stream is ahead once it leads the slowest by this much. Live streams are closer, so they do not wait for each other. */
-    private static final long AHEAD_MILLIS = 10_000;
+    public static final long AHEAD_MILLIS = 10_000;
 
     private static final int MOST_BYTES = 40_000 * Stream.BYTES;
 
@@ -53,7 +53,9 @@ public final class EventClock implements EventTime {
     private static final long LEAP_PATIENCE_MILLIS = 10_000;
 
     /** Holds the clock back when input starts, for the streams that have not been heard from yet. */
-    private static final Stream UNHEARD = new Stream(0, 0, 0);
+    public static final long UNHEARD_STREAM = 0;
+
+    private static final Stream UNHEARD = new Stream(UNHEARD_STREAM, 0, 0);
 
     /** Stands for the stream in the report that the clock has not ticked for a long time. */
     public static final long OUTAGE_STREAM = 1;

@@ -1,5 +1,6 @@
 package io.tidetable.engine.job;
 
+import io.tidetable.wire.TimerDates;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -8,13 +9,13 @@ import java.util.stream.Stream;
  * The part of a {@link Plan} that runs on time. Its stages are ordinary ones, whose records an owner makes up when they are due.
  *
  * @param paused whether nothing falls due
- * @param restoredMillis the batch time at which the cluster's restore ended, or 0
+ * @param gap that of the cluster's restore, if it had one
  * @param timers all of them, by number
  * @param clocks the sources' event times, by number
  */
 public record Timing(
         boolean paused,
-        long restoredMillis,
+        TimerDates.Gap gap,
         List<Timer> timers,
         List<Clock> clocks,
         List<Sequence> sequences,
@@ -28,7 +29,7 @@ public record Timing(
     /**
      * @param field its position in the table
      * @param builtIn whether it serves a clock or a sequence, and is none of the job's own
-     * @param sinceMillis as {@link io.tidetable.wire.TimerDates} has it
+     * @param sinceMillis as {@link TimerDates} has it
      */
     public record Timer(
             int number, int table, int field, int stage, boolean inEventTime, boolean builtIn, long sinceMillis) {

@@ -1,5 +1,6 @@
 package io.tidetable.engine.run;
 
+import io.tidetable.wire.TimerDates;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
@@ -47,12 +48,12 @@ public final class CompiledProgram implements Program {
         this.watchdog = watchdog;
         this.timerCounts = timerCounts;
         unfired = new ArrayList<>(Collections.nCopies(plan.tables().size(), UnfiredTimers.NONE));
-        long restoredMillis = plan.timing().restoredMillis();
+        TimerDates.Gap gap = plan.timing().gap();
         for (Timing.Timer timer : plan.timing().timers()) {
             if (!timer.keepsRow()) continue;
             int table = timer.table();
             unfired.set(
-                    table, unfired.get(table).and(store, table, timer.field(), timer.sinceMillis(), restoredMillis));
+                    table, unfired.get(table).and(store, table, timer.field(), timer.sinceMillis(), gap));
         }
         store.learnTimers(plan.version(), unfired);
     }

@@ -38,6 +38,8 @@ final class EpochTimers {
     /** Set in the first round, by the task that has the clocks. */
     volatile List<EpochRun.StreamHash> ahead = List.of();
 
+    volatile List<EpochRun.StreamHash> slowest = List.of();
+
     volatile boolean keyCrowded;
 
     /** For the keys that are taken from timers' queues, and for what stages in event time then fold. Set before the first round. */
@@ -97,6 +99,6 @@ final class EpochTimers {
                         .formatted(clock.source(), Instant.ofEpochMilli(time), (timeMillis - time) / 1000));
         }
         return new EpochRun.Timers(
-                fired.sum(), overdueMillis.get(), notes, new EpochRun.Waiting(waitingBytes.sum(), keyCrowded, ahead));
+                fired.sum(), overdueMillis.get(), notes, new EpochRun.Waiting(waitingBytes.sum(), keyCrowded, ahead, slowest));
     }
 }

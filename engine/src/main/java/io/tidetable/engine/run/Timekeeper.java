@@ -57,11 +57,13 @@ final class Timekeeper {
                 .toList();
         batchTimers.fire(task, timers);
         List<EpochRun.StreamHash> ahead = new ArrayList<>();
+        List<SlowestStreams.Clock> states = new ArrayList<>();
         for (int number = 0; number < streams.size(); number++) {
             Timing.Clock clock = timing.clocks().get(number);
             int source = sourceOf(clock);
             long time = clock.row().timeIn(rowOf(clock, task));
             if (clock.row().awaitsStart(rowOf(clock, task))) timers.epoch.eventTimes.announceStart(number);
+            states.add(new SlowestStreams.Clock(source, streams.get(number), time + clock.row().latenessMillis(), clock.row().awaitsInput(rowOf(clock, task))));
             // Only an event ends that wait, and a stream that is pushed back on could never give one.
             if (clock.row().awaitsInput(rowOf(clock, task))) continue;
             streams.get(number).forEach((stream, newest) -> {
@@ -69,6 +71,7 @@ final class Timekeeper {
             });
         }
         timers.epoch.ahead = ahead;
+        timers.epoch.slowest = SlowestStreams.of(timing.sequences(), states);
     }
 
     private int sourceOf(Timing.Clock clock) {

@@ -97,10 +97,10 @@ public class RowDraft {
         unfired = timers;
     }
 
-    /** The row's deadline if that had passed when the cluster was restored, so that only a timer has kept it. Otherwise 0. */
+    /** The row's deadline if that passed between a backup and its restore, so that only a timer has kept it. Otherwise 0. */
     public final long deadlineBeforeRestore() {
         long mark = exists ? Version.mark(row, Version.form(row)) : Long.MAX_VALUE;
-        return mark <= unfired.restoredMillis ? mark : 0;
+        return unfired.gap.holds(mark) ? mark : 0;
     }
 
     /** Brings forward the deadline of a row that has just been written, unless one of its timers would be lost by that. */

@@ -1,5 +1,6 @@
 package io.tidetable.engine.table;
 
+import io.tidetable.wire.TimerDates;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -9,7 +10,7 @@ import java.util.stream.Stream;
  * memory however many rows it keeps. Readers, folds and the sweepers of all copies go by the same rule.
  */
 public final class UnfiredTimers {
-    public static final UnfiredTimers NONE = new UnfiredTimers(List.of(), 0);
+    public static final UnfiredTimers NONE = new UnfiredTimers(List.of(), TimerDates.Gap.NONE);
 
     /**
      * @param field its position in the table
@@ -22,21 +23,21 @@ public final class UnfiredTimers {
         }
     }
 
-    /** The batch time at which the cluster's restore ended, or 0. */
-    final long restoredMillis;
+    /** That of the cluster's restore, if it had one. */
+    final TimerDates.Gap gap;
 
     private final List<Timer> timers;
 
-    private UnfiredTimers(List<Timer> timers, long restoredMillis) {
+    private UnfiredTimers(List<Timer> timers, TimerDates.Gap gap) {
         this.timers = timers;
-        this.restoredMillis = restoredMillis;
+        this.gap = gap;
     }
 
     /** These and one more, of the same table. */
-    public UnfiredTimers and(Store store, int table, int field, long sinceMillis, long restoredMillis) {
+    public UnfiredTimers and(Store store, int table, int field, long sinceMillis, TimerDates.Gap gap) {
         var added = new Timer(field, store.layout(table).offset(field), sinceMillis);
         return new UnfiredTimers(
-                Stream.concat(timers.stream(), Stream.of(added)).toList(), restoredMillis);
+                Stream.concat(timers.stream(), Stream.of(added)).toList(), gap);
     }
 
     boolean isLive(long row, int form, long timeMillis) {
@@ -54,10 +55,7 @@ public final class UnfiredTimers {
 
     private boolean keep(long row, int form) {
         long deadline = Version.mark(row, form);
-        for (Timer timer : timers) {
-            long time = timer.in(row, form);
-            if (time != 0 && time < deadline && deadline > timer.sinceMillis) return true;
-        }
+        for (Timer timer : timers) if (TimerDates.keeps(timer.in(row, form), timer.sinceMillis, deadline)) return true;
         return false;
     }
 }

@@ -50,7 +50,7 @@ public final class Incarnation {
                         storage.scrubber(),
                         server.damage,
                         engine,
-                        server.sources));
+                        server.sources, server.stopwatch));
         protocol.execute(node::start);
     }
 

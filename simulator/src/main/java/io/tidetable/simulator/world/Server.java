@@ -38,6 +38,7 @@ public final class Server {
     final Set<String> retiredNames = new TreeSet<>();
 
     final World world;
+    final MachineStopwatch stopwatch;
     public final long clockOffsetNanos;
     private final List<Runnable> sleepers = new ArrayList<>();
     private Drive drive;
@@ -84,6 +85,7 @@ public final class Server {
 
     Server(World world, int index) {
         this.world = world;
+        this.stopwatch = new MachineStopwatch(world);
         this.index = index;
         this.name = "n" + index;
         // Monotonic clocks have no common origin, and may be negative.
@@ -136,6 +138,7 @@ public final class Server {
         kill();
         powered = false;
         drive.cutPower();
+        stopwatch.cutPower();
     }
 
     public void swapDrive(Drive other) {

@@ -1,0 +1,107 @@
+package io.tidetable.node;
+
+import io.tidetable.core.port.Stopwatch;
+import io.tidetable.node.security.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the difference between batch time and the machine's uptime in a file, with the id of the boot for which it holds:
+ *
+ * <pre>format 1 | boot id | batch time less uptime, in milliseconds</pre>
+ *
+ * That seldom changes, so the file is seldom written. Without it a stop is only not measured, so no failure here is an error.
+ */
+final class UptimeStopwatch implements Stopwatch {
+    private static final Logger LOG = LoggerFactory.getLogger(UptimeStopwatch.class);
+    private static final Pattern FORM = Pattern.compile("1 (\\S+) (-?\\d{1,18})\n");
+
+    /** Commits reach a node with delays that vary by less than this. */
+    private static final long WORTH_SAVING_MILLIS = 1000;
+
+    /** In a run of slow epochs each differs from the last. */
+    private static final long LEAST_MILLIS_BETWEEN_SAVES = 2000;
+
+    private final Path file;
+    private final String boot;
+    private final LongSupplier uptimeMillis;
+    private final Executor writer;
+    private OptionalLong offset;
+    private OptionalLong saved;
+    private long nextSaveMillis;
+    private volatile boolean saving;
+
+    /** @param boot empty if the machine has no id for it */
+    UptimeStopwatch(Path file, String boot, LongSupplier uptimeMillis, Executor writer) {
+        this.file = file;
+        this.boot = boot;
+        this.uptimeMillis = uptimeMillis;
+        this.writer = writer;
+        offset = read();
+        saved = offset;
+    }
+
+    static UptimeStopwatch ofThisMachine(Path file) {
+        String boot = "";
+        long uptime = 0;
+        try {
+            uptime = (long) (1000 * Double.parseDouble(Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0]));
+            boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+        } catch (IOException | NumberFormatException e) {
+            LOG.info("this machine does not tell its uptime, so a stop of all nodes cannot be measured: {}", e.toString());
+        }
+        long origin = TimeUnit.NANOSECONDS.toMillis(System.nanoTime()) - uptime;
+        return new UptimeStopwatch(
+                file,
+                boot,
+                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()) - origin,
+                task -> Thread.ofPlatform().name("stopwatch").daemon().start(task));
+    }
+
+    @Override
+    public synchronized void set(long batchMillis) {
+        long now = uptimeMillis.getAsLong();
+        long difference = batchMillis - now;
+        offset = OptionalLong.of(difference);
+        boolean differs = saved.isEmpty() || Math.abs(difference - saved.getAsLong()) >= WORTH_SAVING_MILLIS;
+        if (!differs || boot.isEmpty() || saving || now < nextSaveMillis) return;
+        saved = offset;
+        saving = true;
+        nextSaveMillis = now + LEAST_MILLIS_BETWEEN_SAVES;
+        writer.execute(() -> save(difference));
+    }
+
+    @Override
+    public synchronized OptionalLong batchMillis() {
+        return offset.isEmpty() ? offset : OptionalLong.of(offset.getAsLong() + uptimeMillis.getAsLong());
+    }
+
+    private void save(long difference) {
+        try {
+            PrivateFiles.write(file, "1 " + boot + " " + difference + "\n");
+        } catch (IOException e) {
+            LOG.debug("cannot write {}", file, e);
+        } finally {
+            saving = false;
+        }
+    }
+
+    private OptionalLong read() {
+        try {
+            Matcher parts = FORM.matcher(Files.readString(file));
+            if (parts.matches() && parts.group(1).equals(boot)) return OptionalLong.of(Long.parseLong(parts.group(2)));
+        } catch (IOException e) {
+            LOG.debug("cannot read {}", file, e);
+        }
+        return OptionalLong.empty();
+    }
+}
