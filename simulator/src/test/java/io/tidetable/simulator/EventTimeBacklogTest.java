@@ -98,6 +98,8 @@ class EventTimeBacklogTest extends Script {
     void inputThatIsPushedBackOnHoldsIt() {
         sendBoth();
         world.servers.forEach(server -> server.handicaps.memoryPressure = 1);
+        // Or the slowest stream would be let in.
+        world.servers.forEach(server -> server.handicaps.heapExhausted = true);
         world.timeline.runFor(100 * MILLI);
         List<Reply> replies = ask(taker, event("slow", 1, SLOW + 1));
         assertThat(eventTimeAfter(15, () -> {})).isLessThanOrEqualTo(SLOW - LATENESS);
