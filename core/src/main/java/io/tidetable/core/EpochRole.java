@@ -24,7 +24,8 @@ final class EpochRole implements Role {
                 lease,
                 rows.programs,
                 () -> log.updates.anyPending() || !log.logs.allOpen(),
-                log.updates::outOfRoom, log.updates::leavesRoomForSlowStreams);
+                log.updates::outOfRoom,
+                log.updates::leavesRoomForSlowStreams);
         sources = new SourcePlanner(context);
         runner =
                 new Runner(context, rows.programs, rows.replicas, log.updates, log.logs::allOpen, rows.keeper, changed);

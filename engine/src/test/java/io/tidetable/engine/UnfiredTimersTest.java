@@ -125,12 +125,15 @@ class UnfiredTimersTest {
         try (Rig rig = new Rig(UnfiredTimersTest::carts, 1, 1)) {
             rig.program = rig.engine.load(restoring, rig.catalog, 1);
             rig.opened = 99;
-            Map.of("overdue", 20_000L, "gone", 50_000L, "beat", 50_000L, "recent", 95_000L).forEach((key, due) -> {
-                byte[] row = Packing.pack(key, due + 3000, due, "");
-                rig.send("import:carts", Deadlines.flagged(row, 0, row.length));
-            });
+            Map.of("overdue", 20_000L, "gone", 50_000L, "beat", 50_000L, "recent", 95_000L)
+                    .forEach((key, due) -> {
+                        byte[] row = Packing.pack(key, due + 3000, due, "");
+                        rig.send("import:carts", Deadlines.flagged(row, 0, row.length));
+                    });
             rig.commit();
-            rig.catalog = TimerDates.restored(rig.engine.describe(Rig.NO_PARAMETERS, rig.catalog), new TimerDates.Gap(40_000, Rig.time(rig.committed)));
+            rig.catalog = TimerDates.restored(
+                    rig.engine.describe(Rig.NO_PARAMETERS, rig.catalog),
+                    new TimerDates.Gap(40_000, Rig.time(rig.committed)));
             rig.program = rig.engine.load(Rig.NO_PARAMETERS, rig.catalog, 1);
 
             assertThat(rig.scan("reminders", rig.commit())).containsOnlyKeys("overdue", "gone", "beat", "recent");

@@ -1,6 +1,5 @@
 package io.tidetable.node;
 
-import io.tidetable.core.port.Stopwatch;
 import io.micrometer.core.instrument.Timer;
 import io.tidetable.client.HomeNode;
 import io.tidetable.core.Node;
@@ -12,6 +11,7 @@ import io.tidetable.core.port.Lookups;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Ports;
 import io.tidetable.core.port.Sources;
+import io.tidetable.core.port.Stopwatch;
 import io.tidetable.engine.OffHeapEngine;
 import io.tidetable.engine.run.TimerCounts;
 import io.tidetable.node.client.ClientPolicy;
@@ -48,7 +48,7 @@ final class Incarnation implements AutoCloseable {
             Sources sources,
             DamageLog damage,
             MemoryAccount memory,
- Stopwatch stopwatch) {}
+            Stopwatch stopwatch) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
     private static final long WORKERS_END_MILLIS = 1_000;
@@ -111,7 +111,8 @@ final class Incarnation implements AutoCloseable {
                 storage.scrubber(),
                 around.damage,
                 engine,
-                around.sources, around.stopwatch);
+                around.sources,
+                around.stopwatch);
         host.execute(() -> {
             node.complete(new Node(config.protocol().forIncarnation(self), ports));
             node.join().start();

@@ -69,7 +69,15 @@ public final class Server {
                 KafkaSinks sinks = new KafkaSinks(config.id(), own.clientOptions(config.advertised(), tls), registry)) {
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
             var sources = new NodeSources(kafka, gateway.posted(), sinks);
-            var around = new Incarnation.Surroundings(config, trust, policy, controlLog, sources, damage, memory, UptimeStopwatch.ofThisMachine(config.folder().stopwatch()));
+            var around = new Incarnation.Surroundings(
+                    config,
+                    trust,
+                    policy,
+                    controlLog,
+                    sources,
+                    damage,
+                    memory,
+                    UptimeStopwatch.ofThisMachine(config.folder().stopwatch()));
             supervisor = Optional.of(new Supervisor(around, doorway, stopped, registry));
             supervisor.get().run();
         }

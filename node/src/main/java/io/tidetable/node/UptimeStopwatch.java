@@ -54,10 +54,14 @@ final class UptimeStopwatch implements Stopwatch {
         String boot = "";
         long uptime = 0;
         try {
-            uptime = (long) (1000 * Double.parseDouble(Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0]));
+            uptime = (long) (1000
+                    * Double.parseDouble(
+                            Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0]));
             boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
         } catch (IOException | NumberFormatException e) {
-            LOG.info("this machine does not tell its uptime, so a stop of all nodes cannot be measured: {}", e.toString());
+            LOG.info(
+                    "this machine does not tell its uptime, so a stop of all nodes cannot be measured: {}",
+                    e.toString());
         }
         long origin = TimeUnit.NANOSECONDS.toMillis(System.nanoTime()) - uptime;
         return new UptimeStopwatch(

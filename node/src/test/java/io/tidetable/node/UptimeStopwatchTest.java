@@ -26,7 +26,9 @@ class UptimeStopwatchTest {
         assertThat(start("another").batchMillis()).isEmpty();
 
         first.set(TIME);
-        assertThat(start("boot").batchMillis()).as("after batch time has stood still").hasValue(TIME);
+        assertThat(start("boot").batchMillis())
+                .as("after batch time has stood still")
+                .hasValue(TIME);
     }
 
     @Test

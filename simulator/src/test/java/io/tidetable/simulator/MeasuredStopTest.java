@@ -30,7 +30,8 @@ class MeasuredStopTest extends Script {
         assertThat(answer(leader(), move(0))).isInstanceOf(Reply.Committed.class);
         world.timeline.runFor(100 * MILLI);
         long before = lagMillis();
-        world.servers.forEach(server -> server.handicaps.wallStepMillis = Duration.ofDays(30).toMillis());
+        world.servers.forEach(
+                server -> server.handicaps.wallStepMillis = Duration.ofDays(30).toMillis());
         stopAllFor(30 * SECOND);
         assertThat(answer(leader(), move(1))).isInstanceOf(Reply.Committed.class);
         assertThat(lagMillis() - before).isBetween(-2000L, 2000L);

@@ -1,7 +1,5 @@
 package io.tidetable.cli.data;
 
-import java.util.Optional;
-import io.tidetable.wire.TimerDates;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Row;
@@ -12,6 +10,7 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.TimerDates;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +19,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
@@ -98,7 +98,12 @@ final class BackupRows implements AutoCloseable {
             byte[] key = Arrays.copyOfRange(bytes, in.skip(in.length()), in.position());
             long deadline = spool.hasDeadlines() ? Packed.unzigzag(in.varint()) : Deadlines.NEVER;
             var row = new Row(schema, Arrays.copyOfRange(bytes, in.position(), from + length));
-            visitor.row(key, deadline == Deadlines.NEVER || !spool.keeps(deadline, bytes, in.position(), from + length) ? Long.MAX_VALUE : deadline, row);
+            visitor.row(
+                    key,
+                    deadline == Deadlines.NEVER || !spool.keeps(deadline, bytes, in.position(), from + length)
+                            ? Long.MAX_VALUE
+                            : deadline,
+                    row);
         });
     }
 
@@ -117,7 +122,8 @@ final class BackupRows implements AutoCloseable {
         Map<String, Long> dates = TimerDates.of(catalog);
         Map<String, Long> timers = new LinkedHashMap<>();
         for (Catalog.Field field : table.fields())
-            Optional.ofNullable(dates.get(table.name() + "." + field.name())).ifPresent(since -> timers.put(field.name(), since));
+            Optional.ofNullable(dates.get(table.name() + "." + field.name()))
+                    .ifPresent(since -> timers.put(field.name(), since));
         return (deadline, bytes, from, to) -> {
             if (deadline == Deadlines.NEVER || deadline > timeMillis) return false;
             var row = new Row(table, Arrays.copyOfRange(bytes, from, to));

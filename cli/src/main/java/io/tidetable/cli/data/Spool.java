@@ -205,7 +205,7 @@ final class Spool implements AutoCloseable {
         in.skip(in.length());
         int keyEnd = in.position();
         long deadline = in.hasMore() ? Packed.unzigzag(in.varint()) : Deadlines.NEVER;
- byte[] record = keeps(deadline, bytes, in.position(), from + length)
+        byte[] record = keeps(deadline, bytes, in.position(), from + length)
                 ? Deadlines.flagged(bytes, from, length)
                 : ByteBuffer.allocate(length - (in.position() - keyEnd))
                         .put(bytes, from, keyEnd - from)

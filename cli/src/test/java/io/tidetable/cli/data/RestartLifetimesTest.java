@@ -32,10 +32,10 @@ class RestartLifetimesTest {
             var review = mutes.timer("review_at");
             var muted = mutes.bool("muted");
             reports.keyBy(user).fold("mute", mutes, (report, row, context) -> {
-row.set(muted, true);
-if (report.get(user).equals("u0")) row.setTimer(review, context.timeMillis());
-});
-review.onFire("review", (_, _, _) -> {});
+                row.set(muted, true);
+                if (report.get(user).equals("u0")) row.setTimer(review, context.timeMillis());
+            });
+            review.onFire("review", (_, _, _) -> {});
             var lifted = job.table("lifted");
             var times = lifted.integer("times");
             var changes = mutes.changes();
@@ -67,7 +67,8 @@ review.onFire("review", (_, _, _) -> {});
             try (Tidetable client = connect(second)) {
                 assertThat(rows(client, "mutes")).isEqualTo(2);
                 while (rows(client, "lifted") < EXPIRED) Thread.sleep(200);
-                Run.on(second, "job", "deploy", jar, "--drop-param", "timers.paused").json();
+                Run.on(second, "job", "deploy", jar, "--drop-param", "timers.paused")
+                        .json();
                 mute(client, 2 + EXPIRED, 1);
                 assertThat(rows(client, "mutes")).as("once the timer has fired").isEqualTo(3);
             }

@@ -48,7 +48,9 @@ final class Alignment {
         reports.forEach(report -> ahead.addAll(report.timers().waiting().ahead()));
         if (reports.stream().noneMatch(ToController.Prepared::crowded)) ahead.retainAll(pushedBack);
         pushedBack = ahead;
-        slowest = reports.stream().flatMap(report -> report.timers().waiting().slowest().stream()).toList();
+        slowest = reports.stream()
+                .flatMap(report -> report.timers().waiting().slowest().stream())
+                .toList();
     }
 
     /** Call for a tick that needed no epoch. The job then has no event time, though the one before it may have had. */

@@ -129,7 +129,13 @@ final class Barrier {
         tasks.ticked();
         freshness.ticked(now);
         var message = new ToRunner.Tick(
-                ++tick, state.version(), now, sizer.shares(), allowances.inputQuota(), alignment.pushedBack(), alignment.only());
+                ++tick,
+                state.version(),
+                now,
+                sizer.shares(),
+                allowances.inputQuota(),
+                alignment.pushedBack(),
+                alignment.only());
         state.participants().forEach(member -> context.send(member.peer(), message));
         context.after(dueNanos - now, wake);
     }
@@ -150,8 +156,11 @@ final class Barrier {
             clock.standStill();
         } else if (reports.fromMajority()) {
             readClocks();
-        } else if (state.committed() == 0 || !clock.hasBeenRead() || beginningRestore().isPresent()) {
-            // Many have joined since the tick. The epoch would be dated 1970, or before a stop whose length its commit would hide.
+        } else if (state.committed() == 0
+                || !clock.hasBeenRead()
+                || beginningRestore().isPresent()) {
+            // Many have joined since the tick. The epoch would be dated 1970, or before a stop whose length its commit
+            // would hide.
             phase = Phase.WAITING;
             return;
         }
@@ -206,7 +215,8 @@ final class Barrier {
     }
 
     private void readClocks() {
-        clock.measured(committedMillis() + TimeUnit.NANOSECONDS.toMillis(reports.sinceCommitNanos()), reports.sawItAll());
+        clock.measured(
+                committedMillis() + TimeUnit.NANOSECONDS.toMillis(reports.sinceCommitNanos()), reports.sawItAll());
         clock.follow(reports.wallMillis(), tickNanos, state.job().catalog());
         beginningRestore().ifPresent(restore -> clock.goOnFrom(restore, reports.wallMillis()));
     }

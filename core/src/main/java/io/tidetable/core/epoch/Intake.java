@@ -53,7 +53,12 @@ public final class Intake {
     private int heldBatches;
 
     public Intake(
-            Context context, Lease lease, Programs programs, BooleanSupplier hasUpdates, BooleanSupplier outOfRoom, BooleanSupplier roomForSlowStreams) {
+            Context context,
+            Lease lease,
+            Programs programs,
+            BooleanSupplier hasUpdates,
+            BooleanSupplier outOfRoom,
+            BooleanSupplier roomForSlowStreams) {
         this.context = context;
         this.state = context.state();
         this.lease = lease;
@@ -107,11 +112,14 @@ public final class Intake {
     private boolean mustWait(Request.Produce request, StreamPosition position) {
         return request.to() > Math.max(request.from(), position.next())
                 && !request.closes()
-                && (yieldsToSlowest(position.stream()) || (!ahead.isEmpty() && ahead.contains(hash(position.stream()))));
+                && (yieldsToSlowest(position.stream())
+                        || (!ahead.isEmpty() && ahead.contains(hash(position.stream()))));
     }
 
     private boolean yieldsToSlowest(StreamId stream) {
-        return !only.isEmpty() && !only.contains(hash(stream)) && !stream.resendsLetters(state.job().catalog());
+        return !only.isEmpty()
+                && !only.contains(hash(stream))
+                && !stream.resendsLetters(state.job().catalog());
     }
 
     private static EpochRun.StreamHash hash(StreamId stream) {

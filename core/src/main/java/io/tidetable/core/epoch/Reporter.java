@@ -1,7 +1,5 @@
 package io.tidetable.core.epoch;
 
-import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.Shares;
@@ -16,6 +14,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,8 +65,9 @@ final class Reporter {
             Collection<Backlog> streams,
             InputLag lag,
             BooleanSupplier hasUpdates,
-            BooleanSupplier outOfRoom, BooleanSupplier roomForSlowStreams) {
- this.roomForSlowStreams = roomForSlowStreams;
+            BooleanSupplier outOfRoom,
+            BooleanSupplier roomForSlowStreams) {
+        this.roomForSlowStreams = roomForSlowStreams;
         this.outOfRoom = outOfRoom;
         this.context = context;
         this.streams = streams;
@@ -189,7 +190,9 @@ final class Reporter {
         recovering = false;
         hasReported = true;
         OptionalLong measured = context.ports().stopwatch().batchMillis();
-        long sinceCommitNanos = measured.isEmpty() ? 0 : TimeUnit.MILLISECONDS.toNanos(measured.getAsLong() - committedMillis()) - (now - tickNanos);
+        long sinceCommitNanos = measured.isEmpty()
+                ? 0
+                : TimeUnit.MILLISECONDS.toNanos(measured.getAsLong() - committedMillis()) - (now - tickNanos);
         context.tellController(new ToController.Report(
                 answered.tick(),
                 ranges,
@@ -201,9 +204,10 @@ final class Reporter {
                 hasUpdates.getAsBoolean(),
                 context.memoryFull(),
                 outOfRoom.getAsBoolean(),
- roomForSlowStreams.getAsBoolean(),
+                roomForSlowStreams.getAsBoolean(),
                 context.host().wallMillis(),
-                Math.max(sinceCommitNanos, tickNanos - committedNanos), measured.isPresent()));
+                Math.max(sinceCommitNanos, tickNanos - committedNanos),
+                measured.isPresent()));
         for (Backlog stream : streams) {
             stream.takeAll();
             route(stream);

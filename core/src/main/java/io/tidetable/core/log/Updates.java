@@ -1,7 +1,5 @@
 package io.tidetable.core.log;
 
-import io.tidetable.wire.Catalog;
-import java.util.stream.IntStream;
 import io.tidetable.core.history.Replica;
 import io.tidetable.core.history.Replicas;
 import io.tidetable.core.history.RequestLedger;
@@ -14,6 +12,7 @@ import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.state.Arrears;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
@@ -24,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes point updates: refuses them, recognises retries (R7), or stamps (R6) and logs them. */
@@ -225,8 +225,13 @@ public final class Updates {
     private void followMemory() {
         double pressure = context.host().memoryPressure();
         Catalog catalog = state.job().catalog();
-        boolean hasEventTime = pressure >= 1 && IntStream.range(0, catalog.sources().size()).anyMatch(catalog::hasEventTime);
-        room.follow(pressure, hasEventTime, state.committed(), pressure >= 1 && !state.layout().settled());
+        boolean hasEventTime =
+                pressure >= 1 && IntStream.range(0, catalog.sources().size()).anyMatch(catalog::hasEventTime);
+        room.follow(
+                pressure,
+                hasEventTime,
+                state.committed(),
+                pressure >= 1 && !state.layout().settled());
     }
 
     /** Whether memory past the limit is left for the streams that event time waits for. */

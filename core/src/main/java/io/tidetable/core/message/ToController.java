@@ -105,9 +105,10 @@ public sealed interface ToController extends Message {
             boolean hasUpdates,
             boolean full,
             boolean outOfRoom,
- boolean takesSlowStreams,
+            boolean takesSlowStreams,
             long wallMillis,
-            long sinceCommitNanos, boolean sawItAll)
+            long sinceCommitNanos,
+            boolean sawItAll)
             implements ToController {}
 
     /**

@@ -17,7 +17,13 @@ public sealed interface ToRunner extends Message {
      * @param only if there are any, memory is at its limit, and these streams alone are taken, since event time waits for them
      */
     record Tick(
-            long tick, long version, long sentNanos, Shares shares, InputQuota quota, List<EpochRun.StreamHash> ahead, List<EpochRun.StreamHash> only)
+            long tick,
+            long version,
+            long sentNanos,
+            Shares shares,
+            InputQuota quota,
+            List<EpochRun.StreamHash> ahead,
+            List<EpochRun.StreamHash> only)
             implements ToRunner {}
 
     /** @param manifest the admitted attempts, in the order in which their records are folded */

@@ -13,4 +13,4 @@ public record Ports(
         DamageLog damage,
         Engine engine,
         Sources sources,
- Stopwatch stopwatch) {}
+        Stopwatch stopwatch) {}

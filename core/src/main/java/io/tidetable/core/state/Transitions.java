@@ -1,14 +1,14 @@
 package io.tidetable.core.state;
 
-import java.util.Optional;
-import io.tidetable.wire.Restoring;
-import io.tidetable.wire.JobSpec;
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Restoring;
 import io.tidetable.wire.TimerDates;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** What each {@link Decision} does to a {@link ClusterState}. */
 final class Transitions {
@@ -71,10 +71,15 @@ final class Transitions {
         // No row has expired in the empty cluster of a restore.
         long timeMillis = restoring ? 0 : state.recent.getLast().timeMillis();
         Catalog catalog = TimerDates.dated(deploy.catalog(), timeMillis);
-        Optional<Restoring> before = state.jobs.isEmpty() ? Optional.empty() : state.job().spec().restoring();
+        Optional<Restoring> before =
+                state.jobs.isEmpty() ? Optional.empty() : state.job().spec().restoring();
         if (before.isPresent() && !restoring) {
             boolean paused = deploy.job().parameters().contains(new JobSpec.Parameter(JobSpec.TIMERS_PAUSED, "true"));
-            catalog = TimerDates.restored(catalog, paused ? TimerDates.Gap.NONE : new TimerDates.Gap(before.get().batchMillis(), timeMillis));
+            catalog = TimerDates.restored(
+                    catalog,
+                    paused
+                            ? TimerDates.Gap.NONE
+                            : new TimerDates.Gap(before.get().batchMillis(), timeMillis));
         }
         state.jobs.add(new JobVersion(deploy.job(), catalog, state.nextEpoch));
     }

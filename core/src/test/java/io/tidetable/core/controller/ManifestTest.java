@@ -35,11 +35,37 @@ class ManifestTest {
         reports.put(
                 A,
                 new ToController.Report(
-                        1, fromA, List.of(), 0, 0, ToController.Outside.NONE, List.of(), false, false, false, true, 0, 0, false));
+                        1,
+                        fromA,
+                        List.of(),
+                        0,
+                        0,
+                        ToController.Outside.NONE,
+                        List.of(),
+                        false,
+                        false,
+                        false,
+                        true,
+                        0,
+                        0,
+                        false));
         reports.put(
                 B,
                 new ToController.Report(
-                        1, fromB, List.of(), 0, 0, ToController.Outside.NONE, List.of(), false, false, false, true, 0, 0, false));
+                        1,
+                        fromB,
+                        List.of(),
+                        0,
+                        0,
+                        ToController.Outside.NONE,
+                        List.of(),
+                        false,
+                        false,
+                        false,
+                        true,
+                        0,
+                        0,
+                        false));
         return Manifest.of(reports, new ClusterState(), true);
     }
 

@@ -1,6 +1,5 @@
 package io.tidetable.engine.run;
 
-import io.tidetable.wire.TimerDates;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
@@ -14,6 +13,7 @@ import io.tidetable.engine.table.Store;
 import io.tidetable.engine.table.UnfiredTimers;
 import io.tidetable.wire.KeyField;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.TimerDates;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -52,8 +52,7 @@ public final class CompiledProgram implements Program {
         for (Timing.Timer timer : plan.timing().timers()) {
             if (!timer.keepsRow()) continue;
             int table = timer.table();
-            unfired.set(
-                    table, unfired.get(table).and(store, table, timer.field(), timer.sinceMillis(), gap));
+            unfired.set(table, unfired.get(table).and(store, table, timer.field(), timer.sinceMillis(), gap));
         }
         store.learnTimers(plan.version(), unfired);
     }

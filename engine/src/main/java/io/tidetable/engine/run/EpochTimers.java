@@ -99,6 +99,9 @@ final class EpochTimers {
                         .formatted(clock.source(), Instant.ofEpochMilli(time), (timeMillis - time) / 1000));
         }
         return new EpochRun.Timers(
-                fired.sum(), overdueMillis.get(), notes, new EpochRun.Waiting(waitingBytes.sum(), keyCrowded, ahead, slowest));
+                fired.sum(),
+                overdueMillis.get(),
+                notes,
+                new EpochRun.Waiting(waitingBytes.sum(), keyCrowded, ahead, slowest));
     }
 }

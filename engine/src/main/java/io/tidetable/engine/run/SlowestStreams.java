@@ -46,9 +46,13 @@ final class SlowestStreams {
         Set<StreamHash> slowest = new LinkedHashSet<>();
         for (Timing.Sequence sequence : sequences) {
             List<Timing.Waiting> stages = new ArrayList<>(sequence.stages());
-            for (int feeder : sequence.feeders()) stages.addAll(sequences.get(feeder).stages());
-            List<Clock> awaited =
-                    stages.stream().map(Timing.Waiting::clock).distinct().map(clocks::get).toList();
+            for (int feeder : sequence.feeders())
+                stages.addAll(sequences.get(feeder).stages());
+            List<Clock> awaited = stages.stream()
+                    .map(Timing.Waiting::clock)
+                    .distinct()
+                    .map(clocks::get)
+                    .toList();
             LongSummaryStatistics times =
                     awaited.stream().flatMapToLong(Clock::times).summaryStatistics();
             long close = Math.min(EventClock.AHEAD_MILLIS, (times.getMax() - times.getMin()) / 2);

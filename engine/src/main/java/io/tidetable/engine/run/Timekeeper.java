@@ -63,7 +63,11 @@ final class Timekeeper {
             int source = sourceOf(clock);
             long time = clock.row().timeIn(rowOf(clock, task));
             if (clock.row().awaitsStart(rowOf(clock, task))) timers.epoch.eventTimes.announceStart(number);
-            states.add(new SlowestStreams.Clock(source, streams.get(number), time + clock.row().latenessMillis(), clock.row().awaitsInput(rowOf(clock, task))));
+            states.add(new SlowestStreams.Clock(
+                    source,
+                    streams.get(number),
+                    time + clock.row().latenessMillis(),
+                    clock.row().awaitsInput(rowOf(clock, task))));
             // Only an event ends that wait, and a stream that is pushed back on could never give one.
             if (clock.row().awaitsInput(rowOf(clock, task))) continue;
             streams.get(number).forEach((stream, newest) -> {

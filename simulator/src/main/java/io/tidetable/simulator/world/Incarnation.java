@@ -50,7 +50,8 @@ public final class Incarnation {
                         storage.scrubber(),
                         server.damage,
                         engine,
-                        server.sources, server.stopwatch));
+                        server.sources,
+                        server.stopwatch));
         protocol.execute(node::start);
     }
 
