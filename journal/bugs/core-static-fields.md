@@ -13,4 +13,4 @@ Found by a model testing the core.
 
 Left, since no loader suits both kinds: a `define` that changes an object in a `static final` field, or assigns a field only in a lambda or another package, and a jar with native methods. The manual says that a fold may depend on no such field.
 
-**Test:** `StaticFieldsTest`. **Cost:** such a job's code starts cold after each deploy.
+**Test:** `StaticFieldsTest`, in which the case of the object is expected to fail. **Cost:** such a job's code starts cold after each deploy.

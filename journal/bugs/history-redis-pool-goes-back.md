@@ -11,5 +11,5 @@ Before the port shows an epoch, it waits until every owner has it, or for two in
 
 **Tests:** `CurrentAnswersTest`, `EpochSpreadTest` and `FormerOwnerTest`. The outside check of pools now judges stale reads too.
 
-**Cost:** without a quorum the Redis ports give no rows at all, also after `READONLY`: they answer `UNAVAILABLE` after 5 s. HTTP and plain Java sessions still get stale rows, since their tokens protect them.
+**Cost:** without a quorum the Redis ports give rows only [after `READONLY`](clients-readonly-without-quorum.md), and otherwise answer `UNAVAILABLE` after 5 s. HTTP and plain Java sessions still get stale rows, since their tokens protect them.
 While a controller is being replaced, Redis reads wait from 700 ms on. A port that had not confirmed the newest epoch when a node died waits for the recovery, or for two intervals. A stale read of an account that cannot update is made twice.
