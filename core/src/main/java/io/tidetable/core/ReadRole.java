@@ -1,5 +1,6 @@
 package io.tidetable.core;
 
+import java.util.stream.LongStream;
 import io.tidetable.core.history.Replicas;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
@@ -30,7 +31,15 @@ final class ReadRole implements Role {
         beat();
         if (retainedFor == state.committed()) return;
         retainedFor = state.committed();
-        replicas.retain(reads.oldestReadable(), scans.pinned());
+        if (!state.arrears().any()) {
+            replicas.retain(reads.oldestReadable(), scans.pinned());
+            return;
+        }
+        // The one readable epoch is kept as a scan's is, or every piece's versions would stay until the last.
+        long[] pinned = LongStream.concat(LongStream.of(scans.pinned()), LongStream.of(state.wholeEpoch()))
+                .distinct()
+                .toArray();
+        replicas.retain(state.committed(), pinned);
     }
 
     /** Rows that have left are closed only once the new view is out, since readers may have them from the old one. */

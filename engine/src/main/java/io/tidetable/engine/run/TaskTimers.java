@@ -69,7 +69,8 @@ final class TaskTimers {
         if (!queue.hasDue(time)) return;
         renew(queue.latelyAdded());
         TimerQueue.Due keep = (key, length, set) -> due.add(new Firing(timer, Memory.read(key, length), set));
-        while (queue.hasDue(time) && step() && epoch.dueKeys.take())
+        boolean clockTick = timer.builtIn() && !timer.inEventTime();
+        while (queue.hasDue(time) && step() && (clockTick ? epoch.dueKeys.takeFree() : epoch.dueKeys.take()))
             queue.takeFirst(timeMillis, unfired.apply(timer.table()), keep);
         if (queue.hasDue(time)) epoch.leftOver(time - Math.max(0, queue.earliest()));
     }
