@@ -1,6 +1,5 @@
 package io.tidetable.core;
 
-import java.util.stream.LongStream;
 import io.tidetable.core.history.Replicas;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Lease;
@@ -8,6 +7,7 @@ import io.tidetable.core.serve.Loans;
 import io.tidetable.core.serve.Reads;
 import io.tidetable.core.serve.Scans;
 import io.tidetable.core.state.ClusterState;
+import java.util.stream.LongStream;
 
 /** Shows committed epochs to readers, and frees the versions that none can ask for any more. */
 final class ReadRole implements Role {

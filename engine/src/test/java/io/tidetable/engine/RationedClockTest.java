@@ -34,8 +34,10 @@ class RationedClockTest {
     void recordsAreFoldedAtARationOfOne() {
         rig.allowance = new Allowance(Allowance.Work.ALL, Allowance.ANY, 1, Allowance.ANY);
         for (int user = 0; user < USERS; user++) rig.send("posts", Packing.pack("u" + user, Rig.time(0)));
-        for (int epoch = 1; epoch < 60; epoch++) rig.send("posts", Packing.pack("trickle", Rig.time(epoch))).commit();
+        for (int epoch = 1; epoch < 60; epoch++)
+            rig.send("posts", Packing.pack("trickle", Rig.time(epoch))).commit();
 
-        for (int user = 0; user < USERS; user++) assertThat(rig.read("users", "u" + user)).containsExactly(1L);
+        for (int user = 0; user < USERS; user++)
+            assertThat(rig.read("users", "u" + user)).containsExactly(1L);
     }
 }

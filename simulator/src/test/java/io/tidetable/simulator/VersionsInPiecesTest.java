@@ -1,8 +1,8 @@
 package io.tidetable.simulator;
 
 import static io.tidetable.simulator.time.Timeline.SECOND;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
@@ -51,9 +51,15 @@ class VersionsInPiecesTest extends SmallEpochs {
     }
 
     private long rowBytesOnceApplied(int events) {
-        within(60, () -> state.arrears().batch().filter(batch -> batch.applied() >= events).isPresent());
+        within(
+                60,
+                () -> state.arrears()
+                        .batch()
+                        .filter(batch -> batch.applied() >= events)
+                        .isPresent());
         return world.servers.stream()
-                .mapToLong(server -> Objects.requireNonNull(server.incarnation()).rowBytes())
+                .mapToLong(
+                        server -> Objects.requireNonNull(server.incarnation()).rowBytes())
                 .sum();
     }
 }
