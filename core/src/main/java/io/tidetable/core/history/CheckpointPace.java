@@ -25,12 +25,7 @@ final class CheckpointPace {
     /** A recovery and its backlog go first for this many stall limits. Then a stuck partition or overload holds nothing back. */
     private static final int GIVE_WAY_STALLS = 4;
 
-    record Pace(int chunkBytes, double bytesPerSecond) {
-
-        long nanos(long bytes) {
-            return (long) (1e9 * bytes / bytesPerSecond);
-        }
-    }
+    record Pace(int chunkBytes, double bytesPerSecond) {}
 
     private final Context context;
     private final ClusterState state;
@@ -104,6 +99,11 @@ final class CheckpointPace {
     /** Whether parts can wait for the end of an epoch, since the {@link Pacer} can make up for it within the bulk rate. */
     boolean patient() {
         return share() * Pacer.CATCH_UP_SPEED <= 1 && calm();
+    }
+
+    /** In bytes a second, or 0 while no repair is to be made. */
+    double ofRepair() {
+        return givesWay() ? 0 : forRepair * tuning.bulkBytesPerSecond();
     }
 
     Pace full() {

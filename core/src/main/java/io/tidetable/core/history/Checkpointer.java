@@ -102,6 +102,7 @@ public final class Checkpointer {
 
     public void startDue() {
         pace.watch(writingAgeNanos());
+        pacer.keepAtLeast(pace.ofRepair());
         pacer.advance();
         // Between decisions, only the passing of time makes one due.
         if (state.version() == noneDueAt && context.now() - noneDueNanos < state.intervalNanos()) return;
@@ -198,7 +199,7 @@ public final class Checkpointer {
             Piece piece = next.orElseThrow(() -> new IllegalStateException("a pinned epoch was freed"));
             job.bytes += piece.bytes();
             writtenBytes += piece.bytes();
-            pacer.add(speed.nanos(piece.bytes()), () -> waitsForEpoch(job), () -> {
+            pacer.add(piece.bytes(), speed.bytesPerSecond(), () -> waitsForEpoch(job), () -> {
                 if (current(job))
                     keeper.replicate(
                             List.of(piece), () -> stored(job, piece.id().last()));
