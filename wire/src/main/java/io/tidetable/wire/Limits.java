@@ -26,7 +26,10 @@ public final class Limits {
     /** For about how long a node holds a producer's watermark at most, before it asks for the next. */
     public static final int WATERMARK_HOLD_MILLIS = 1000;
 
-    /** For how long after the controller last heard it a node goes on giving its rows, map and job as current. */
+    /** For how long a silent producer keeps reads stale, unless it was behind. */
+public static final int PRODUCER_SILENCE_MILLIS = 5000;
+
+/** For how long after the controller last heard it a node goes on giving its rows, map and job as current. */
     public static final int VOUCH_MILLIS = 700;
 
     private Limits() {}

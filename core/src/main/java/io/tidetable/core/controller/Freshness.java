@@ -42,6 +42,7 @@ final class Freshness {
 
     private final LeaderContext context;
     private final ClusterState state;
+private final MissingProducers missing;
     private final Map<Peer, Input> inputs = new LinkedHashMap<>();
 
     /** Of the latest tick: each member's lag, and once the epoch has ended, the reports whose ranges it took. */
@@ -65,18 +66,23 @@ final class Freshness {
         horizonNanos = Lease.never(context.now());
         freshNanos = horizonNanos;
         resentNanos = horizonNanos;
+missing = new MissingProducers(horizonNanos);
     }
 
     /** Call after each decision. */
     void follow() {
         List<Peer> participants =
                 state.participants().stream().map(Member::peer).toList();
-        recovering |= inputs.entrySet().stream()
-                .anyMatch(entry -> !entry.getValue().draining
-                        && (!state.isMember(entry.getKey())
-                                || state.passedOver(entry.getKey().name()))
-                        && !participants.contains(entry.getKey()));
-        recovering |= first && state.committed() > 0 && !state.layout().settled();
+List<Peer> lost = inputs.entrySet().stream()
+.filter(entry -> !entry.getValue().draining && !participants.contains(entry.getKey()))
+.map(Map.Entry::getKey)
+.filter(peer -> !state.isMember(peer) || state.passedOver(peer.name()))
+.toList();
+boolean lostBefore = first && state.committed() > 0 && !state.layout().settled();
+recovering |= lostBefore || !lost.isEmpty();
+if (lostBefore) missing.lostBeforeTakeover(context.now());
+lost.forEach(peer -> missing.lost(peer, context.now()));
+missing.follow(participants, context.now());
         boolean left = inputs.entrySet().stream()
                 .anyMatch(entry -> !participants.contains(entry.getKey())
                         && entry.getValue().mayHoldInput());
@@ -101,7 +107,15 @@ final class Freshness {
         return input;
     }
 
-    void ticked(long nanos) {
+    void heard(Peer member, ToController.Producers producers) {
+missing.heard(member, producers, context.now());
+}
+
+long allProducers() {
+return missing.total(context.now());
+}
+
+void ticked(long nanos) {
         tickNanos = nanos;
         lagNanos.clear();
         taken.clear();
@@ -156,7 +170,7 @@ final class Freshness {
     }
 
     private void advance() {
-        if (!sharesAddUp() || tickNanos < resentNanos) return;
+        if (!sharesAddUp() || tickNanos < Math.max(resentNanos, missing.untilNanos())) return;
         long earliest =
                 inputs.values().stream().mapToLong(input -> input.sentNanos).reduce(tickNanos, Math::min);
         freshNanos = Math.max(freshNanos, earliest);

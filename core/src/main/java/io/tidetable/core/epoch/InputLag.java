@@ -111,7 +111,11 @@ final class InputLag {
         tellIfKnown();
     }
 
-    void turnAway(String why) {
+    long producersDigest() {
+return watermarks.digest();
+}
+
+void turnAway(String why) {
         watermarks.turnAway(why);
     }
 

@@ -148,7 +148,12 @@ public final class Intake {
         });
     }
 
-    public void watermark(Request.Watermark mark, Caller caller) {
+    /** As {@link Watermarks#digest}. */
+public long producersDigest() {
+return lag.producersDigest();
+}
+
+public void watermark(Request.Watermark mark, Caller caller) {
         Optional<String> why = unavailable();
         if (why.isPresent()) caller.reply(new Reply.Refused(mark.id(), Refusal.UNAVAILABLE, why.get()));
         else lag.heard(mark, caller);

@@ -1,5 +1,7 @@
 package io.tidetable.core.epoch;
 
+import io.tidetable.wire.Partitioning;
+import java.nio.charset.StandardCharsets;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.StreamId;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Watermarks {
     private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.WATERMARK_HOLD_MILLIS);
-    private static final long DEAD_AFTER_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long DEAD_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.PRODUCER_SILENCE_MILLIS);
 
     /** A producer that has had no commit for this long fails its events, unless it was given another timeout. */
     private static final long GIVES_UP_NANOS = TimeUnit.SECONDS.toNanos(120);
@@ -38,7 +40,11 @@ final class Watermarks {
     private static final class Producer {
         final StreamId stream;
         final boolean bulk;
-        Caller caller;
+
+/** The same at every node that it turns to. */
+final long hash;
+
+Caller caller;
 
         /** The request whose reply will be the next question. Null while the producer owes an answer. */
         Request.@Nullable Watermark held;
@@ -59,6 +65,8 @@ final class Watermarks {
         Producer(StreamId stream, boolean bulk, Caller caller) {
             this.bulk = bulk;
             this.stream = stream;
+byte[] name = stream.name().getBytes(StandardCharsets.UTF_8);
+hash = Partitioning.hash(name, 0, name.length) + stream.source();
             this.caller = caller;
         }
     }
@@ -147,7 +155,14 @@ final class Watermarks {
         return awaited.isEmpty() ? OptionalLong.of(earliestNanos) : OptionalLong.empty();
     }
 
-    Set<StreamId> streams() {
+    /** The sum of the hashes of the producers that only this node speaks for. */
+long digest() {
+long sum = 0;
+for (Producer producer : producers.values()) if (!producer.bulk && producer.leftAt.isEmpty()) sum += producer.hash;
+return sum;
+}
+
+Set<StreamId> streams() {
         return producers.values().stream().map(producer -> producer.stream).collect(Collectors.toSet());
     }
 

@@ -1,0 +1,85 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** P6: a producer whose node is lost keeps reads stale until it turns up at another, or has been silent for five seconds. */
+class LostProducersTest extends Script {
+    private Server reader;
+    private @Nullable Server contact;
+    private List<Reply> questions = List.of();
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void oneThatStaysSilentCountsForFiveSeconds(boolean ofController, boolean paused) {
+        lose(ofController, paused);
+
+        run(1500 * MILLI);
+        for (int step = 0; step < 30; step++) {
+            run(100 * MILLI);
+            assertThat(stale()).as("after %d steps", step).isTrue();
+        }
+        run(5 * SECOND);
+        assertThat(stale()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 2500", "true, 0", "true, 2500"})
+    void oneThatTurnsUpIsNoLongerWaitedFor(boolean ofController, int afterMillis) {
+        lose(ofController, false);
+
+        run(afterMillis * MILLI);
+        turnTo(reader);
+        run((4500 - afterMillis) * MILLI);
+        assertThat(stale()).isFalse();
+    }
+
+    private void lose(boolean controller, boolean paused) {
+        serve();
+        run(6 * SECOND);
+        reader = owner(partition(ACCOUNT));
+        assertThat(reader).isNotEqualTo(leader());
+        Server victim = world.servers.stream()
+                .filter(server -> !server.equals(reader) && server.equals(leader()) == controller)
+                .findFirst()
+                .orElseThrow();
+        turnTo(victim);
+        run(2 * SECOND);
+        assertThat(stale()).isFalse();
+
+        contact = null;
+        if (paused) victim.setPaused(true);
+        else victim.kill();
+    }
+
+    private void turnTo(Server server) {
+        contact = server;
+        mark(server);
+    }
+
+    private void mark(Server server) {
+        long clock = world.now() + server.clockOffsetNanos;
+        questions = ask(server, new Request.Watermark(0, 0, 1, move(0).source(), "s", false, clock));
+    }
+
+    /** Meanwhile the producer answers its node's questions, if it has a node. */
+    private void run(long nanos) {
+        for (long end = world.now() + nanos; world.now() < end; world.timeline.runFor(10 * MILLI)) {
+            if (contact != null && !questions.isEmpty()) mark(contact);
+        }
+    }
+
+    private boolean stale() {
+        var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), 0, false, 0);
+        return ((Reply.Row) answer(reader, read)).stale();
+    }
+}
