@@ -94,7 +94,8 @@ final class Roles {
                 membership.retiring(),
                 rows.checkpointer.load(epochs.intake.backlogBytes()),
                 problems,
-                upkeep.scrub.notices(), new ToController.Producers(epochs.intake.producersDigest(), lease.allProducers()));
+                upkeep.scrub.notices(),
+                new ToController.Producers(epochs.intake.producersDigest(), lease.allProducers()));
     }
 
     void receive(Peer from, Envelope envelope) {

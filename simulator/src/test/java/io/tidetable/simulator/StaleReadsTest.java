@@ -347,7 +347,10 @@ class StaleReadsTest extends Script {
                 usual.warm(),
                 List.of(),
                 List.of(),
-                usual.load(), List.of(), List.of(), usual.producers());
+                usual.load(),
+                List.of(),
+                List.of(),
+                usual.producers());
         Objects.requireNonNull(leader().incarnation())
                 .node()
                 .receive(state.member(taker.name).peer(), new Envelope(state.generation(), full));

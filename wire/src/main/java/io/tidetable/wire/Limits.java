@@ -27,9 +27,9 @@ public final class Limits {
     public static final int WATERMARK_HOLD_MILLIS = 1000;
 
     /** For how long a silent producer keeps reads stale, unless it was behind. */
-public static final int PRODUCER_SILENCE_MILLIS = 5000;
+    public static final int PRODUCER_SILENCE_MILLIS = 5000;
 
-/** For how long after the controller last heard it a node goes on giving its rows, map and job as current. */
+    /** For how long after the controller last heard it a node goes on giving its rows, map and job as current. */
     public static final int VOUCH_MILLIS = 700;
 
     private Limits() {}

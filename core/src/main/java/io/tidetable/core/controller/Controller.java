@@ -166,7 +166,7 @@ final class Controller {
     /** Returns whether the heartbeat calls for a decision at once. */
     private boolean heard(Peer from, ToController.Heartbeat heartbeat) {
         roster.heard(from, heartbeat);
-freshness.heard(from, heartbeat.producers());
+        freshness.heard(from, heartbeat.producers());
         leases.alive(from.name());
         admissions.retire(heartbeat.retiring());
         if (heartbeat.vitals().diskFull()) admissions.review();

@@ -42,7 +42,7 @@ final class Freshness {
 
     private final LeaderContext context;
     private final ClusterState state;
-private final MissingProducers missing;
+    private final MissingProducers missing;
     private final Map<Peer, Input> inputs = new LinkedHashMap<>();
 
     /** Of the latest tick: each member's lag, and once the epoch has ended, the reports whose ranges it took. */
@@ -66,23 +66,23 @@ private final MissingProducers missing;
         horizonNanos = Lease.never(context.now());
         freshNanos = horizonNanos;
         resentNanos = horizonNanos;
-missing = new MissingProducers(horizonNanos);
+        missing = new MissingProducers(horizonNanos);
     }
 
     /** Call after each decision. */
     void follow() {
         List<Peer> participants =
                 state.participants().stream().map(Member::peer).toList();
-List<Peer> lost = inputs.entrySet().stream()
-.filter(entry -> !entry.getValue().draining && !participants.contains(entry.getKey()))
-.map(Map.Entry::getKey)
-.filter(peer -> !state.isMember(peer) || state.passedOver(peer.name()))
-.toList();
-boolean lostBefore = first && state.committed() > 0 && !state.layout().settled();
-recovering |= lostBefore || !lost.isEmpty();
-if (lostBefore) missing.lostBeforeTakeover(context.now());
-lost.forEach(peer -> missing.lost(peer, context.now()));
-missing.follow(participants, context.now());
+        List<Peer> lost = inputs.entrySet().stream()
+                .filter(entry -> !entry.getValue().draining && !participants.contains(entry.getKey()))
+                .map(Map.Entry::getKey)
+                .filter(peer -> !state.isMember(peer) || state.passedOver(peer.name()))
+                .toList();
+        boolean lostBefore = first && state.committed() > 0 && !state.layout().settled();
+        recovering |= lostBefore || !lost.isEmpty();
+        if (lostBefore) missing.lostBeforeTakeover(context.now());
+        lost.forEach(peer -> missing.lost(peer, context.now()));
+        missing.follow(participants, context.now());
         boolean left = inputs.entrySet().stream()
                 .anyMatch(entry -> !participants.contains(entry.getKey())
                         && entry.getValue().mayHoldInput());
@@ -108,14 +108,14 @@ missing.follow(participants, context.now());
     }
 
     void heard(Peer member, ToController.Producers producers) {
-missing.heard(member, producers, context.now());
-}
+        missing.heard(member, producers, context.now());
+    }
 
-long allProducers() {
-return missing.total(context.now());
-}
+    long allProducers() {
+        return missing.total(context.now());
+    }
 
-void ticked(long nanos) {
+    void ticked(long nanos) {
         tickNanos = nanos;
         lagNanos.clear();
         taken.clear();

@@ -134,7 +134,8 @@ final class Leases {
                         until + toMemberClock,
                         freshness.horizonEpoch(),
                         freshness.horizonNanos() + toMemberClock,
-                        freshness.freshNanos() + toMemberClock, freshness.allProducers()));
+                        freshness.freshNanos() + toMemberClock,
+                        freshness.allProducers()));
     }
 
     /** A controller that is itself cut off must not keep its side's leases alive. */

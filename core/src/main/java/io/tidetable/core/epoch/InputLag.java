@@ -112,10 +112,10 @@ final class InputLag {
     }
 
     long producersDigest() {
-return watermarks.digest();
-}
+        return watermarks.digest();
+    }
 
-void turnAway(String why) {
+    void turnAway(String why) {
         watermarks.turnAway(why);
     }
 

@@ -149,11 +149,11 @@ public final class Intake {
     }
 
     /** As {@link Watermarks#digest}. */
-public long producersDigest() {
-return lag.producersDigest();
-}
+    public long producersDigest() {
+        return lag.producersDigest();
+    }
 
-public void watermark(Request.Watermark mark, Caller caller) {
+    public void watermark(Request.Watermark mark, Caller caller) {
         Optional<String> why = unavailable();
         if (why.isPresent()) caller.reply(new Reply.Refused(mark.id(), Refusal.UNAVAILABLE, why.get()));
         else lag.heard(mark, caller);

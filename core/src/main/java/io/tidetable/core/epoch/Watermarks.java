@@ -1,14 +1,14 @@
 package io.tidetable.core.epoch;
 
-import io.tidetable.wire.Partitioning;
-import java.nio.charset.StandardCharsets;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,10 +41,10 @@ final class Watermarks {
         final StreamId stream;
         final boolean bulk;
 
-/** The same at every node that it turns to. */
-final long hash;
+        /** The same at every node that it turns to. */
+        final long hash;
 
-Caller caller;
+        Caller caller;
 
         /** The request whose reply will be the next question. Null while the producer owes an answer. */
         Request.@Nullable Watermark held;
@@ -65,8 +65,8 @@ Caller caller;
         Producer(StreamId stream, boolean bulk, Caller caller) {
             this.bulk = bulk;
             this.stream = stream;
-byte[] name = stream.name().getBytes(StandardCharsets.UTF_8);
-hash = Partitioning.hash(name, 0, name.length) + stream.source();
+            byte[] name = stream.name().getBytes(StandardCharsets.UTF_8);
+            hash = Partitioning.hash(name, 0, name.length) + stream.source();
             this.caller = caller;
         }
     }
@@ -156,13 +156,14 @@ hash = Partitioning.hash(name, 0, name.length) + stream.source();
     }
 
     /** The sum of the hashes of the producers that only this node speaks for. */
-long digest() {
-long sum = 0;
-for (Producer producer : producers.values()) if (!producer.bulk && producer.leftAt.isEmpty()) sum += producer.hash;
-return sum;
-}
+    long digest() {
+        long sum = 0;
+        for (Producer producer : producers.values())
+            if (!producer.bulk && producer.leftAt.isEmpty()) sum += producer.hash;
+        return sum;
+    }
 
-Set<StreamId> streams() {
+    Set<StreamId> streams() {
         return producers.values().stream().map(producer -> producer.stream).collect(Collectors.toSet());
     }
 

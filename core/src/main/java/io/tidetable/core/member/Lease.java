@@ -13,7 +13,7 @@ public final class Lease {
     private volatile long untilNanos;
     private long horizonNanos;
     private long freshNanos;
-private long allProducers;
+    private long allProducers;
 
     public Lease(Context context) {
         this.context = context;
@@ -29,7 +29,7 @@ private long allProducers;
 
     public void renew(ToMember.Lease lease) {
         untilNanos = Math.max(untilNanos, lease.untilNanos());
-allProducers = lease.allProducers();
+        allProducers = lease.allProducers();
         if (lease.epoch() > context.state().committed()) return;
         horizonNanos = Math.max(horizonNanos, lease.horizonNanos());
         freshNanos = Math.max(freshNanos, lease.freshNanos());
@@ -63,11 +63,11 @@ allProducers = lease.allProducers();
     }
 
     /** Kept for the next controller, which has no other way to know whom the last one was serving. */
-public long allProducers() {
-return allProducers;
-}
+    public long allProducers() {
+        return allProducers;
+    }
 
-/** All input that reached the cluster before this moment is in the committed epoch. */
+    /** All input that reached the cluster before this moment is in the committed epoch. */
     public long horizonNanos() {
         return horizonNanos;
     }

@@ -41,15 +41,17 @@ public sealed interface ToController extends Message {
             List<String> retiring,
             Status.NodeLoad load,
             List<String> problems,
-            List<String> notices, Producers producers) implements ToController {}
+            List<String> notices,
+            Producers producers)
+            implements ToController {}
 
-/**
- * Sums of the hashes of producers, by which the controller tells whether those of a lost node have turned up elsewhere.
- *
- * @param own of those that send through this member
- * @param total of all, as its last lease said
- */
-record Producers(long own, long total) {}
+    /**
+     * Sums of the hashes of producers, by which the controller tells whether those of a lost node have turned up elsewhere.
+     *
+     * @param own of those that send through this member
+     * @param total of all, as its last lease said
+     */
+    record Producers(long own, long total) {}
 
     /** A heartbeat that goes with an epoch's message. Its lease can wait for the barrier's answer to that message. */
     record Alongside(Heartbeat heartbeat) implements ToController {}

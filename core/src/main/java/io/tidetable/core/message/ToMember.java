@@ -38,9 +38,10 @@ public sealed interface ToMember extends Message {
      * @param untilNanos when it must stop taking writes
      * @param horizonNanos all input that reached the cluster before this is in {@code epoch}
      * @param freshNanos the same, counting the input that nodes fetch from outside
- * @param allProducers the total of {@link ToController.Producers}
- */
-record Lease(long untilNanos, long epoch, long horizonNanos, long freshNanos, long allProducers) implements ToMember {}
+     * @param allProducers the total of {@link ToController.Producers}
+     */
+    record Lease(long untilNanos, long epoch, long horizonNanos, long freshNanos, long allProducers)
+            implements ToMember {}
 
     record Answer(long ticket, Reply reply) implements ToMember {}
 }
