@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
 import io.tidetable.client.OutputSlices;
@@ -32,7 +33,7 @@ record Inheritance(Schema output, List<Predecessor> predecessors, Function<Strin
         String log = Outputs.PREFIX + output;
         Session session = cluster.session();
         // At an epoch before the restore, there would seem to be nothing.
-        session.sync();
+        Futures.await(session.catchUpAsync());
         Function<String, byte @Nullable []> rows = key -> {
             Row row = session.get(log, key).row();
             return row == null ? null : row.packed();
@@ -41,11 +42,26 @@ record Inheritance(Schema output, List<Predecessor> predecessors, Function<Strin
         return new Inheritance(cluster.source(log), list == null ? List.of() : Predecessor.list(list), rows);
     }
 
-    /** Where the newest predecessor's sink stood that the brokers know of. One that never wrote leaves that to the one before. */
-    Optional<OutputCursor> handedOver(Function<Predecessor, Optional<OutputCursor>> committed) {
-        for (Predecessor each : predecessors.reversed()) {
-            Optional<OutputCursor> found = committed.apply(each);
-            if (found.isPresent()) return found.map(cursor -> cursor.cluster() == 0 ? bound(cursor, each) : cursor);
+    /** The cluster whose backup this one was restored from, or 0. */
+    long restoredFrom() {
+        return before(predecessors.size());
+    }
+
+    /** The cluster before the predecessor at that place in the list, or 0. */
+    long before(int place) {
+        return place == 0 ? 0 : predecessors.get(place - 1).cluster();
+    }
+
+    /**
+     * Where the newest predecessor's sink stood that the brokers know of. One that never wrote leaves that to the one before,
+     * and so does one whose cursor is from before its own restore.
+     */
+    Optional<OutputCursor> handedOver(Function<Predecessor, Optional<SinkProgress>> committed) {
+        for (int place = predecessors.size() - 1; place >= 0; place--) {
+            Predecessor each = predecessors.get(place);
+            SinkProgress found = committed.apply(each).orElse(null);
+            if (found == null || found.restoredFrom() != before(place)) continue;
+            return Optional.of(found.cursor().cluster() == 0 ? bound(found.cursor(), each) : found.cursor());
         }
         return Optional.empty();
     }

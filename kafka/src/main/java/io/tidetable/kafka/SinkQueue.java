@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import java.util.ArrayList;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
@@ -34,6 +35,7 @@ final class SinkQueue {
     private final PageSize pageSize;
     private final Deque<Held> held = new ArrayDeque<>();
     private long heldBytes;
+    private long heldRecords;
     private Read next;
 
     SinkQueue(SinkPages pages, OutputCursor from, PageSize pageSize) {
@@ -45,31 +47,40 @@ final class SinkQueue {
     /** The first records, up to that many, as a page with a cursor of its own. It may be empty. */
     Held first(int limit) {
         if (held.isEmpty()) hold(take());
-        OutputPage whole = held.getFirst().page;
-        List<OutputRecord> records = whole.records();
+        Held first = held.getFirst();
+        Held last = first;
+        List<OutputRecord> records = new ArrayList<>();
+        // A long wait leaves a small page for each epoch. With a transaction for each, the sink would lose its lead.
+        for (Held each : held) {
+            boolean continues = records.isEmpty()
+                    || (each.page.missed().isEmpty() && each.page.next().cluster() == first.page.next().cluster());
+            if (!continues || records.size() >= limit) break;
+            records.addAll(each.page.records());
+            last = each;
+            if (records.isEmpty()) break;
+        }
         int count = Math.min(limit, records.size());
-        List<OutputRecord> rest = records.subList(count, records.size());
+        OutputCursor after = last.page.next().before(records.subList(count, records.size()));
+        long backlog = heldRecords - count + held.getLast().page.backlog();
         return new Held(
-                new OutputPage(
-                        records.subList(0, count),
-                        whole.missed(),
-                        whole.next().before(rest),
-                        whole.backlog() + rest.size(),
-                        whole.stale()),
-                held.getFirst().askedNanos);
+                new OutputPage(records.subList(0, count), first.page.missed(), after, backlog, last.page.stale()), last.askedNanos);
     }
 
     /** @param written what {@link #first} gave */
     void remove(OutputPage written) {
-        Held first = held.removeFirst();
-        OutputPage whole = first.page;
         heldBytes -= bytes(written);
-        List<OutputRecord> rest = whole.records()
-                .subList(written.records().size(), whole.records().size());
-        if (!rest.isEmpty())
-            held.addFirst(new Held(
-                    new OutputPage(rest, Optional.empty(), whole.next(), whole.backlog(), whole.stale()),
-                    first.askedNanos));
+        heldRecords -= written.records().size();
+        int left = written.records().size();
+        do {
+            Held first = held.removeFirst();
+            OutputPage whole = first.page;
+            int count = Math.min(left, whole.records().size());
+            left -= count;
+            List<OutputRecord> rest = whole.records().subList(count, whole.records().size());
+            if (!rest.isEmpty())
+                held.addFirst(new Held(
+                        new OutputPage(rest, Optional.empty(), whole.next(), whole.backlog(), whole.stale()), first.askedNanos));
+        } while (left > 0);
     }
 
     /** The records behind one that the brokers refuse are dropped by the output just after it. Those held here outlast that. */
@@ -94,6 +105,7 @@ final class SinkQueue {
     private void hold(Held read) {
         held.addLast(read);
         heldBytes += bytes(read.page);
+        heldRecords += read.page.records().size();
     }
 
     private Held take() {

@@ -22,7 +22,7 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
  *
  * @param committed asks the brokers where such a sink stood
  */
-record SinkStart(SinkSettings settings, Tidetable cluster, Function<Predecessor, Optional<OutputCursor>> committed) {
+record SinkStart(SinkSettings settings, Tidetable cluster, Inheritance inheritance, Function<Predecessor, Optional<SinkProgress>> committed) {
     /** Every job has this source. */
     private static final String SOURCE = Catalog.IMPORT_PREFIX + Catalog.DEAD_LETTERS;
 
@@ -41,24 +41,17 @@ record SinkStart(SinkSettings settings, Tidetable cluster, Function<Predecessor,
                         .formatted(settings.startParameter(), id(used), inheritanceAdvice()));
     }
 
-    /** For a sink that has a cursor and has written nothing. It may have begun in the empty cluster, before a restore. */
-    Optional<OutputCursor> restoredSince() {
-        return settings.start().contains(idPrefix()) ? Optional.empty() : inherited();
-    }
-
     private Optional<OutputCursor> inherited() {
-        Inheritance inheritance = Inheritance.of(cluster, settings.output());
         return inheritance.handedOver(committed).or(inheritance::oldest);
     }
 
     private String inheritanceAdvice() {
-        Inheritance inheritance = Inheritance.of(cluster, settings.output());
         if (inheritance.predecessors().isEmpty()) return "";
         try {
             if (inheritance.handedOver(committed).isPresent())
                 return ". Only oldest also writes the backup's records that the first cluster's sink did not";
         } catch (GroupAuthorizationException e) {
-            return ". Only oldest also writes the backup's records, for which the account must be able to describe group "
+            return ". Only oldest also writes the backup's records, for which the account needs the right to group "
                     + e.groupId();
         }
         return ". The brokers have no cursor of the first cluster's sink either, so oldest writes all of the backup's records,"
@@ -78,11 +71,7 @@ record SinkStart(SinkSettings settings, Tidetable cluster, Function<Predecessor,
     }
 
     private String id(long used) {
-        return idPrefix() + used;
-    }
-
-    private String idPrefix() {
-        return "@%x.".formatted(cluster.map().cluster());
+        return "@%x.%d".formatted(cluster.map().cluster(), used);
     }
 
     private long used() {

@@ -19,7 +19,16 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.jspecify.annotations.Nullable;
 
 /** Writes each page as one transaction, which also commits the page's cursor as a consumer group's offset. */
-record SinkTransactions(SinkSettings settings, Producer<byte[], byte[]> producer, ConsumerGroupMetadata group) {
+record SinkTransactions(SinkSettings settings, Producer<byte[], byte[]> producer, ConsumerGroupMetadata group, Optional<PredecessorGroup> predecessor) {
+    /**
+     * That of the sink that was backed up. Its cursor moves with the inherited records, so that another restore of the same
+     * backup does not write them again.
+     *
+     * @param restoredFrom as in that sink's {@link SinkProgress}
+     * @param heir this cluster
+     */
+    record PredecessorGroup(ConsumerGroupMetadata group, long restoredFrom, long heir) {}
+
     /** A record that failed, and its place among those of its transaction. */
     record Refusal(int index, Exception cause) {}
 
@@ -31,6 +40,10 @@ record SinkTransactions(SinkSettings settings, Producer<byte[], byte[]> producer
         try {
             producer.beginTransaction();
             send(records, failure);
+            if (!records.isEmpty())
+                predecessor
+                        .filter(old -> after.cursor().cluster() != old.heir)
+                        .ifPresent(old -> offer(SinkProgress.at(after.cursor(), old.restoredFrom), old.group));
             commit(after);
             return Optional.empty();
         } catch (KafkaException e) {
@@ -73,8 +86,12 @@ record SinkTransactions(SinkSettings settings, Producer<byte[], byte[]> producer
         return commit(place);
     }
 
+    private void offer(SinkProgress place, ConsumerGroupMetadata to) {
+        producer.sendOffsetsToTransaction(Map.of(SinkSettings.bookmark(settings.topic()), place.toOffset()), to);
+    }
+
     private SinkProgress commit(SinkProgress next) {
-        producer.sendOffsetsToTransaction(Map.of(SinkSettings.bookmark(settings.topic()), next.toOffset()), group);
+        offer(next, group);
         producer.commitTransaction();
         return next;
     }

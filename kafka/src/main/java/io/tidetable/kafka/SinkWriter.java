@@ -25,6 +25,7 @@ final class SinkWriter implements AutoCloseable {
     private final Tidetable cluster;
     private final KafkaProducer<byte[], byte[]> producer;
     private final SinkTransactions transactions;
+    private final Inheritance inheritance;
     private final SinkProgress start;
 
     SinkWriter(SinkSettings settings, Tidetable cluster) throws InterruptedException {
@@ -38,8 +39,10 @@ final class SinkWriter implements AutoCloseable {
             partitions(consumer);
             group = consumer.groupMetadata();
         }
+        inheritance = Inheritance.of(cluster, settings.output());
+        Optional<SinkTransactions.PredecessorGroup> predecessor = predecessorGroup(steered);
         producer = new KafkaProducer<>(steered.producerConfig(id));
-        transactions = new SinkTransactions(settings, producer, group);
+        transactions = new SinkTransactions(settings, producer, group, predecessor);
         try {
             producer.initTransactions();
             // Surveyed again after the fence: a coordinator that was deposed before it would give an old cursor.
@@ -66,26 +69,34 @@ final class SinkWriter implements AutoCloseable {
         return partitions;
     }
 
+    private Optional<SinkTransactions.PredecessorGroup> predecessorGroup(SinkSettings steered) {
+        List<Predecessor> all = inheritance.predecessors();
+        if (all.isEmpty() || !all.getLast().topic().equals(settings.topic())) return Optional.empty();
+        try (var consumer = consumer(steered, id(all.getLast().cluster()))) {
+            return Optional.of(new SinkTransactions.PredecessorGroup(
+                    consumer.groupMetadata(), inheritance.before(all.size() - 1), cluster.map().cluster()));
+        }
+    }
+
     private SinkProgress resume(KafkaConsumer<?, ?> consumer, SinkSettings steered) {
-        var chooser = new SinkStart(settings, cluster, predecessor -> cursorOf(predecessor, steered));
-        Optional<SinkProgress> own = committed(consumer, settings.topic());
-        boolean topicIsNew = consumer.endOffsets(partitions(consumer), PATIENCE).values().stream()
-                .allMatch(end -> end == 0);
-        Optional<OutputCursor> chosen = own.isEmpty()
-                ? Optional.of(chooser.choose(topicIsNew))
-                : topicIsNew ? chooser.restoredSince() : Optional.empty();
-        // Saved by itself, since a first page that is aborted leaves a topic that is no longer new.
-        SinkProgress found = chosen.map(cursor -> transactions.save(new SinkProgress(cursor, 0, false)))
-                .or(() -> own)
-                .orElseThrow();
+        var chooser = new SinkStart(settings, cluster, inheritance, predecessor -> progressOf(predecessor, steered));
+        SinkProgress found = committed(consumer, settings.topic())
+                // One that was saved while this cluster was still empty knows nothing of the backup that it has taken since.
+                .filter(own -> own.restoredFrom() == inheritance.restoredFrom())
+                .orElseGet(() -> {
+                    boolean isNew = consumer.endOffsets(partitions(consumer), PATIENCE).values().stream()
+                            .allMatch(end -> end == 0);
+                    // Saved by itself, since a first page that is aborted leaves a topic that is no longer new.
+                    return transactions.save(SinkProgress.at(chooser.choose(isNew), inheritance.restoredFrom()));
+                });
         chooser.useUp();
         return found;
     }
 
     /** It needs no fence. That sink has ended, and the brokers answer only once its last commit has gone one way or the other. */
-    private Optional<OutputCursor> cursorOf(Predecessor predecessor, SinkSettings steered) {
+    private Optional<SinkProgress> progressOf(Predecessor predecessor, SinkSettings steered) {
         try (var consumer = consumer(steered, id(predecessor.cluster()))) {
-            return committed(consumer, predecessor.topic()).map(SinkProgress::cursor);
+            return committed(consumer, predecessor.topic());
         }
     }
 

@@ -24,6 +24,7 @@ final class FakeLog implements SinkPages {
 
     private final Map<String, byte[]> rows = new HashMap<>();
     private final List<Predecessor> clusters = new ArrayList<>();
+    private int mostRecords = Integer.MAX_VALUE;
 
     /** Adds a cluster, with the records of each of its epochs from 1. */
     Predecessor add(String... epochs) {
@@ -44,6 +45,11 @@ final class FakeLog implements SinkPages {
         rows.put(headKey, new Outputs.Chunk(head.number() + 1, 0, 0, head.first() + 1, epoch, new byte[0]).toRow());
     }
 
+    /** As for a reader that keeps up with a slow job. */
+    void limitPages(int records) {
+        mostRecords = records;
+    }
+
     void expireThrough(long epoch) {
         rows.entrySet()
                 .removeIf(row -> row.getKey().contains("/")
@@ -60,6 +66,6 @@ final class FakeLog implements SinkPages {
         return CompletableFuture.completedFuture(
                 cursor.cluster() == 0
                         ? new OutputPage(List.of(), Optional.empty(), cursor, 0, false)
-                        : inheritance().read(cursor, limit));
+                        : inheritance().read(cursor, Math.min(limit, mostRecords)));
     }
 }

@@ -2,6 +2,7 @@ package io.tidetable.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.wire.Predecessor;
@@ -87,7 +88,7 @@ class SinkPumpTest {
         for (int page = 0; page < 2; page++) assertThat(old.step()).isEmpty();
         assertThat(written()).as("the old sink stops inside an epoch").hasSize(3);
 
-        Optional<OutputCursor> left = Optional.of(committed().cursor());
+        Optional<SinkProgress> left = Optional.of(committed());
         OutputCursor at = log.inheritance()
                 .handedOver(each -> left.filter(_ -> each.equals(first)))
                 .orElseThrow();
@@ -108,15 +109,51 @@ class SinkPumpTest {
         assertThat(committed().missedRecords()).isEqualTo(3);
     }
 
-    private SinkPump pump(OutputCursor from) {
-        var bytes = new ByteArrayDeserializer();
-        ConsumerGroupMetadata group;
-        try (var consumer = new KafkaConsumer<>(SETTINGS.consumerConfig("id"), bytes, bytes)) {
-            group = consumer.groupMetadata();
+    @Test
+    void whatWasHeldDuringARefusalIsWrittenInFewTransactions() {
+        log.add(("X" + "b".repeat(40)).split(""));
+        log.limitPages(1);
+        SinkPump pump = pump(log.inheritance().oldest().orElseThrow());
+        assertThat(run(pump)).isPresent();
+        refusing = false;
+        for (int step = 0; step < 2; step++) assertThat(pump.step()).isEmpty();
+        assertThat(written()).hasSize(41);
+    }
+
+    @Test
+    void aSecondRestoreOfOneBackupFindsWhatTheFirstHasWritten() {
+        log.add("ab", "c");
+        assertThat(run(pump(log.inheritance().oldest().orElseThrow()))).isEmpty();
+        OutputCursor second = log.inheritance().handedOver(_ -> committed("old")).orElseThrow();
+        assertThat(run(pump(second))).isEmpty();
+        assertThat(written()).hasSize(3);
+    }
+
+    @Test
+    void aCursorThatASpareSavedBeforeItsRestoreIsPassedOver() {
+        Predecessor first = log.add("a", "b");
+        Predecessor spare = log.add("c");
+        for (long restoredFrom : List.of(0L, first.cluster())) {
+            var saved = SinkProgress.parse(SinkProgress.at(OutputCursor.fromEpoch(1), restoredFrom).toOffset());
+            Optional<SinkProgress> original = Optional.of(SinkProgress.at(OutputCursor.fromEpoch(2), 0));
+            assertThat(log.inheritance().handedOver(each -> each.equals(spare) ? saved : original))
+                    .map(OutputCursor::cluster)
+                    .hasValue((restoredFrom == 0 ? first : spare).cluster());
         }
+    }
+
+    private static ConsumerGroupMetadata group(String id) {
+        var bytes = new ByteArrayDeserializer();
+        try (var consumer = new KafkaConsumer<>(SETTINGS.consumerConfig(id), bytes, bytes)) {
+            return consumer.groupMetadata();
+        }
+    }
+
+    private SinkPump pump(OutputCursor from) {
+        var old = new SinkTransactions.PredecessorGroup(group("old"), 0, -1);
         return new SinkPump(
-                new SinkTransactions(SETTINGS, producer, group),
-                new SinkProgress(from, 0, false),
+                new SinkTransactions(SETTINGS, producer, group("id"), Optional.of(old)),
+                SinkProgress.at(from, 0),
                 log,
                 pageSize,
                 new SinkBacklog("out", new SimpleMeterRegistry()));
@@ -135,8 +172,13 @@ class SinkPumpTest {
     }
 
     private SinkProgress committed() {
-        var offsets = producer.consumerGroupOffsetsHistory().getLast();
-        return SinkProgress.parse(offsets.get("id").get(SinkSettings.bookmark("out")))
-                .orElseThrow();
+        return committed("id").orElseThrow();
+    }
+
+    private Optional<SinkProgress> committed(String group) {
+        return producer.consumerGroupOffsetsHistory().reversed().stream()
+                .filter(offsets -> offsets.containsKey(group))
+                .findFirst()
+                .flatMap(offsets -> SinkProgress.parse(offsets.get(group).get(SinkSettings.bookmark("out"))));
     }
 }

@@ -13,7 +13,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 
 class SinkTest {
-    private static final SinkProgress START = new SinkProgress(OutputCursor.fromEpoch(7), 0, false);
+    private static final SinkProgress START = SinkProgress.at(OutputCursor.fromEpoch(7), 0);
 
     @Test
     void aGapOfUnknownSizeIsReportedByEveryLaterWriter() {
