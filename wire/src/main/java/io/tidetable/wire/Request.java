@@ -23,6 +23,12 @@ public sealed interface Request {
     /** The connection's later requests are meant for this cluster, so any other refuses them. Answered by {@link Reply.Done}. */
     record MeantFor(long id, long cluster) implements Request {}
 
+    /**
+     * The connection's batches are Kafka records, packed in that {@link KafkaFormat}, so no job that has another may get them.
+     * Answered by {@link Reply.Done}.
+     */
+    record PackedAs(long id, long kafkaFormat) implements Request {}
+
     /** Answered by {@link Reply.ClusterMap}, or by {@link Reply.LastMap}. */
     record GetMap(long id) implements Request {}
 

@@ -1,5 +1,6 @@
 package io.tidetable.client.internal;
 
+import io.tidetable.client.HomeNode;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -271,6 +272,8 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
         if (!namedCluster && view.cluster() != 0) {
             namedCluster = true;
             write(new Request.MeantFor(HELLO_ID, view.cluster()));
+            HomeNode home = options.home();
+            if (home != null && home.kafkaFormat() != 0) write(new Request.PackedAs(HELLO_ID, home.kafkaFormat()));
         }
         write(entry.exchange.request(entry.id, nodeClock));
     }

@@ -1,5 +1,6 @@
 package io.tidetable.core.epoch;
 
+import java.util.function.Predicate;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.state.StreamId;
@@ -313,6 +314,18 @@ final class Backlog {
 
     boolean hasEventsFromBefore(long nanos) {
         return waiting.stream().anyMatch(batch -> batch.request().count() > 0 && batch.arrivalNanos() < nanos);
+    }
+
+    /** Gives up those batches alone. Their outcome is unknown, since another node may have had them too. */
+    void abandon(Predicate<Submission> unwanted, String why) {
+        List<Submission> gone = waiting.stream().filter(unwanted).toList();
+        if (gone.isEmpty()) return;
+        waiting.removeIf(unwanted);
+        for (Submission submission : gone) {
+            heldBytes -= submission.request().events().length;
+            submission.reply(new Reply.Unknown(submission.request().id(), why));
+        }
+        startOver();
     }
 
     boolean idle() {

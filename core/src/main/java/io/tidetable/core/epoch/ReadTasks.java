@@ -1,5 +1,7 @@
 package io.tidetable.core.epoch;
 
+import io.tidetable.core.state.JobVersion;
+import io.tidetable.wire.KafkaFormat;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.ToRunner;
@@ -29,6 +31,11 @@ final class ReadTasks {
     private final Map<Boolean, RoutingRoom> rooms = new HashMap<>();
 
     private ToRunner.InputQuota quota;
+
+    /** The running job's, by source. */
+    private final Map<Integer, Long> kafkaFormats = new HashMap<>();
+
+    private int formatsVersion;
     private long nextNumber;
     private int jobVersion;
 
@@ -46,6 +53,8 @@ final class ReadTasks {
     void start(Backlog stream, boolean all) {
         stream.follow(quota);
         if (!state.layout().routable() || !programs.ready() || !stream.hasUnrouted()) return;
+        stream.abandon(this::isOfOtherFormat, "these records were packed for another version of the job");
+        if (!stream.hasUnrouted()) return;
         RoutingRoom room = rooms.computeIfAbsent(
                 stream.id().resendsLetters(state.job().catalog()),
                 _ -> new RoutingRoom(
@@ -73,6 +82,17 @@ final class ReadTasks {
             start(stream, attempt, claim, routed -> settle(stream, attempt, claim, routed));
         }
         turn.overdue &= stream.hasUnrouted();
+    }
+
+    /** Its sender is replaced as soon as that node knows the job, and the next one reads the records from Kafka again. */
+    private boolean isOfOtherFormat(Submission batch) {
+        if (batch.kafkaFormat() == 0 || batch.request().count() == 0) return false;
+        JobVersion job = state.job();
+        if (formatsVersion != job.number()) kafkaFormats.clear();
+        formatsVersion = job.number();
+        long wanted = kafkaFormats.computeIfAbsent(
+                batch.request().source(), source -> KafkaFormat.of(job.catalog().sources().get(source), job.spec().parameters()));
+        return batch.kafkaFormat() != wanted;
     }
 
     /** @param review may shorten or void the attempt before its blocks are sent */

@@ -99,6 +99,10 @@ final class Submission {
         return new Reply.Refused(request.id(), Refusal.BUSY, "a batch before this one was refused");
     }
 
+    long kafkaFormat() {
+        return caller.kafkaFormat();
+    }
+
     boolean deserted() {
         return caller.gone();
     }

@@ -48,6 +48,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private volatile @Nullable Account account;
 
     private volatile long cluster;
+    private volatile long kafkaFormat;
     private boolean turnedAway;
     private boolean mayRead;
     private int wireVersion;
@@ -101,6 +102,11 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     @Override
     public long cluster() {
         return cluster;
+    }
+
+    @Override
+    public long kafkaFormat() {
+        return kafkaFormat;
     }
 
     @Override
@@ -158,6 +164,9 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
         else if (request instanceof Request.MeantFor meant) {
             cluster = meant.cluster();
             write(new Reply.Done(meant.id()));
+        } else if (request instanceof Request.PackedAs packed) {
+            kafkaFormat = packed.kafkaFormat();
+            write(new Reply.Done(packed.id()));
         } else if (isAllowed(caller, request)) take(request);
     }
 
