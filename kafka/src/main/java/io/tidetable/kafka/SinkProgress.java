@@ -28,16 +28,22 @@ record SinkProgress(OutputCursor cursor, long missedRecords, boolean missedMore,
         Matcher saved = SAVED.matcher(committed == null ? "" : committed.metadata());
         if (!saved.matches()) return Optional.empty();
         return Optional.of(new SinkProgress(
-                OutputCursor.parse(saved.group(1)), Long.parseLong(saved.group(2)), saved.group(3) != null, saved.group(4) == null ? 0 : Long.parseUnsignedLong(saved.group(4), 16)));
+                OutputCursor.parse(saved.group(1)),
+                Long.parseLong(saved.group(2)),
+                saved.group(3) != null,
+                saved.group(4) == null ? 0 : Long.parseUnsignedLong(saved.group(4), 16)));
     }
 
     SinkProgress after(OutputPage page, int refused) {
         OptionalLong gap = page.missed().map(OutputPage.Missed::records).orElse(OptionalLong.of(0));
-        return new SinkProgress(page.next(), missedRecords + gap.orElse(0) + refused, missedMore || gap.isEmpty(), restoredFrom);
+        return new SinkProgress(
+                page.next(), missedRecords + gap.orElse(0) + refused, missedMore || gap.isEmpty(), restoredFrom);
     }
 
     OffsetAndMetadata toOffset() {
         return new OffsetAndMetadata(
-                cursor.completeEpoch(), cursor + " " + missedRecords + (missedMore ? " more" : "") + (restoredFrom == 0 ? "" : " from %x".formatted(restoredFrom)));
+                cursor.completeEpoch(),
+                cursor + " " + missedRecords + (missedMore ? " more" : "")
+                        + (restoredFrom == 0 ? "" : " from %x".formatted(restoredFrom)));
     }
 }

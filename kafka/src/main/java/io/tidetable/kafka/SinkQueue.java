@@ -1,6 +1,5 @@
 package io.tidetable.kafka;
 
-import java.util.ArrayList;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
@@ -8,6 +7,7 @@ import io.tidetable.client.OutputRecord;
 import io.tidetable.client.RefusedException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -53,7 +53,8 @@ final class SinkQueue {
         // A long wait leaves a small page for each epoch. With a transaction for each, the sink would lose its lead.
         for (Held each : held) {
             boolean continues = records.isEmpty()
-                    || (each.page.missed().isEmpty() && each.page.next().cluster() == first.page.next().cluster());
+                    || (each.page.missed().isEmpty()
+                            && each.page.next().cluster() == first.page.next().cluster());
             if (!continues || records.size() >= limit) break;
             records.addAll(each.page.records());
             last = each;
@@ -63,7 +64,8 @@ final class SinkQueue {
         OutputCursor after = last.page.next().before(records.subList(count, records.size()));
         long backlog = heldRecords - count + held.getLast().page.backlog();
         return new Held(
-                new OutputPage(records.subList(0, count), first.page.missed(), after, backlog, last.page.stale()), last.askedNanos);
+                new OutputPage(records.subList(0, count), first.page.missed(), after, backlog, last.page.stale()),
+                last.askedNanos);
     }
 
     /** @param written what {@link #first} gave */
@@ -76,10 +78,12 @@ final class SinkQueue {
             OutputPage whole = first.page;
             int count = Math.min(left, whole.records().size());
             left -= count;
-            List<OutputRecord> rest = whole.records().subList(count, whole.records().size());
+            List<OutputRecord> rest =
+                    whole.records().subList(count, whole.records().size());
             if (!rest.isEmpty())
                 held.addFirst(new Held(
-                        new OutputPage(rest, Optional.empty(), whole.next(), whole.backlog(), whole.stale()), first.askedNanos));
+                        new OutputPage(rest, Optional.empty(), whole.next(), whole.backlog(), whole.stale()),
+                        first.askedNanos));
         } while (left > 0);
     }
 

@@ -22,7 +22,11 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
  *
  * @param committed asks the brokers where such a sink stood
  */
-record SinkStart(SinkSettings settings, Tidetable cluster, Inheritance inheritance, Function<Predecessor, Optional<SinkProgress>> committed) {
+record SinkStart(
+        SinkSettings settings,
+        Tidetable cluster,
+        Inheritance inheritance,
+        Function<Predecessor, Optional<SinkProgress>> committed) {
     /** Every job has this source. */
     private static final String SOURCE = Catalog.IMPORT_PREFIX + Catalog.DEAD_LETTERS;
 

@@ -19,7 +19,11 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.jspecify.annotations.Nullable;
 
 /** Writes each page as one transaction, which also commits the page's cursor as a consumer group's offset. */
-record SinkTransactions(SinkSettings settings, Producer<byte[], byte[]> producer, ConsumerGroupMetadata group, Optional<PredecessorGroup> predecessor) {
+record SinkTransactions(
+        SinkSettings settings,
+        Producer<byte[], byte[]> producer,
+        ConsumerGroupMetadata group,
+        Optional<PredecessorGroup> predecessor) {
     /**
      * That of the sink that was backed up. Its cursor moves with the inherited records, so that another restore of the same
      * backup does not write them again.

@@ -1,6 +1,5 @@
 package io.tidetable.kafka;
 
-import io.tidetable.client.OutputCursor;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Predecessor;
 import java.time.Duration;
@@ -74,14 +73,17 @@ final class SinkWriter implements AutoCloseable {
         if (all.isEmpty() || !all.getLast().topic().equals(settings.topic())) return Optional.empty();
         try (var consumer = consumer(steered, id(all.getLast().cluster()))) {
             return Optional.of(new SinkTransactions.PredecessorGroup(
-                    consumer.groupMetadata(), inheritance.before(all.size() - 1), cluster.map().cluster()));
+                    consumer.groupMetadata(),
+                    inheritance.before(all.size() - 1),
+                    cluster.map().cluster()));
         }
     }
 
     private SinkProgress resume(KafkaConsumer<?, ?> consumer, SinkSettings steered) {
         var chooser = new SinkStart(settings, cluster, inheritance, predecessor -> progressOf(predecessor, steered));
         SinkProgress found = committed(consumer, settings.topic())
-                // One that was saved while this cluster was still empty knows nothing of the backup that it has taken since.
+                // One that was saved while this cluster was still empty knows nothing of the backup that it has taken
+                // since.
                 .filter(own -> own.restoredFrom() == inheritance.restoredFrom())
                 .orElseGet(() -> {
                     boolean isNew = consumer.endOffsets(partitions(consumer), PATIENCE).values().stream()

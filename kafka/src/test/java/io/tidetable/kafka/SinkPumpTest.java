@@ -2,11 +2,11 @@ package io.tidetable.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.wire.Predecessor;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
@@ -124,7 +124,8 @@ class SinkPumpTest {
     void aSecondRestoreOfOneBackupFindsWhatTheFirstHasWritten() {
         log.add("ab", "c");
         assertThat(run(pump(log.inheritance().oldest().orElseThrow()))).isEmpty();
-        OutputCursor second = log.inheritance().handedOver(_ -> committed("old")).orElseThrow();
+        OutputCursor second =
+                log.inheritance().handedOver(_ -> committed("old")).orElseThrow();
         assertThat(run(pump(second))).isEmpty();
         assertThat(written()).hasSize(3);
     }
@@ -134,7 +135,8 @@ class SinkPumpTest {
         Predecessor first = log.add("a", "b");
         Predecessor spare = log.add("c");
         for (long restoredFrom : List.of(0L, first.cluster())) {
-            var saved = SinkProgress.parse(SinkProgress.at(OutputCursor.fromEpoch(1), restoredFrom).toOffset());
+            var saved = SinkProgress.parse(
+                    SinkProgress.at(OutputCursor.fromEpoch(1), restoredFrom).toOffset());
             Optional<SinkProgress> original = Optional.of(SinkProgress.at(OutputCursor.fromEpoch(2), 0));
             assertThat(log.inheritance().handedOver(each -> each.equals(spare) ? saved : original))
                     .map(OutputCursor::cluster)

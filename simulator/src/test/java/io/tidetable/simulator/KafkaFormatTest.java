@@ -44,7 +44,9 @@ class KafkaFormatTest extends Script {
     }
 
     private long format() {
-        return KafkaFormat.of(state.job().catalog().sources().get(move(0).source()), state.job().spec().parameters());
+        return KafkaFormat.of(
+                state.job().catalog().sources().get(move(0).source()),
+                state.job().spec().parameters());
     }
 
     private void send(long offset, long format) {

@@ -1,6 +1,5 @@
 package io.tidetable.client.internal;
 
-import io.tidetable.client.HomeNode;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -15,6 +14,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Credentials;
+import io.tidetable.client.HomeNode;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.RemoteClock;

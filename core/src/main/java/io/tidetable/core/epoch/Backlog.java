@@ -1,6 +1,5 @@
 package io.tidetable.core.epoch;
 
-import java.util.function.Predicate;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.state.StreamId;
@@ -14,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One stream's unanswered batches on this node, and the attempts made of them (R1). */

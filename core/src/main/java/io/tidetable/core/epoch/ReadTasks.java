@@ -1,14 +1,14 @@
 package io.tidetable.core.epoch;
 
-import io.tidetable.core.state.JobVersion;
-import io.tidetable.wire.KafkaFormat;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.JobVersion;
 import io.tidetable.core.state.Layout;
+import io.tidetable.wire.KafkaFormat;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -91,7 +91,9 @@ final class ReadTasks {
         if (formatsVersion != job.number()) kafkaFormats.clear();
         formatsVersion = job.number();
         long wanted = kafkaFormats.computeIfAbsent(
-                batch.request().source(), source -> KafkaFormat.of(job.catalog().sources().get(source), job.spec().parameters()));
+                batch.request().source(),
+                source -> KafkaFormat.of(
+                        job.catalog().sources().get(source), job.spec().parameters()));
         return batch.kafkaFormat() != wanted;
     }
 

@@ -193,7 +193,7 @@ public final class FrontDoor {
                 () -> caller.reply(reads.vouches() ? map(get.id()) : new Reply.LastMap(map(get.id())));
             case Request.Hello _,
                     Request.MeantFor _,
-Request.PackedAs _,
+                    Request.PackedAs _,
                     Request.GetUsage _,
                     Request.RowRead _,
                     Request.ReadOutput _,
