@@ -16,6 +16,6 @@ A mark in each round's lineage says that the rule held, so older lineage replays
 | Ration the renewals | The rows that wait would look missing, and an event would write over them. |
 | Renew by key alone | It still takes memory for each row, and needs the same agreement among the sweepers. |
 
-A job that an earlier release deployed has no dates, so its timers count from the beginning.
+A job that an earlier release deployed [gets its dates at the upgrade](time-upgrade-revives-expired-rows.md).
 
 **Test:** `UnfiredTimersTest`. **Cost:** 2 bytes of lineage for each round of a job with timers, and a look at the timers of each expired row that is met. The sweeper goes on walking a table in which such rows wait.

@@ -2,6 +2,7 @@ package io.tidetable.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.wire.Catalog;
 import io.tidetable.api.BytesField;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
@@ -141,6 +142,44 @@ class UnfiredTimersTest {
             assertThat(rig.scan("carts", rig.committed)).containsOnlyKeys("overdue", "beat", "recent");
             rig.opened = 104;
             assertThat(rig.scan("carts", rig.commit())).containsOnlyKeys("overdue", "beat");
+        }
+    }
+
+    @Test
+    void aDeployThatDropsTheTimerChangesNoEarlierEpoch() {
+        try (Rig rig = new Rig(UnfiredTimersTest::carts, 1, 1)) {
+            click(rig, 3);
+            rig.program = rig.engine.load(TimersTest.PAUSED, rig.catalog, 1);
+            rig.opened += 60;
+            long before = rig.commit();
+            rig.deploy(job -> job.table("carts").expireAfter(Duration.ofSeconds(10)).integer("idle_at"));
+
+            assertThat(rig.scan("carts", rig.commit())).isEmpty();
+            assertThat(rig.scan("carts", before)).hasSize(3);
+            assertThat(rig.read("carts", "k0", before)).isNotNull();
+        }
+    }
+
+    @Test
+    void afterAnUpgradeTimersKeepOnlyTheRowsThatTheEarlierReleaseStillHad() {
+        try (Rig rig = new Rig(UnfiredTimersTest::carts, 1, 1)) {
+            List<Catalog.Source> undated = rig.catalog.sources().stream()
+                    .filter(source -> !source.name().equals("declared:timers"))
+                    .toList();
+            rig.catalog = new Catalog(rig.catalog.version(), rig.catalog.tables(), undated);
+            rig.program = rig.engine.load(TimersTest.PAUSED, rig.catalog, 1);
+            click(rig, 3);
+            rig.opened += 20;
+            rig.send("clicks", Packing.pack("live")).commit();
+
+            rig.catalog = TimerDates.dated(TimerDates.upgraded(rig.catalog).orElseThrow(), Rig.time(rig.committed));
+            assertThat(TimerDates.upgraded(rig.catalog)).isEmpty();
+            rig.program = rig.engine.load(TimersTest.PAUSED, rig.catalog, 1);
+            rig.recoverAll();
+            rig.opened += 60;
+            assertThat(rig.scan("carts", rig.commit())).containsOnlyKeys("live");
+            rig.deploy(UnfiredTimersTest::carts);
+            assertThat(rig.scan("reminders", rig.commit())).containsOnlyKeys("live");
         }
     }
 

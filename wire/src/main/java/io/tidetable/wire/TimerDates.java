@@ -1,5 +1,6 @@
 package io.tidetable.wire;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.Map;
  * The batch times from which a job's timers count. A timer that has yet to fire keeps its row past its deadline. That must not
  * bring back a row that expired while the field was a plain integer, least of all one that only some copies have swept away.
  *
- * <p>They are the lowest values of the fields of a source that takes nothing. A catalog of an earlier release has none.
+ * <p>They are the lowest values of the fields of a source that takes nothing. A catalog of an earlier release has none, and its timers keep no row until the controller has {@link #upgraded} it.
  */
 public final class TimerDates {
     /** Stands for the time at which the deploy takes effect, until that is known. */
@@ -17,6 +18,11 @@ public final class TimerDates {
 
     /** Name the ends of the {@link Gap}. No timer has such a name. */
     private static final String BACKED_UP = ":backed-up", RESTORED = ":restored";
+
+    /** Names the date of all timers in an upgraded catalog, which does not know their names. */
+    private static final String ALL = ":all";
+
+    private static final String DEPLOYED = ":deployed";
 
     /** The batch time from a backup to the end of its restore, in which the first cluster went on firing timers. */
     public record Gap(long fromMillis, long toMillis) {
@@ -44,6 +50,31 @@ public final class TimerDates {
         return dates;
     }
 
+    /** The date of the job's timer of that name. */
+    public static long since(Catalog catalog, String timer) {
+        return of(catalog).getOrDefault(timer, ofAll(catalog));
+    }
+
+    /** {@link #UNDATED} unless the catalog is an upgraded one. */
+    public static long ofAll(Catalog catalog) {
+        return of(catalog).getOrDefault(ALL, UNDATED);
+    }
+
+    /** The catalog's job ran the epochs that have a later batch time than this, until another took its place. */
+    public static long deployed(Catalog catalog) {
+        return of(catalog).getOrDefault(DEPLOYED, 0L);
+    }
+
+    /**
+     * The catalog with which an earlier release's job is to be deployed again, if it needs dates. Rows have expired under that
+     * release in spite of their timers, and its checkpoints still hold them.
+     */
+    public static Optional<Catalog> upgraded(Catalog catalog) {
+        if (areIn(catalog) || !catalog.hasTimers() || catalog.tables().stream().allMatch(table -> table.expiryMillis() == 0))
+            return Optional.empty();
+        return Optional.of(with(new Catalog(catalog.version() + 1, catalog.tables(), catalog.sources()), Map.of(ALL, UNDATED)));
+    }
+
     public static Gap gap(Catalog catalog) {
         Map<String, Long> dates = of(catalog);
         return new Gap(dates.getOrDefault(BACKED_UP, 0L), dates.getOrDefault(RESTORED, 0L));
@@ -60,7 +91,7 @@ public final class TimerDates {
     }
 
     private static Catalog with(Catalog catalog, Map<String, Long> timers, Gap gap) {
-        if (timers.isEmpty() && !areIn(catalog)) return catalog;
+        if (!catalog.hasTimers() && !areIn(catalog)) return catalog;
         Map<String, Long> dates = new LinkedHashMap<>(timers);
         dates.put(BACKED_UP, gap.fromMillis);
         dates.put(RESTORED, gap.toMillis);
@@ -79,6 +110,7 @@ public final class TimerDates {
         if (!areIn(catalog)) return catalog;
         Map<String, Long> dates = of(catalog);
         dates.replaceAll((name, date) -> date == UNDATED ? timeMillis : date);
+        dates.put(DEPLOYED, timeMillis);
         return with(catalog, dates);
     }
 

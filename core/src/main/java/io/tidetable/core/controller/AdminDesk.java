@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.wire.TimerDates;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
@@ -48,6 +49,9 @@ final class AdminDesk {
     private List<Decision> prepared = List.of();
     private boolean proposed;
 
+    /** The number of the last job that was found to need no upgrade. */
+    private int checkedJob;
+
     AdminDesk(
             LeaderContext context,
             Leases leases,
@@ -79,6 +83,13 @@ final class AdminDesk {
      * @param slack whether the next tick is far off
      */
     List<Decision> next(boolean slack) {
+        JobVersion running = context.state().job();
+        if (checkedJob != running.number()) {
+            Optional<Catalog> upgraded = TimerDates.upgraded(running.catalog());
+            // Ahead of every request, so that no deploy is prepared for the same number.
+            if (upgraded.isPresent()) return List.of(new Decision.Deploy(running.spec(), upgraded.get()));
+            checkedJob = running.number();
+        }
         if (current == null && !waiting.isEmpty() && (slack || !movesProducers(waiting.getFirst()))) {
             current = waiting.removeFirst();
             begin(current);

@@ -133,19 +133,16 @@ final class DeclaredTiming {
         return TimerDates.with(catalog, dates);
     }
 
-    /** A catalog without dates knows a timer only by its stage. */
+    /** An upgraded catalog knows a timer only by its stage. */
     private static long firstDate(DeclaredTimer timer, @Nullable Catalog previous) {
         if (previous == null) return 0;
         int source = previous.sourceIndex(
                 Catalog.TIMER_PREFIX + timer.table.job.stages.get(timer.stage).name());
-        boolean wasTimer = !TimerDates.areIn(previous)
-                && source >= 0
-                && previous.sources().get(source).live();
-        return wasTimer ? 0 : TimerDates.UNDATED;
+        boolean wasTimer = source >= 0 && previous.sources().get(source).live();
+        return wasTimer ? TimerDates.ofAll(previous) : TimerDates.UNDATED;
     }
 
     Timing plan(Planner planner, Catalog catalog, List<Plan.Stage> stages, List<Watch> watches) {
-        Map<String, Long> dates = TimerDates.of(catalog);
         List<Timing.Timer> planned = new ArrayList<>();
         for (DeclaredTimer timer : timers)
             planned.add(new Timing.Timer(
@@ -155,10 +152,10 @@ final class DeclaredTiming {
                     planner.stageId(timer.stage),
                     timer.inEventTime,
                     timer.builtIn,
-                    dates.getOrDefault(timer.name(), 0L)));
+                    TimerDates.since(catalog, timer.name())));
         return new Timing(
                 paused,
-                TimerDates.gap(catalog),
+                TimerDates.deployed(catalog), TimerDates.gap(catalog),
                 planned,
                 planner.clocks().stream()
                         .map(clock -> new Timing.Clock(clock, clock.source.name, planner.stageId(clock.stage)))

@@ -9,13 +9,14 @@ import java.util.stream.Stream;
  * The part of a {@link Plan} that runs on time. Its stages are ordinary ones, whose records an owner makes up when they are due.
  *
  * @param paused whether nothing falls due
+ * @param deployedMillis as {@link TimerDates#deployed}
  * @param gap that of the cluster's restore, if it had one
  * @param timers all of them, by number
  * @param clocks the sources' event times, by number
  */
 public record Timing(
         boolean paused,
-        TimerDates.Gap gap,
+        long deployedMillis, TimerDates.Gap gap,
         List<Timer> timers,
         List<Clock> clocks,
         List<Sequence> sequences,

@@ -54,7 +54,7 @@ public final class CompiledProgram implements Program {
             int table = timer.table();
             unfired.set(table, unfired.get(table).and(store, table, timer.field(), timer.sinceMillis(), gap));
         }
-        store.learnTimers(plan.version(), unfired);
+        store.learnTimers(plan.version(), plan.timing().deployedMillis(), unfired);
     }
 
     /** A later job's table has none. */

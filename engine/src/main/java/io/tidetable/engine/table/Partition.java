@@ -76,7 +76,7 @@ public final class Partition implements Rows {
         if (index == null) return null;
         int head = index.find(hash, scratch.out.start(), scratch.out.size());
         long row = Chains.steadyAsOf(index.heap, head, epoch, scratch.row);
-        if (row == 0 || !store.unfired(table).isLive(row, Version.form(row), timeMillis)) return null;
+        if (row == 0 || !store.isLive(table, row, timeMillis)) return null;
         return store.layout(table).pack(row, scratch.packed);
     }
 

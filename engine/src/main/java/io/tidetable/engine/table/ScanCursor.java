@@ -48,7 +48,7 @@ final class ScanCursor implements Rows.Cursor {
         return Objects.requireNonNull(partition.readAt(epoch, () -> {
             if (!done())
                 walk.step(partition.existing(table), scratch, bytes, row -> {
-                    if (!partition.store.unfired(table).isLive(row, Version.form(row), timeMillis)) return;
+                    if (!partition.store.isLive(table, row, timeMillis)) return;
                     if (deadlines) addWithDeadline(row, partition.store.layout(table), scratch);
                     else addRow(row, partition.store.layout(table), scratch);
                 });

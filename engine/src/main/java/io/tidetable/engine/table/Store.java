@@ -1,5 +1,7 @@
 package io.tidetable.engine.table;
 
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.wire.Catalog;
 import java.util.HashSet;
@@ -8,13 +10,14 @@ import java.util.Set;
 
 /** What an engine's partitions share: the memory, and the row layouts of the newest catalog, which fit every row. */
 public final class Store {
+    private record JobTimers(long deployedMillis, List<UnfiredTimers> byTable) {}
+
     final BlockPool pool = new BlockPool();
 
     private final Set<Partition> open = new HashSet<>();
     private volatile List<RowLayout> layouts = List.of();
     private int catalogVersion = Integer.MIN_VALUE;
-    private volatile List<UnfiredTimers> unfired = List.of();
-    private int timersVersion = Integer.MIN_VALUE;
+    private final NavigableMap<Integer, JobTimers> timersByVersion = new ConcurrentSkipListMap<>();
     private boolean closed;
 
     public synchronized void learn(Catalog catalog) {
@@ -23,11 +26,9 @@ public final class Store {
         layouts = catalog.tables().stream().map(RowLayout::new).toList();
     }
 
-    /** Readers go by the timers of the newest job. Writers go by those of the job that they run. */
-    public synchronized void learnTimers(int version, List<UnfiredTimers> byTable) {
-        if (version < timersVersion) return;
-        timersVersion = version;
-        unfired = byTable;
+    /** For readers, which go by the timers of the job that ran their epoch. */
+    public void learnTimers(int version, long deployedMillis, List<UnfiredTimers> byTable) {
+        timersByVersion.put(version, new JobTimers(deployedMillis, byTable));
     }
 
     public synchronized Partition create(int number) {
@@ -58,9 +59,21 @@ public final class Store {
         open.remove(partition);
     }
 
-    UnfiredTimers unfired(int table) {
-        List<UnfiredTimers> known = unfired;
-        return table < known.size() ? known.get(table) : UnfiredTimers.NONE;
+    /** Whether a reader of the epoch with that batch time sees that version of a row. */
+    boolean isLive(int table, long row, long timeMillis) {
+        int form = Version.form(row);
+        return Version.isUnexpired(row, form, timeMillis)
+                || (!Version.isTombstone(form) && unfiredAt(table, timeMillis).isLive(row, form, timeMillis));
+    }
+
+    /** A node that has started since a deploy may not know the job before, and then goes by the oldest that it has. */
+    private UnfiredTimers unfiredAt(int table, long timeMillis) {
+        List<UnfiredTimers> byTable = List.of();
+        for (JobTimers job : timersByVersion.descendingMap().values()) {
+            byTable = job.byTable;
+            if (job.deployedMillis < timeMillis) break;
+        }
+        return table < byTable.size() ? byTable.get(table) : UnfiredTimers.NONE;
     }
 
     RowLayout layout(int table) {
