@@ -2,7 +2,6 @@ package io.tidetable.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.wire.Catalog;
 import io.tidetable.api.BytesField;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
@@ -13,6 +12,7 @@ import io.tidetable.api.Table;
 import io.tidetable.api.Timer;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Rows;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Restoring;
@@ -152,7 +152,8 @@ class UnfiredTimersTest {
             rig.program = rig.engine.load(TimersTest.PAUSED, rig.catalog, 1);
             rig.opened += 60;
             long before = rig.commit();
-            rig.deploy(job -> job.table("carts").expireAfter(Duration.ofSeconds(10)).integer("idle_at"));
+            rig.deploy(job ->
+                    job.table("carts").expireAfter(Duration.ofSeconds(10)).integer("idle_at"));
 
             assertThat(rig.scan("carts", rig.commit())).isEmpty();
             assertThat(rig.scan("carts", before)).hasSize(3);

@@ -1,10 +1,10 @@
 package io.tidetable.wire;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The batch times from which a job's timers count. A timer that has yet to fire keeps its row past its deadline. That must not
@@ -70,9 +70,11 @@ public final class TimerDates {
      * release in spite of their timers, and its checkpoints still hold them.
      */
     public static Optional<Catalog> upgraded(Catalog catalog) {
-        if (areIn(catalog) || !catalog.hasTimers() || catalog.tables().stream().allMatch(table -> table.expiryMillis() == 0))
-            return Optional.empty();
-        return Optional.of(with(new Catalog(catalog.version() + 1, catalog.tables(), catalog.sources()), Map.of(ALL, UNDATED)));
+        if (areIn(catalog)
+                || !catalog.hasTimers()
+                || catalog.tables().stream().allMatch(table -> table.expiryMillis() == 0)) return Optional.empty();
+        return Optional.of(
+                with(new Catalog(catalog.version() + 1, catalog.tables(), catalog.sources()), Map.of(ALL, UNDATED)));
     }
 
     public static Gap gap(Catalog catalog) {

@@ -1,6 +1,5 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.wire.TimerDates;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
@@ -14,6 +13,7 @@ import io.tidetable.wire.OutputFloors;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.TimerDates;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -155,7 +155,8 @@ final class DeclaredTiming {
                     TimerDates.since(catalog, timer.name())));
         return new Timing(
                 paused,
-                TimerDates.deployed(catalog), TimerDates.gap(catalog),
+                TimerDates.deployed(catalog),
+                TimerDates.gap(catalog),
                 planned,
                 planner.clocks().stream()
                         .map(clock -> new Timing.Clock(clock, clock.source.name, planner.stageId(clock.stage)))

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  */
 public record Timing(
         boolean paused,
-        long deployedMillis, TimerDates.Gap gap,
+        long deployedMillis,
+        TimerDates.Gap gap,
         List<Timer> timers,
         List<Clock> clocks,
         List<Sequence> sequences,

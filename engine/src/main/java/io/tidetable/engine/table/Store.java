@@ -1,12 +1,12 @@
 package io.tidetable.engine.table;
 
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.wire.Catalog;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** What an engine's partitions share: the memory, and the row layouts of the newest catalog, which fit every row. */
 public final class Store {
