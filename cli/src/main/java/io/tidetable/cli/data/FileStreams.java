@@ -57,7 +57,10 @@ record FileStreams(Registers registers, Path file, EventFile.Content content) {
 
         List<Long> lengths = Futures.await(askedLengths);
         Optional<Found> earlier = byLengths(lengths);
-        if (earlier.isPresent()) return earlier.get();
+        if (earlier.isPresent()) {
+            content.likeness().leaveMarks(registers);
+            return earlier.get();
+        }
 
         // A run leaves its marks after it has its place, so the list, read later, has every file whose marks are seen.
         boolean edited = Futures.await(askedMarks)
@@ -72,14 +75,14 @@ record FileStreams(Registers registers, Path file, EventFile.Content content) {
             long winner = Futures.await(registers.set(placeName(free), place(print.bytes(), print.whole())));
             hash = listedHash(List.of(winner));
         }
+        content.likeness().leaveMarks(registers);
         if (!hash.get().equals(print.whole())) return streamOf(hash.get());
-        leaveMarks(events);
+        leaveLengthOfLoneRow(events);
         return own;
     }
 
-    private void leaveMarks(long events) {
-        content.likeness().leaveMarks(registers);
-        // A lone row may be half written, and the file's opening then changes as it grows.
+    /** A lone row may be half written, and the file's opening then changes as it grows. */
+    private void leaveLengthOfLoneRow(long events) {
         Fingerprint print = content.fingerprint();
         if (events == 1
                 && print.bytes() < TELLING_START_BYTES

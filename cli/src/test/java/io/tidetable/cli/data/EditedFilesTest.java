@@ -62,6 +62,19 @@ class EditedFilesTest extends LedgerCluster {
     }
 
     @Test
+    void aFileThatHasGrownIsKnownAtItsNewLength() throws IOException {
+        IntFunction<String> line = n -> n + ",longer," + (n % 10 == 1 ? "?" : 1);
+        for (int count : new int[] {5, 100})
+            run("ingest", file(HEADER + lines(count, line)), "--skip-bad-lines").json();
+        String grown = HEADER + lines(100, line);
+        assertThat(run("ingest", file(grown.replace('?', '1'))).error()).contains("--apply-whole");
+        assertThat(run("ingest", file(grown.replace("\n2,longer,1", "\n2,longer,7")), "--skip-bad-lines")
+                        .error())
+                .contains("--apply-whole");
+        assertThat(row("longer").get("sum").asInt()).isEqualTo(90);
+    }
+
+    @Test
     void expectedToFailAFileThatIsEditedInBothOfItsRunsIsRefused() throws IOException {
         run("ingest", file(HEADER + lines(100, n -> n + ",twice,1"))).json();
         run("ingest", file(HEADER + lines(100, n -> n + ",twice," + (n % 50 == 10 ? 0 : 1))));
