@@ -134,7 +134,7 @@ class StoredBatchTest extends SmallEpochs {
     @Test
     void aRequestIdDoesNotAgeWithThePieces() {
         ask(leader(), batch("large", 20 * EVENTS));
-        within(60, () -> state.committed() > state.wholeEpoch() + Limits.REQUEST_ID_EPOCHS);
+        within(60, () -> state.committed() > state.wholeEpoch() + Limits.REQUEST_ID_EPOCHS + 10);
         byte[] body = RowUpdate.CODEC.encode(new RowUpdate(ACCOUNT.table(), ACCOUNT.bytes(), true, List.of()));
 
         assertThat(answer(owner(partition(ACCOUNT)), new Request.Update(0, 0, 7, 1, state.wholeEpoch(), body)))
