@@ -6,7 +6,6 @@ Found by a model testing the core; the manual admitted it.
 
 **Cause:** by reading, `Freshness` stops counting a passed-over node's input, and no running node can know of the post.
 
-**Fix:** none was aimed at it. Since [a cut-off node refuses writes](core-cut-off-node-acknowledges.md), the post gets 503 after the pause, in three runs of three, so reads rightly lack it. The cause remains for [a Java producer](core-held-up-producer-unmarked.md), which sends its events again.
-The one way known to end that is to keep reads stale while a passed-over member may hold input, which marks every read until it is expelled.
+**Fix:** none was aimed at it. Since [a cut-off node refuses writes](core-cut-off-node-acknowledges.md), the post gets 503 after the pause, in three runs of three, so reads rightly lack it. A Java producer sends its events again, and [is waited for](core-held-up-producer-unmarked.md).
 
-**Test:** [that of the Java producer](../../bugs/core-held-up-producer-unmarked/run), which is expected to fail.
+**Test:** `LostProducersTest`, for the Java producer.
