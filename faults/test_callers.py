@@ -33,6 +33,20 @@ class CallersTest(unittest.TestCase):
     def test_a_208_for_a_first_sending(self) -> None:
         self.assertEqual(doctored("like sent", answer=UNCOMPARED | {"epoch": 4, "uncompared_from": 2, "uncompared_to": 4}), {"overlaps"})
 
+    def test_a_208_that_the_ports_own_lost_try_explains(self) -> None:
+        record = true_record()
+        post = record["like sent"] | {"answer": UNCOMPARED | {"epoch": 4, "uncompared_from": 2, "uncompared_to": 4}}
+        kill = {"op": "fault", "t": post["t1"], "kind": "kill"}
+        self.assertEqual(violated(record | {"like sent": post, "kill": kill}), set())
+        self.assertEqual(violated(record | {"like sent": post, "kill": kill | {"t": post["t1"] + 2}}), {"overlaps"})
+        self.assertEqual(violated(record | {"like sent": post | {"answer": post["answer"] | {"uncompared_from": 0}}, "kill": kill}), {"overlaps"})
+
+    def test_a_refused_try_explains_no_208(self) -> None:
+        record = true_record()
+        post = record["like sent"] | {"answer": UNCOMPARED | {"epoch": 4, "uncompared_from": 2, "uncompared_to": 4}}
+        for status, expected in ((503, {"overlaps"}), (504, set())):
+            self.assertEqual(violated(record | {"like sent": post, "before": post | {"status": status, "answer": {}}}), expected)
+
     def test_other_events_that_get_200(self) -> None:
         self.assertEqual(doctored("new", **call("impostor", 4, {"epoch": 4}, stream="s", offset=0)), {"overlaps"})
         self.assertEqual(doctored("new", **call("impostor", 4, UNCOMPARED, stream="s", offset=0)), set())
@@ -40,6 +54,10 @@ class CallersTest(unittest.TestCase):
     def test_reads_that_stay_stale_while_input_commits_on_time(self) -> None:
         self.assertEqual(violated(stale_for(25)), set())
         self.assertEqual(violated(stale_for(40)), {"fresh again"})
+
+    def test_a_node_that_was_down_between_two_stale_reads(self) -> None:
+        others = {f"read {t}": read(t, t, rows()) | {"node": "another"} for t in range(12, 48)}
+        self.assertEqual(violated(stale_for(40, **others)), set())
 
     def test_reads_may_be_stale_while_input_is_late(self) -> None:
         late = call("send", 25, {"epoch": 4, "next_offset": 4}, t1=30, batches=["like"], forged=False)

@@ -21,8 +21,9 @@ def fresh_again(history: History) -> Iterator[str]:
                 continue
             start, end = first["t0"], rest[-1]["t0"]
             times = [start, *troubles[bisect.bisect(troubles, start):bisect.bisect(troubles, end)], end]
+            asked = [read["t0"] for read in (first, *rest)]
             for before, after in itertools.pairwise(times):
-                if after - before > FRESH_WITHIN and has_commits_throughout(history, before, after):
+                if after - before > FRESH_WITHIN and has_commits_throughout(history, before, after) and has_reads_throughout(asked, before, after):
                     yield f"reads through {node} were marked stale for {after - before:.0f} s from {before:.0f}, though all input committed on time"
 
 
@@ -32,3 +33,9 @@ def is_troubled(history: History, send: dict[str, Any]) -> bool:
 
 def has_commits_throughout(history: History, start: float, end: float) -> bool:
     return all(history.committed.before(t + 5) > history.committed.before(t) for t in range(round(start), round(end) - 5))
+
+
+def has_reads_throughout(times: list[float], start: float, end: float) -> bool:
+    """A node whose last read before an outage and first one after it were stale has shown nothing in between."""
+    return any(all(bisect.bisect(times, t + 5) > bisect.bisect(times, t) for t in range(first, first + FRESH_WITHIN - 5))
+               for first in range(round(start), round(end) - FRESH_WITHIN + 1))

@@ -45,7 +45,6 @@ final class Scale implements Caller, AutoCloseable {
     private static final int INTERVAL_MILLIS = 500;
     private static final long INTERVAL_NANOS = INTERVAL_MILLIS * MILLI;
     private static final int UPDATES_PER_MILLI = 50;
-    private static final int MOST_TRIES = 5;
     private static final int KEYS = 100_000;
     private static final int MEASURED_EPOCHS = 4;
 
@@ -104,14 +103,11 @@ final class Scale implements Caller, AutoCloseable {
         meter.take(1).print(out, "from a kill to the next epoch, " + (world.now() - start) / MILLI + " ms");
     }
 
-    /** Starts the streams, and waits out the moves that even out a new cluster. */
+    /** Starts the streams. The count includes any moves that even out a new cluster. */
     TrafficMeter.Traffic withEvents() {
         world.timeline.every(INTERVAL_NANOS, this::produce);
         await(() -> state.streams().size() == shape.streams);
-        TrafficMeter.Traffic traffic = overEpochs();
-        for (int tries = 1; tries < MOST_TRIES && traffic.byKind().containsKey("Activated"); tries++)
-            traffic = overEpochs();
-        return traffic;
+        return overEpochs();
     }
 
     /** Adds the updates to whatever runs already. */

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whom the controller blames, how soon, and what that costs, under load and with the default limit of silence. */
 class PassingOverTest extends SettlingScript {
@@ -65,7 +66,11 @@ class PassingOverTest extends SettlingScript {
             return state.sidelined().isEmpty() || partitions().anyMatch(state::needsRepair);
         });
         assertThat(state.sidelined()).isEmpty();
-        within(5, () -> places() == places && state.layout().settled());
+        // Its nine places return four in a second.
+        long returned = world.now();
+        within(1, () -> places() >= 4);
+        within(3, () -> places() == places && state.layout().settled());
+        assertThat(world.now() - returned).isLessThan(3 * SECOND);
         assertThat(held).allMatch(p -> state.placement(p).fullyCopied());
         // A stand-in that happens to be whole keeps its place, and the node gets another. Nothing else may be copied.
         assertThat(partitions().filter(p -> !state.placement(p).fullyCopied()))
@@ -136,10 +141,12 @@ class PassingOverTest extends SettlingScript {
         whole.forEach(Server::start);
     }
 
-    @Test
-    void pausesOf300MillisAreWaitedOutOnEveryNode() {
+    /** Silence counts from the heartbeat before the pause, so one of 600 ms can reach the limit. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 550})
+    void shortPausesAreWaitedOutOnEveryNode(int millis) {
         for (int turn = 0; turn < 28; turn++) {
-            pause(List.of(world.servers.get(turn % 7)), 300 * MILLI);
+            pause(List.of(world.servers.get(turn % 7)), millis * MILLI);
             world.timeline.runFor(1700 * MILLI);
         }
         assertNobodyBlamed();

@@ -195,26 +195,34 @@ abstract class Script {
     }
 
     static Setup setup(int nodes, int partitions, int readableEpochs, boolean balance, long bulkBytesPerSecond) {
-        return setup(nodes, partitions, readableEpochs, balance, bulkBytesPerSecond, true, 3, 1);
+        return setup(nodes, partitions, readableEpochs, balance, bulkBytesPerSecond, true, 3, 1, Patience.USUAL);
     }
 
     static Setup withoutStandbys(int nodes, int partitions, int readableEpochs) {
-        return setup(nodes, partitions, readableEpochs, false, 1 << 20, false, 3, 1);
+        return setup(nodes, partitions, readableEpochs, false, 1 << 20, false, 3, 1, Patience.USUAL);
     }
 
     static Setup withRareCheckpoints(int nodes, int partitions) {
-        return setup(nodes, partitions, 2, true, 1 << 20, true, 30, 1);
+        return setup(nodes, partitions, 2, true, 1 << 20, true, 30, 1, Patience.USUAL);
     }
 
     /** Checkpoints wait for ten minutes, and a file takes many pieces. */
     static Setup withLargeFiles(int nodes, int partitions) {
-        Setup small = setup(nodes, partitions, 2, false, 1 << 26, false, 600, 1);
+        Setup small = setup(nodes, partitions, 2, false, 1 << 26, false, 600, 1, Patience.USUAL);
         var sizes = new Sizes(1 << 20, 1 << 22, 1 << 16);
         return new Setup(nodes, nodes, partitions, 500, small.tuning(), sizes, 64, small.delays(), false);
     }
 
     static Setup committing(int commitsPerInterval) {
-        return setup(5, 5, 2, false, 1 << 20, true, 3, commitsPerInterval);
+        return setup(5, 5, 2, false, 1 << 20, true, 3, commitsPerInterval, Patience.USUAL);
+    }
+
+    static Setup patient(Duration suspectAfter, Duration stallAfter) {
+        return setup(5, 10, 2, true, 1 << 20, true, 3, 1, new Patience(suspectAfter, stallAfter));
+    }
+
+    private record Patience(Duration suspectAfter, Duration stallAfter) {
+        static final Patience USUAL = new Patience(Tuning.DEFAULTS.suspectAfter(), Duration.ofSeconds(2));
     }
 
     private static Setup setup(
@@ -225,10 +233,11 @@ abstract class Script {
             long bulkBytesPerSecond,
             boolean standbys,
             int checkpointSeconds,
-            int commitsPerInterval) {
+            int commitsPerInterval,
+            Patience patience) {
         Tuning tuning = new Tuning(
-                Tuning.DEFAULTS.suspectAfter(),
-                Duration.ofSeconds(2),
+                patience.suspectAfter(),
+                patience.stallAfter(),
                 Duration.ofMillis(2),
                 commitsPerInterval,
                 1 << 10,

@@ -162,7 +162,7 @@ final class Ordeal {
     }
 
     private void destroy(ModelMachine machine) {
-        if (retired.size() == 2 || !world.chance(0.3) || !mayHarm(machine)) return;
+        if (destroyed.size() == 2 || !world.chance(0.3) || !mayHarm(machine)) return;
         machine.crash();
         destroyed.add(machine);
         retire(machine);
@@ -170,7 +170,7 @@ final class Ordeal {
 
     /** An operator's mistake, which costs that machine for good. */
     private void retireTheLiving(ModelMachine machine) {
-        if (retired.size() < 2 && world.chance(0.3) && mayHarm(machine)) retire(machine);
+        if (world.chance(0.3) && mayHarm(machine)) retire(machine);
     }
 
     private void retire(ModelMachine machine) {

@@ -34,6 +34,20 @@ class EpochSizerTest {
         assertThat(taken.get(1).bytes()).isEqualTo(taken.get(2).bytes());
     }
 
+    @Test
+    void overloadKeepsEpochsToAnIntervalUntilItHasLastedForFive() {
+        run(10, 0, 10 * MB);
+        sizer.interrupted();
+        shares = sizer.shares();
+        // These two still have the shares of a cluster that kept up.
+        run(2, 0, MB, 2 * ENDLESS, 2 * ENDLESS);
+        epochMillis.clear();
+        run(6, 0, MB, 2 * ENDLESS, 2 * ENDLESS);
+
+        assertThat(epochMillis.subList(0, 4)).allMatch(millis -> millis >= 450 && millis <= 550);
+        assertThat(epochMillis.subList(4, 6)).allMatch(millis -> millis >= 900 && millis <= 1100);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {400, 500, 700, 3000})
     void aLargeFixedCostDoesNotStarveTheInput(int millis) {

@@ -11,12 +11,10 @@ import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Watcher;
 import io.tidetable.simulator.world.World;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -29,8 +27,8 @@ public final class Epochs implements Watcher {
     private final ClusterState state = new ClusterState();
     private final Map<Long, Long> openedAt = new HashMap<>();
     private final TreeSet<Long> committed = new TreeSet<>(List.of(0L));
-    /** These are committed too, but may not be read, and so count for no promise. */
-    private final Set<Long> partial = new HashSet<>();
+    /** These are committed too, but may not be read, and so count for no promise. Each has its batch time. */
+    private final Map<Long, Long> partial = new HashMap<>();
 
     /** For each epoch that has stored a batch, the last one that has applied a piece of it. */
     private final TreeMap<Long, Long> storedBatches = new TreeMap<>();
@@ -64,7 +62,8 @@ public final class Epochs implements Watcher {
         if (state.arrears().any()) {
             if (!anyTooLarge)
                 throw new Violation("P5NextBatch", "an epoch left work behind, though nothing had been too large");
-            if (partial.add(state.committed())) world.trace.count("partial epochs", 1);
+            long timeMillis = state.recent(1).getFirst().timeMillis();
+            if (partial.putIfAbsent(state.committed(), timeMillis) == null) world.trace.count("partial epochs", 1);
             return;
         }
         if (state.arrears().batch().isPresent()) throw new Violation("P3Whole", "a part of a batch can be read");
@@ -90,7 +89,11 @@ public final class Epochs implements Watcher {
     }
 
     boolean isPartial(long epoch) {
-        return partial.contains(epoch);
+        return partial.containsKey(epoch);
+    }
+
+    boolean isPartialAtOrAfter(long epoch, long timeMillis) {
+        return partial.getOrDefault(epoch, Long.MIN_VALUE) >= timeMillis;
     }
 
     boolean isCommitted(long epoch) {

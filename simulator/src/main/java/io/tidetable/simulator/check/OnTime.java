@@ -47,7 +47,7 @@ public final class OnTime implements Invariant {
             }
             long[] rings = rows.rings.getOrDefault(id, Ledger.blankRow()).clone();
             // What a partial epoch does is first seen in the readable one that ends its run.
-            if (epochs.isPartial(rings[Alarms.RUNG_IN]))
+            if (epochs.isPartialAtOrAfter(rings[Alarms.RUNG_IN], alarm[Alarms.SET_FOR]))
                 rings[Alarms.RUNG_IN] = epochs.firstCommittedFrom(rings[Alarms.RUNG_IN]);
             require(
                     Arrays.equals(rings, expected) && alarm[Alarms.DUE] == (dueIn <= epoch ? 0 : alarm[Alarms.SET_FOR]),

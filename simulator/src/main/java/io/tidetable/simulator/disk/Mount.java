@@ -29,6 +29,11 @@ public final class Mount implements Disk {
         return failure != null && (failure instanceof InjectedException || injected(failure.getCause()));
     }
 
+    /** The same for a failure of which only the text is left. */
+    public static boolean namesInjected(String text) {
+        return text.contains(InjectedException.class.getSimpleName());
+    }
+
     public void endAfter(int changes) {
         changesLeft = changes;
     }
