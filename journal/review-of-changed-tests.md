@@ -109,3 +109,48 @@ A third reviewer read the changes that came with timers, outputs and erasure. It
 `eachRecordReachesKafkaAndAFollowerOnceThoughNodesAndTheBrokerDie` timed out once, on two cores of a starved host, waiting for a backlog to show while the broker was dead. The nodes' logs were not kept.
 The likely cause is that a node which had just been revived was passed over. Its sink then moves, and the gauge is NaN until a broker answers, as the manual says. The test now kills the broker before the nodes.
 A reader who did not write that change found it weaker: it no longer showed the same sink's gauge return to zero without new input. That step was put back as the reader proposed.
+
+## Changes since `2a61588c`
+
+A reviewer who wrote none of them read the changed and deleted lines of tests, checkers and mutants. Additions, and changes that only follow a signature, are left out.
+The last column is the reviewer's own work, and has had no second reader.
+
+| change | verdict | what followed |
+| --- | --- | --- |
+| `OnTime` counts a firing in a partial epoch for the readable epoch that ends its run | Right, but a timer could fire early in a partial epoch. The excuse for rationed epochs is gone again. | That epoch's own batch time must have reached the timer. 600 seeds pass. |
+| `Epochs`, `Announced` and `Model` know partial epochs and stored batches | As strict: no read may name a partial epoch, and none may occur unless something was too large. | |
+| `Ordeal` retired two machines at most | A weakening. `mayHarm` already keeps a run within the promise. | The cap is gone. 2,000 seeds pass. |
+| `Settled` lets the notice of a failed disk through | Looser: a failure that the product had caused passed too. | Only an injected one passes. |
+| `StreamsTest` waits three intervals after a recovery, not 1 s | Right. The manual counts no epoch as fresh that begins within two intervals. Status turns after 1,484 ms, so the limit is tight. | |
+| `ProducerTest`: the retry after a lost answer first sees its offsets free | Right. Without that the test demanded success for what may be another sender's events. The old steps now must give `OverlapException`. | |
+| `ManifestTest`: both ranges of a stream come from one node | Right, and as strict on order. A new test refuses the old case. | |
+| `RowCommandsTest`: imported copies of resent letters are kept, not removed | Right. A resend now removes a letter in the epoch that applies it. The sum must still be unchanged. | |
+| `EraseCommandTest`: another user's letter that names the key takes a second erasure | Right, as the manual now says. The letter must be named, and no file may hold the key in the end. | |
+| `EventTimeTest`: a crowded key's records are no longer dead letters | Stricter: all 130,000 must be folded in order. | |
+| `NeededCopiesTest` drained a node without a seat in two tests | A weakening: a voter was no longer tried. | Both kinds are. |
+| `RestorePropertyTest` has 480 s, not 240, and its clients two minutes, not 10 s | Right: it compares rows, and its assertions are the same. With the old limits it passed on a crowded machine, but took 160 s. It no longer notices a slow first batch. | |
+| `ShuffleLimitTest` let another stream pass a large batch; `StoredBatchTest` has it wait | Right: a post is whole again, and no read may show a part. | |
+| `SinkTest`'s refused record and `UpdateRoomTest` are gone | `SinkPumpTest` and `SpareMemoryTest` test what replaced their mechanisms. | |
+| `CurrentAnswersTest`: after `READONLY` a node without a quorum gives rows | Right: that is the released promise. The refusal is still demanded without `READONLY`, and from a node with a quorum. | |
+| `OutputChecks` also kills the sink while the broker is dead | Stricter. The first outage still demands a counted backlog, and its return to zero. | |
+| `FormerOwnerTest`, `FormerStandbyTest`, `pools`, `WithoutQuorumTest`, `KafkaFixture.soon`, `OutputsTest`, `RestartLifetimesTest` | Stricter. `BriefCluster` is gone, so its nodes have the shipped options. | |
+| `TwinTest` expires rows after an epoch's updates; `UnfitNodesTest` expects the notice of a failed disk; `Eraser` asks again after a new delete | Right, and as exact. | |
+| Six mutants were remade | Each still breaks the same rule. They were read, not run. | |
+
+Earlier expectations that had followed the product were tried again in their old form.
+
+| expectation | the try | what followed |
+| --- | --- | --- |
+| Lateness of three epochs is borne | It fails only with the scripts' `stall-after` of 2 s. | `PatienceTest` demands three with the default. |
+| A pause of 1 s is waited out | It contradicts `suspect-after`, which was 1.5 s and is 700 ms. Pauses of 550 ms pass on every node, and those of 600 ms do not. | `PassingOverTest` demands 550 ms, and `PatienceTest` 1 s under the old setting. |
+| A returning node has its places within 1 s | They take 2.0 s, four at a time, as the manual says. | The first four must come within 1 s, and all within 3 s. |
+| `Scale` counts once | `ScaleTest` passes, with moves in the count of 90 nodes. The fleets of 300 and 1,000 were not run. | It counts once. |
+| Epochs under overload take one interval | The median is 955 ms. The manual says two intervals from the sixth such epoch on. | `EpochSizerTest` holds both lengths, and the epoch at which they change. |
+| A new Redis connection's stale read reaches every acknowledged update, of other rows too | It cannot hold: while epochs are late no such epoch exists, and the manual serves a stale `TT.GET` after three intervals. One of 245,135 recorded reads failed the old form, after a wait of 2.8 s. | Unchanged. P4 promises a client its own updates: `accounts` demands those of every row read, with no excuse, and `session` and `pools` that epochs never go back. No caller of the check sends `READONLY`. |
+
+Two new checks of the outside run had faults. Each now has a doctored record in `test_callers.py`.
+
+| check | fault | what followed |
+| --- | --- | --- |
+| `overlaps` | A false alarm: a port that repeats its own lost try may rightly answer 208. A hole: a refused try explained a 208. | A post that was slow or met a fault may be told of its own offsets. A refused try explains nothing. |
+| `fresh again` | A false alarm: a node's last read before an outage and its first after it counted as one stale stretch. | Reads must have been answered throughout. It still fails a record with 114 s of stale reads. One slow post in 30 s excuses the stretch, so on a crowded machine it sees little. |

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node is drained so slowly that faults can strike after it has left its last trio, and before its successors are whole. */
 class NeededCopiesTest extends Script {
@@ -35,9 +37,10 @@ class NeededCopiesTest extends Script {
         assertThat(moving()).isNotEmpty();
     }
 
-    @Test
-    void theLossOfAnotherHolderDoesNotMakeItDrained() {
-        drainUntilItIsInNoTrio(false);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLossOfAnotherHolderDoesNotMakeItDrained(boolean voter) {
+        drainUntilItIsInNoTrio(voter);
         Server holder = moving().getFirst().whole().stream()
                 .map(world::serverAt)
                 .filter(server -> !server.equals(leader()))
@@ -51,9 +54,10 @@ class NeededCopiesTest extends Script {
         assertThat(condition()).isEqualTo("drained");
     }
 
-    @Test
-    void aNewControllerKnowsOfTheMoves() {
-        drainUntilItIsInNoTrio(false);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewControllerKnowsOfTheMoves(boolean voter) {
+        drainUntilItIsInNoTrio(voter);
         long takeovers = state.takeovers();
         world.control.depose();
         within(5, () -> state.takeovers() > takeovers);
