@@ -2,10 +2,12 @@
 
 Found in [the failure scenarios](../../docs/failure-scenarios.md) and [on a fleet](../fleet.md).
 
-**Shows:** with no fault, 44% of reads were marked stale while nodes were added and drained, and 23% beside the scans of an export. Under overload, healthy nodes were passed over for stalled links, which added load.
+**Shows:** five nodes shared four cores with a load of 20,000 events a second, which left no read stale. Then 35% of reads were stale beside exports, 21% while two nodes were added, and 69% during a drain.
+The commands and the new nodes' cold JVMs used the same cores. Under a load that left the cluster 24 s behind, a healthy node was passed over as silent in one run of two.
 
-**Cause:** not traced. The likely one is that moves and scans do not yield to epochs, and that a swamped node looks like a failing one.
+**Cause:** not traced. Pages of scans wait for a running epoch, but for three quarters of an interval at most (`EpochGate`). Moves wait for late epochs, but for eight intervals at most, and then up to a sixteenth of the partitions go at once (`Balancer`).
+Neither slows down when reads turn stale, which is the next thing to try. A swamped node's heartbeats look like a failing one's.
 
 **Fix:** not attempted.
 
-**Test:** none is expected to fail for it yet. The scenarios measure the share of stale reads.
+**Tests:** [bugs/planned-work-makes-reads-stale](../../bugs/planned-work-makes-reads-stale/run) and [bugs/overload-passes-over-healthy-nodes](../../bugs/overload-passes-over-healthy-nodes/run), which are expected to fail. The second needs luck.
