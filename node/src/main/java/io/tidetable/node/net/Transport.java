@@ -39,7 +39,9 @@ public final class Transport {
     /** Whether the connection is open and TCP is not backing off; false on a platform that does not say. */
     public static boolean seesNoLoss(Channel channel) {
         try {
+            // Netty asks the kernel by the descriptor's number, which another socket may have once this one is closed.
             return channel instanceof EpollSocketChannel socket
+                    && socket.isOpen()
                     && socket.tcpInfo().backoff() == 0;
         } catch (ChannelException closed) {
             return false;
