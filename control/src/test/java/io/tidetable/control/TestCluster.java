@@ -259,7 +259,7 @@ final class TestCluster implements AutoCloseable {
         if (lines.size() > shared) history = lines;
     }
 
-    private static String freeAddress() {
+    static String freeAddress() {
         while (true) {
             String address = "127.0.0.1:" + NEXT_PORT.incrementAndGet();
             try (var _ = new ControlPort("127.0.0.1", address, Sockets.PLAIN)) {

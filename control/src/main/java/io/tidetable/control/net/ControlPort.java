@@ -31,6 +31,7 @@ public final class ControlPort implements Closeable {
     private final ServerSocket listener;
     private final Sockets sockets;
     private final Set<Socket> open = ConcurrentHashMap.newKeySet();
+    private final Object accepting = new Object();
 
     public ControlPort(String bindHost, String baseAddress, Sockets sockets) throws IOException {
         this.sockets = sockets;
@@ -44,6 +45,12 @@ public final class ControlPort implements Closeable {
 
     /** Accepts connections until the port is closed. */
     public void run(Handler handler) {
+        synchronized (accepting) {
+            accept(handler);
+        }
+    }
+
+    private void accept(Handler handler) {
         while (!listener.isClosed()) {
             try {
                 Socket socket = listener.accept();
@@ -61,7 +68,10 @@ public final class ControlPort implements Closeable {
     @Override
     public void close() {
         IOUtils.cleanup(LOG, listener);
-        open.forEach(this::drop);
+        // The kernel keeps the address until the thread that waits in accept has woken.
+        synchronized (accepting) {
+            open.forEach(this::drop);
+        }
     }
 
     private void serve(Socket socket, Handler handler) {
