@@ -1,11 +1,13 @@
 package io.tidetable.core.controller;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.Status;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * R11: batch time. It never goes back and rows expire by it, so calendar clocks that ran ahead would destroy rows for good.
@@ -64,7 +66,12 @@ final class BatchClock {
         stoodStill = false;
         // While the clocks are behind it goes at half speed, so that rows still expire.
         millis = Math.clamp(wallMillis, millis + passed / 2, millis + passed + Math.ceilDiv(passed, GAIN_DIVISOR));
-        if (first) millis = Math.max(millis, Math.min(wallMillis, measuredMillis));
+        // Nobody could read an output during the stop, so that must not use up its records' time.
+        if (first)
+            millis += Math.clamp(
+                    Math.min(wallMillis, measuredMillis) - millis,
+                    0,
+                    harmlessMillis(catalog.tables().stream().filter(table -> Outputs.isLog(table.name()))));
         boolean believed = (first && !measuredWhole) || nowNanos - inStepNanos >= PROBATION.toNanos();
         if (accepted || (believed && wallMillis - millis <= harmlessMillis(catalog)))
             millis = Math.max(millis, wallMillis);
@@ -89,13 +96,16 @@ final class BatchClock {
     }
 
     private static long harmlessMillis(Catalog catalog) {
-        long forRows = catalog.tables().stream()
-                .filter(table -> table.expiryMillis() > 0)
+        long forRows = harmlessMillis(catalog.tables().stream());
+        // Timers fire for good too. They skip only a lag that is too short for status to ask for an operator.
+        return catalog.hasTimers() ? Math.min(forRows, PROBATION.toMillis()) : forRows;
+    }
+
+    private static long harmlessMillis(Stream<Catalog.Table> tables) {
+        return tables.filter(table -> table.expiryMillis() > 0)
                 .mapToLong(table -> table.expiryMillis() / HARMLESS_DIVISOR)
                 .min()
                 .orElse(Long.MAX_VALUE);
-        // Timers fire for good too. They skip only a lag that is too short for status to ask for an operator.
-        return catalog.hasTimers() ? Math.min(forRows, PROBATION.toMillis()) : forRows;
     }
 
     boolean hasBeenRead() {

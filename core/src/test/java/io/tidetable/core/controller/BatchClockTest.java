@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Restoring;
 import java.time.Duration;
 import java.util.List;
@@ -82,6 +83,26 @@ class BatchClockTest {
     void expectedToFailAStopLeavesNoLagThoughRowsHaveShortLives() {
         run(1, 30_000, Duration.ofMinutes(30).toMillis());
         assertThatThrownBy(() -> assertThat(offsetMillis()).isEqualTo(30_000)).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void aMeasuredStopTakesAtMostAHundredthOfTheTimeOfAnOutputsRecords() {
+        assertThat(afterMeasuredStopOfADay("t")).isEqualTo(DAY);
+        assertThat(afterMeasuredStopOfADay(Outputs.PREFIX + "bans")).isEqualTo(DAY / 100);
+    }
+
+    /** Batch time is one clock, so timers wait with the records. */
+    @Test
+    void expectedToFailAMeasuredStopLeavesNoLagThoughTheJobHasAnOutput() {
+        assertThatThrownBy(() -> assertThat(afterMeasuredStopOfADay(Outputs.PREFIX + "bans")).isEqualTo(DAY))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static long afterMeasuredStopOfADay(String table) {
+        var started = new BatchClock(START, 0);
+        started.measured(START + DAY, true);
+        started.follow(START + DAY, 0, new Catalog(1, List.of(new Catalog.Table(table, List.of(), DAY)), List.of()));
+        return started.millis() - START;
     }
 
     private void run(int seconds, long clocksAheadMillis, long expiryMillis) {
