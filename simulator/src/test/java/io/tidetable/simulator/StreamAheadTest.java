@@ -123,6 +123,18 @@ class StreamAheadTest extends Script {
         assertThat(answers).singleElement().isInstanceOf(Reply.Committed.class);
     }
 
+    /** A Kafka source keeps its marks in such streams. Refused, they would pass for the slowest. */
+    @Test
+    void atTheLimitABatchWithoutEventsGetsIn() {
+        batchEvents = SMALL;
+        sendFast(5, () -> {});
+        world.servers.forEach(server -> server.handicaps.memoryPressure = 1);
+        world.timeline.runFor(SECOND);
+        List<Reply> answers = ask(taker, new Request.Produce(0, 0, source, "mark", 0, 7, 0, new byte[0]));
+        world.timeline.runFor(2 * SECOND);
+        assertThat(answers).singleElement().isInstanceOf(Reply.Committed.class);
+    }
+
     @Test
     void atTheLimitNoOtherStreamGetsInAndTheSlowOneOnlyWhileSpareMemoryLasts() {
         batchEvents = SMALL;

@@ -108,9 +108,10 @@ public final class Intake {
         reporter.route(stream);
     }
 
-    /** Such a stream may still ask where it stands, send again what is committed, and be closed. */
+    /** Such a stream may still ask where it stands, send again what is committed, skip offsets, and be closed. */
     private boolean mustWait(Request.Produce request, StreamPosition position) {
         return request.to() > Math.max(request.from(), position.next())
+                && request.events().length > 0
                 && !request.closes()
                 && (yieldsToSlowest(position.stream())
                         || (!ahead.isEmpty() && ahead.contains(hash(position.stream()))));
@@ -258,7 +259,7 @@ public final class Intake {
         only = Set.copyOf(tick.only());
         // The others' batches would hold the backlog, the read tasks and the part of an epoch that the slowest need.
         streams.forEach((id, stream) -> {
-            if (stream.idle() || !yieldsToSlowest(id)) return;
+            if (stream.idle() || stream.heldBytes() == 0 || !yieldsToSlowest(id)) return;
             lag.pushedBack(id, stream.queuedNanos());
             stream.abandon(whyItWaits(id));
         });
