@@ -23,3 +23,19 @@ Not measured: the highest load, jobs with event time or timers, Kafka input, and
 ## Failover
 
 A new owner now waits until 700 ms after the lost node was last heard. [That fix](bugs/history-expelled-owner-unmarked-read.md) has the figures, which are from the simulator only.
+
+## Steady load, after the later fixes
+
+The same command, with 2a61588c and 913046b9 in turn, three times each. Between the two comparisons updates gained a deadline and a check of their sums, and heartbeats a digest of producers.
+
+| | 2a61588c | 913046b9 |
+| --- | --- | --- |
+| cores used | 5.53, 4.97, 4.84 | 5.10, 5.48, 5.07 |
+| read p99, ms | 7.6, 7.5, 7.3 | 7.5, 7.9, 7.6 |
+| update p99, ms | 17.7, 16.8, 15.9 | 17.9, 18.7, 17.4 |
+| tick to commit, ms | 212, 184, 181 | 200, 233, 202 |
+| reads marked stale, of 3 million | 0, 0, 0 | 585, 6,569, 0 |
+| held the service levels | yes, yes, yes | yes, **no**, yes |
+
+No answer was wrong. Updates take about 1 ms more at p99, and epochs about 20 ms more, which is within the spread of the first comparison.
+**Two runs had a moment of stale reads, and one missed the limit on freshness by 12 ms.** The cause has not been traced.

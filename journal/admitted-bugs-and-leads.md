@@ -1,0 +1,129 @@
+# What became of the admitted bugs, the leads and the eased tests
+
+At 2a61588c, models read the manual, the journal and the code for ways to lose data, answer wrongly or hang. They numbered the manual's admissions d1 to d51, and the journal's j1 to j59.
+This page gives the outcome of each that was taken for a bug. Line numbers are those of 2a61588c. Bugs that a script showed have their own files in [bugs/](bugs).
+
+An open row that names no test has none yet.
+
+## Admitted in the manual or the journal
+
+| row | outcome | test, try or reason |
+| --- | --- | --- |
+| d1, j4 | fixed | At the memory limit the streams that event time waits for still get in, within a bounded reserve: StreamAheadTest, SpareMemoryTest, and one run on real nodes. |
+| d2, j5 | did not repeat | With limits of 1,500 MiB and survivors at 0.95 to 1, no post waited over 1.5 s during the repair; the 8 GB case was not run. Two related stalls are fixed ([heirs-with-little-room](bugs/heirs-with-little-room.md)). |
+| d4 | no fix possible | An undated key can only be recognised by storing every key for ever; see [core-late-retry-applied-twice](bugs/core-late-retry-applied-twice.md). The stated lifetime now holds through aborted epochs (`RequestLedgerTest`). |
+| d6 | fixed | A file with one mended line is refused (IngestCommandTest). One that is edited in both of its marked runs is still applied whole (EditedFilesTest.expectedToFail…). |
+| d7, j10 | fixed | A closed connection could pass for a live producer's (`TransportTest`; [the bug](bugs/core-closed-producer-stale-reads.md)). The outside check now judges it. That this was the cause in the earlier runs is inferred. |
+| d9, j9 | open | The producers of a lost node are now waited for (`LostProducersTest`), and pipelined posts share an epoch (`PipelinedPostsTest`). Still unmarked: a producer silent for over 5 s, posts to a passed-over node, and bugs/core-interleaved-posts-lag. |
+| d11, j31 | fixed | An add that may pass 64 bits waits for its verdict, and gets 412 or UNMET (`OverflowTest` in the simulator). Still open if the running epoch's events move the field by 2^62 or more: bugs/core-overflow-beside-an-event. |
+| d12, j6 | fixed in part; no fix possible for the rest | A leap at the end of a read task is doubted while its stream has a backlog (LastLeapTest). Where nothing more is known of the stream, it is the same input as a real gap. Stages on several sources run by the slowest clock. |
+| d13 | no fix possible | To go on without a known backlog, or without events, would make records late. A producer's timeout is its caller's choice. |
+| d14 | no fix possible for the pile; its stall is fixed | Records of the future or of a pause must be kept, and count as rows. Once they are due, the slowest stream gets past the memory limit and frees them. |
+| d15, j2 | open | A restored log is noticed by the last record read, now also where a marker or an aborted record has taken its offset. It stays unseen on a compacted topic (LogCheckTest.expectedToFailNorIsThatOfACompactedTopic), or if the snapshot is newer than the stored mark. Brokers before 3.1 were not tried. |
+| d16 | no fix possible | A fold cannot be undone, and Kafka gives no sign that a record will be lost; a dead letter names the offsets. The skip after two unclean elections now stops the topic instead (EpochHistoryTest, and one run on a real broker with swapped logs). |
+| d17 | fixed | A refused record is waited for until the output drops it, and those behind it are still written (SinkPumpTest; on real processes 1 of 12,611 was missed). Records that outlast the output's stated time in a Kafka outage are still dropped, and counted. |
+| d18 | fixed | A restored sink writes exactly what the first had yet to (RestoredSinkChecks, and a chain of two restores with 21,100 records once each). Not for backups of the fifth release, which lack record numbers; restore says so. Without any cursor at the brokers a start can still repeat records. |
+| d19 | open | Fixed for jobs that this version has deployed (DeadLetterTest.aChangeThatFailedIsTakenAgainByAJobThatAsksForOtherFields). Letters of a job that the fifth release deployed cannot be resent: DeadLetterTest.expectedToFailSoIsOneThatFailedInAJobThatTheFifthReleaseDeployed. |
+| d21 | open | Survivors that together lack the room still load all rows. FullNodeTest.expectedToFailHeirsLoadNoMoreThanTheirMemoryHolds. |
+| d24, j42 | open | Repeated: 35% of reads were stale beside exports, 21% beside new nodes and 69% in a drain, against none in the control (bugs/planned-work-makes-reads-stale). No fix was attempted. |
+| d29, j25, j26 | fixed in part | A machine's uptime measures the stop: MeasuredStopTest, UptimeStopwatchTest. After a restart of all machines a long stop and wrong clocks look the same. Under a job with an output the lag stays too (`BatchClockTest`, expected to fail). |
+| d30, j38 (the rest) | no fix possible | No erasure can reach a retired node's disk, an earlier backup or disk copy, Kafka, or a key that the job has encoded; refusing later input would need a list that holds the erased keys. |
+| d30 (outputs, waiting records under another key, request hashes) | open | Not attempted. `erase` names the outputs and the tables, and docs/erasure.md says when to erase again. |
+| d37 | no fix possible | Until its lease ends a node cannot tell a cut from a delay, and a write that has left it may have arrived, so it must end as unknown. A plain Redis reply has no place for an epoch; such reads are refused when stale, and `_epoch` and `TT.GET` name it. |
+| d39, j17 | did not repeat | `backup` and `job deploy` succeeded in 2 to 7 s in five tries each with a node paused or cut off, and a backup in 16 s with an owner paused mid-scan. A backup still gives up after five lost snapshots, a fifth listing epoch still ends a cursor, and a resend still holds its letters in memory; those were not worked on. |
+| d41, j45 | no fix possible | Only the brokers know whether the last transaction committed, so a sink that moves in an outage has no exact count, and shows NaN as M4 says. OutputChecks now forces that move, and checks that status names the sink and that backlog_seconds grows. |
+| j8 | did not repeat | In timetables A and B on one machine, `bench` found no old read that was not marked stale. No fleet was run. |
+| j11 | fixed | Once every node has answered, a sync waits for each of two commits by itself (`SyncTest`). Under the original overload `erase`, `get --sync` and `TT.GET` all worked. |
+| j12 | open | Repeated faults were not tried again, and no test shows it. |
+| j13 | open | A healthy node was passed over in one of two runs far above capacity (bugs/overload-passes-over-healthy-nodes). No fix was attempted. |
+| j14 | open | No overshoot in failovers at a limit of 1,500 MiB (1,136 at most). One event that multiplies took nodes to 1,559 MiB, mapped files included, while it was tried with the highest limit. |
+| j15 | open | Updates stop before request ids fill the heap (request-ids-fill-the-heap.md), but a lost node's ids are still loaded whatever the heap holds. |
+| j18 | did not repeat | One backup of 220,000 rows succeeded in 41 s while the lag grew from 24 to 56 s. |
+| j19 | fixed | Pages of scans leave every fourth turn to checkpoints and standbys (WorkerPoolTest.aCheckpointGetsATurnHoweverManyPagesWait, which failed before). Not tried on real processes. |
+| j22 | fixed | EventTimeTest.aBusyKeyIsNoReasonToPushBackOnTheOnlyStreamWhileInputStarts. One thread that feeds two streams still needs a thread for each. |
+| j23 | fixed | A stop or a skip of a pushed-back partition no longer holds its thread: PushedBackPartitionTest, not tried on a broker. A stalled partition still pauses and fetches again, which loses nothing. |
+| j24 | fixed | ProducerTest.aTimeoutSaysThatTheStreamRanAheadThoughAFailoverCameLast and SpoolTest. |
+| j27 | no fix possible | Old voters are noticed if any other disk is newer (OldControlLogTest). With every disk put back, the cluster is byte for byte one that stopped earlier. |
+| j28, j29 | fixed | NewLeaderTest.aSegmentsNameIsSyncedBeforeItsEntriesCount and aStoredLogThatEndsWithAnOpeningEntryStillNamesTheOldSide. |
+| j36 | no fix possible | The backup's own records now reach the sink. Those made after the backup come again, since a repeat cannot be told from a new, equal record: bugs/kafka-restore-repeats-records is expected to fail. |
+| j38 (resend) | fixed | An erasure closes a running resend's stream, so that it reads its letters again (EraseDuringResendTest, which failed before). |
+| j40 | did not repeat | No node exited in the twelve pauses of timetables A and B. |
+| j41 | did not repeat | None of 2,277 writes through cut-off nodes was acknowledged in timetables A and B, whose cuts are timed on the recorder's own clock. |
+| j43 | fixed | The ports pass no write on while their node has no lease (`CurrentAnswersTest`); not run again on real processes. |
+| j44, j58 | open | Not tried: they were seen on a fleet and in a soak of an hour. No test shows them. |
+| j46 | fixed | [slow-load-puts-off-standbys](bugs/slow-load-puts-off-standbys.md). |
+| j47 | fixed | Hot reads leave a silent borrower (`ReadTest`), and a read that throws strands no other (`ClientPortTest`). A half-closed client port still counts as a hang-up: only the Java client speaks that protocol, and it never half-closes. |
+| j55 | open | Seed 47947 now draws another run, so the old one cannot be repeated. It was never traced. |
+| j57 | fixed | SmallHeapTest starts five nodes with -Xmx512m; it fails with the old JVM option put back. |
+
+## Leads from reading, and what had not been tested
+
+| row | outcome | test, try or reason |
+| --- | --- | --- |
+| RowHeap.addPage | fixed | [wide-rows-waste-pages](bugs/wide-rows-waste-pages.md), with a test in MemoryTest. |
+| Lister.java:123 | fixed | A page ends at 6 MiB (ListingTest.aPageOfWideRowsEndsEarlyAndTheNextGoesOnFromThere). |
+| Lister.java:153 | fixed | A listing now asks the other nodes when a partition's new owner lacks its epoch. ListingTest.aPartitionThatHasMovedIsListedByTheNodeThatKeepsItsRows failed without it. |
+| several brokers and unclean elections | did not repeat | Three brokers under 17 faults and deploys gave source, sink and follower each of 51,554 events once. Seven unclean elections left nothing missing or doubled. |
+| floods, slow readers, malformed bytes | fixed | Nodes survived 4,300 connections on each gateway port, 10,500 on the client port, 300 slow readers and 9,000 malformed inputs. It found [one bug](bugs/clients-held-replies-fill-heap.md), which is fixed. |
+| M6 to M8 | fixed | Metrics and probes were right in eight states. It found [one bug](bugs/clients-refused-multi-takes-effect.md), which is fixed. |
+| Jedis and Lettuce | did not repeat | No violation in 7,814 updates and 89,439 reads under faults. |
+| restore with Kafka parameters | did not repeat | Exact in the three runs that finished (a rewind, a broker down, a released backup); a fourth timed out on starved cores. |
+| C27 | did not repeat | 2.85 GB of input with a kill, a drain and 25 deploys left at most 186 MiB of lineage, 60 of checkpoints and 33 of journal on a node. The ratios to live bytes were not checked. |
+| Right.java | open | A sender can still skip another's offsets; [clients-empty-batch-skips-stream](bugs/clients-empty-batch-skips-stream.md) says why each way fails. The other sender could even get success in a failover, which is fixed (ProducerTest, and seen on real processes). |
+| Forwarder.java:75 | fixed | The guard covers needed copies (NeededCopiesTest), and the controller now drains a live member that was retired through a cut-off node (RetiredAliveTest). |
+| CSV | fixed | A quoted "NULL" is text, and unquoted NUL bytes make a bad line (EventFileTest.aQuotedCellIsTakenAsItIs and whatACrashLeftIsNoPartOfAKey). |
+| CheckedFile.java:70, FileDisk.java:81 | fixed | By reading: both throw the IOException ([disks-listing-ends-process](bugs/disks-listing-ends-process.md)). No test shows it. |
+| Folds.java:92, Replay.java:46 | fixed | A standby waits for the job version that its lineage names ([engine-unloadable-job-blocks-rollback](bugs/engine-unloadable-job-blocks-rollback.md)). It was not tried again. |
+| BackupStreams.java:45 | fixed | A letter goes in the epoch that applies it, and a backup keeps the streams of dropped sources ([operator-restore-repeats-resend](bugs/operator-restore-repeats-resend.md)). |
+| PackedWriter.java:136 | fixed | A float is read as a float, in updates too (`ExactValuesTest`). |
+| BatchClock.java:69 | fixed | The catalog keeps the shortest former lifetime: DeployTest.theCatalogKeepsTheShortestLifetimeThatRowsMayHaveBeenWrittenWith. |
+| DeclaredTiming.retrySource | did not repeat | ChainedEventTimeTest.aTimersRecordThatCameLateIsFoldedWhenItIsSentAgain passes. |
+| Folder.java:216 | fixed | RestoringTest.anImportOverAnExpiredRowLeavesItsExpiryReported. |
+| Topic.namePrefix | fixed | Topics whose names share 200 characters are read and rewound apart: KafkaSourceTest.topicsWhoseNamesDifferOnlyAtTheEndAreReadAndRewoundApart passes. |
+| SinkWriter.parse | fixed | A group offset without a cursor counts as none, and the sink waits for a start: SinkTest.anOffsetThatKafkasToolsHaveSetIsNoCursorAndThatOfAnEarlierReleaseIs. |
+| SinkSettings.checked | did not repeat | A sink of a dropped output is accepted so that it can write the records that are left, and no harm showed. On real processes such a sink was backed up and restored, and its records reached Kafka once. |
+| Kafka (Debezium deletes) | fixed | A null envelope is a tombstone or a dead letter, and never an event of defaults: RecordDecoderTest ([kafka-debezium-delete-as-defaults](bugs/kafka-debezium-delete-as-defaults.md)). |
+| Barrier.java:142 | fixed | Shown on real processes: with letters filling a node, resend ended as "outcome unknown". It now shares the room for updates. FullNodeTest.deadLettersCanStillBeSentAgainUntilTheRoomForUpdatesIsUsedUp. |
+| a lost node at the memory limit | fixed | Shown on real processes: an heir with less memory stopped all input for good while the others were half full. It now hands partitions to heirs with room. FullNodeTest.itHandsOnWhatDoesNotFitAndIsNotGivenItBack. |
+
+## Tests that asked less than they had
+
+| row | outcome | test, try or reason |
+| --- | --- | --- |
+| d42 | fixed | OutputChecks.eachRecordReachesKafkaAndAFollowerOnceThoughNodesAndTheBrokerDie kills the broker before the nodes, after them, and the sink's node during the outage. In the second order it takes NaN as well as a count, since the sink may have moved. |
+| d43 | no fix possible | The old form cannot hold beside a bounded wait: while epochs are late no epoch holds every acknowledged update, and the manual serves a stale `TT.GET` after three intervals (1 of 245,135 recorded reads failed the old form). `accounts` demands a client's own updates of every row read with no excuse, and `session` and `pools` that epochs never go back; no caller of the check sends `READONLY`. |
+| d44 | fixed | The outside check fails if a node's reads stay stale for 30 s while input commits on time (`fresh again`), and if a check that the run was meant for has nothing to judge (`test_callers.py`). |
+| d45 | fixed | CI's fault runs and the cluster tests use the shipped JVM options again. |
+| d46 | did not repeat | `TcpLinksTest` is unchanged since the release, with its 60 s limit, and its 17 cases passed in one run on a crowded machine. |
+| d47 | fixed | A 208 is judged (`overlaps`): it may name only events that another try had carried, and other events at taken offsets must never get 200. Sixteen idle Java clients read and update with old maps (`accounts`). |
+| d48 | fixed | Three late epochs (with the default `stall-after`), a pause of 1 s (under the former `suspect-after`) and one count in `Scale` are demanded again (`PatienceTest`, `ScaleTest`). The other old forms were tried and contradict the manual: a pause must now be borne for 550 ms, places return within 1 s for the first four and 3 s for all, and `EpochSizerTest` holds when epochs go from one interval to two. |
+| d49 (WithoutQuorumTest) | fixed | It waits only for a node that does not answer yet, and makes its last read once. |
+| d49 (KafkaFixture) | fixed | A wait now excuses one UNAVAILABLE or unknown outcome, and fails at a second or at any other error. KafkaSourceTest passes with that. |
+
+## Leads that came up during the fixes
+
+| row | outcome | test, try or reason |
+| --- | --- | --- |
+| an heir's log may end below Arrears.applied | did not repeat | By reading it cannot: each term's positions start above all of the terms before (OwnedLog.start), so a new update is never taken for one that a piece has applied. |
+| a file that the release registered and never sent | no fix possible | The release kept only a length, so it cannot be told from a file that was sent and then edited near its end. --apply-whole sends it. |
+| a never-admitted node's foreign ledger | fixed | Its retirements are not passed on until it has met that ledger's cluster (RegroupTest.theRetirementsInAnotherClustersFolderAreNotPassedOn). |
+| two processes with one id | fixed | The second took the first's place at its restart, with no row lost. It now stops with the cause (NamesakeTest, and seen on real processes). |
+| a drained node of five keeps its seat | open | Seen on real processes: after its removal, two lost disks stop the control log for good. Four nodes are outside the promises; drain and the manual now say to add the successor first. |
+| a checkpoint's repair waits for pieces | open | It still waits, but pieces now follow one another at once, so only for as long as their work takes. |
+| static fields | open | StaticFieldsTest.expectedToFailARefusedDeployLeavesAnObjectInAStaticFieldAlone shows what is left. |
+| `READONLY` without a quorum | fixed | After READONLY a port without a quorum gives stale rows again (CurrentAnswersTest; seen with three of five processes gone). |
+| an HTTP erasure answers 503 after deleting | did not repeat | By reading: Eraser turns every refusal after its first delete into an unknown outcome, which is 504. |
+| concurrent scans share a cursor | fixed | ScanUnderChangeTest.scansOfOneTableInOneSnapshotDoNotDisturbEachOther failed before. |
+| /healthz at the connection limit | fixed | LimitsTest.pastTheLimitOnConnectionsComesARefusal failed before. |
+
+These were seen once or read in the code, and have not been tried:
+
+- After a deploy raises a bound or adds a key, `ingest` refuses a file that is already committed, and a grown one cannot go on.
+- `close-streams` of a prefix that covers the resend's stream makes `dead-letters resend` fail for good.
+- With `--skip-bad-lines`, a joined header with an unknown column is skipped, and its rows go under the first header.
+- `import` of a backup's file revives expired rows whose expiry had not been reported.
+- If the first epoch after an outage overflows, its leftover updates can meet expired rows.
+- A stop during pieces may reset the stopwatch, and a node that was down during a restore keeps an old one.
+- A single update or timer that multiplies has no bound. During an `ingest` that fanned out, one small post waited 32 s.
+- A burst of over 32 MB behind a record that Kafka refuses may expire unread. A second restore into a renamed topic may repeat records.
+- Simulator seed 555 found an erased key in lineage, on a commit before purges waited for a whole epoch. It passes since, but was not traced.
