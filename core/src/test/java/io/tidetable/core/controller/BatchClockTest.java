@@ -94,7 +94,8 @@ class BatchClockTest {
     /** Batch time is one clock, so timers wait with the records. */
     @Test
     void expectedToFailAMeasuredStopLeavesNoLagThoughTheJobHasAnOutput() {
-        assertThatThrownBy(() -> assertThat(afterMeasuredStopOfADay(Outputs.PREFIX + "bans")).isEqualTo(DAY))
+        assertThatThrownBy(() -> assertThat(afterMeasuredStopOfADay(Outputs.PREFIX + "bans"))
+                        .isEqualTo(DAY))
                 .isInstanceOf(AssertionError.class);
     }
 
