@@ -1,8 +1,10 @@
 """Puts the probe job on a cluster that a Recorder loads, with the ledger's callers and an operator who runs drills."""
 import gzip
 import json
+import math
 import re
 import time
+from pathlib import Path
 
 from . import ledger, model, timers
 from .commands import BUILT
@@ -13,9 +15,10 @@ from .outputs import Follower
 from .record import OK
 
 
-def rows_in(file):
+def rows_in(file: Path, batch_millis: float = -math.inf) -> dict[str, dict]:
+    """A backup also holds rows whose expiry is yet to be reported. Those are gone by its batch time."""
     with gzip.open(file, "rt") as lines:
-        return {line["key"]: line["row"] for line in map(json.loads, lines)}
+        return {line["key"]: line["row"] for line in map(json.loads, lines) if line.get("expires_ms", math.inf) > batch_millis}
 
 
 class Probe:
@@ -89,7 +92,7 @@ class Probe:
             return False
         manifest = json.loads((folder / "backup.json").read_text())
         rows = {f"{table['name']}:{key}": row for n, table in enumerate(manifest["tables"])
-                for key, row in rows_in(folder / f"table-{n}.jsonl.gz").items()}
+                for key, row in rows_in(folder / f"table-{n}.jsonl.gz", manifest["clock"]["batch_millis"]).items()}
         read = {"session": folder.name, "node": "backup", "t0": call["t0"], "t1": call["t1"], "connected": call["t0"],
                 "status": OK, "answer": {}, "epoch": manifest["epoch"], "stale": True,
                 "offsets": {stream["stream"]: stream["next_offset"] for stream in manifest["streams"]}}
