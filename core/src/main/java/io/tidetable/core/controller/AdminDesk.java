@@ -90,14 +90,37 @@ final class AdminDesk {
             if (upgraded.isPresent()) return List.of(new Decision.Deploy(running.spec(), upgraded.get()));
             checkedJob = running.number();
         }
+        // The request behind a held deploy may be what lets the batch end.
+        if (current != null && !waiting.isEmpty() && isHeld()) putOff(current);
         if (current == null && !waiting.isEmpty() && (slack || !movesProducers(waiting.getFirst()))) {
             current = waiting.removeFirst();
             begin(current);
         }
+        if (isHeld()) return List.of();
         List<Decision> decisions = prepared.stream().map(this::withFloors).toList();
         prepared = List.of();
         proposed = !decisions.isEmpty();
         return decisions;
+    }
+
+    /** Whether the prepared request is a deploy that must wait for the last piece of a stored batch. */
+    private boolean isHeld() {
+        return !prepared.isEmpty()
+                && prepared.getFirst() instanceof Decision.Deploy deploy
+                && context.state()
+                        .arrears()
+                        .batch()
+                        .filter(batch -> !batch.suits(context.state().job(), deploy))
+                        .isPresent();
+    }
+
+    /** Gives up a held deploy. Its client tries again for as long as it has time. */
+    private void putOff(Asked asked) {
+        String problem = "a batch of Kafka records is being applied in pieces, and this deploy changes the fields or"
+                + " Kafka parameters of its source. Deploy when it has ended, or leave those as they are";
+        answer(asked, new Reply.Refused(asked.request().id(), Refusal.BUSY, problem));
+        prepared = List.of();
+        current = null;
     }
 
     /** Only now is it certain that the running job commits no further record. */
@@ -223,6 +246,7 @@ final class AdminDesk {
             var job = new JobSpec(given.jar(), change.result());
             context.after(context.tuning().stallAfter().toNanos() * 5, () -> {
                 if (prepared.isEmpty() && !proposed) refuse(asked, "the job did not finish defining itself");
+                else if (asked.equals(current) && isHeld()) putOff(asked);
             });
             describe(context, job, previous, problem -> refuse(asked, change.explain(problem)), catalog -> {
                 if (asked.equals(current)) prepared = List.of(new Decision.Deploy(job, catalog));

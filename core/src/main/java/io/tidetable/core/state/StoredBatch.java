@@ -1,5 +1,9 @@
 package io.tidetable.core.state;
 
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.KafkaFormat;
+
 /**
  * A batch that makes more than an epoch can hold. One epoch has moved its stream past it, and has only stored its events in
  * rows of {@link #PARTITION}. Partial epochs then apply them in pieces, so nothing of that depends on its sender or its node.
@@ -16,5 +20,19 @@ public record StoredBatch(StreamId stream, long offset, int events, int applied)
 
     public StoredBatch after(int moreEvents) {
         return new StoredBatch(stream, offset, events, applied + moreEvents);
+    }
+
+    /**
+     * Whether the deployed job may get the remaining events. Kafka records were packed in the running job's {@link KafkaFormat},
+     * and cannot be read again for another, since their stream has moved past them.
+     */
+    public boolean suits(JobVersion running, Decision.Deploy deploy) {
+        if (!stream.name().startsWith(Catalog.KAFKA_STREAM_PREFIX)) return true;
+        return stream.source() < deploy.catalog().sources().size()
+                && format(running.spec(), running.catalog()) == format(deploy.job(), deploy.catalog());
+    }
+
+    private long format(JobSpec job, Catalog catalog) {
+        return KafkaFormat.of(catalog.sources().get(stream.source()), job.parameters());
     }
 }
