@@ -154,3 +154,22 @@ Two new checks of the outside run had faults. Each now has a doctored record in 
 | --- | --- | --- |
 | `overlaps` | A false alarm: a port that repeats its own lost try may rightly answer 208. A hole: a refused try explained a 208. | A post that was slow or met a fault may be told of its own offsets. A refused try explains nothing. |
 | `fresh again` | A false alarm: a node's last read before an outage and its first after it counted as one stale stretch. | Reads must have been answered throughout. It still fails a record with 114 s of stale reads. One slow post in 30 s excuses the stretch, so on a crowded machine it sees little. |
+
+A second reviewer read those two excuses, the changes from `cf923f90` to `aeac93b4`, and a few that the rows above pass over. No Java test was run.
+
+| change | verdict | what followed |
+| --- | --- | --- |
+| `eeed3a14` wrote a new `ControlPortTest` over the old one | A weakening. Three tests were lost: TLS answers only the authority's nodes, bad input harms nothing, and fewer than five seeds are refused. | They must be put back from `cf923f90`. |
+| `aeac93b4`: the outside check reads a backup's expired rows as gone | Right: the check was wrong, since [a backup keeps unreported expiries](bugs/operator-backup-drops-expiries.md). It is as strict on live rows, and a deadline on the wrong side of the backup's time still fails. On the failed run's record it drops 16 rows of `recent`, 57 to 2,194 ms past their deadlines, and no other. All 18 violations go, and the backups then agree with the reads of their epochs. | A restore keeps each row's deadline, so these stay gone. The outside check does not demand that a backup holds them; `RestorePropertyTest` is left with that. A table whose timers keep rows past their deadlines would need another rule, but `recent` has none. |
+| `overlaps` excuses a post that was slow or met a fault | Right: `SendCall` tries again after a failure or three intervals, and cannot know that the offsets were free. It is looser, since a fault on any node counts: 818 of that run's 5,834 posts could have been excused. Its one 208 was not among them. It is stricter on refused tries. | A 208 must still name only the post's own offsets, and other events may never get 200. |
+| `fresh again` needs reads throughout | Right, and slightly looser: a node is judged only on 30 s in which it has a read every 5 s. | |
+| `BatchClockTest`, `TransportTest`, `StreamAheadTest`, `TestCluster`, `.ci/run`, `bugs/open.txt` | Nothing is looser. They gain tests and a check of the mutants, and two open bugs go from `race` to `steady`. | |
+| `TwinTest` and `NaiveTwin` | Right, and as exact: updates now meet the rows of the last committed epoch, and folds still meet those of their own. | |
+| `StoredFormatTest` does not tell the engine its parent's time | Right: the released checksums are unchanged. It now runs a mode that nodes do not, so it does not pin the new mark in lineage. | |
+| `SinkPumpTest` in place of `SinkTest`'s refused record | Stricter. The record is waited for until it is dropped, not for half its time. The same two are counted as missed, and the others keep their order. | |
+| `OutputChecks` | As strict or stricter. The death of two nodes and the counted backlog are still there. Only the new outage accepts NaN. | |
+| `KafkaFixture.soon` | Stricter: it bears one unavailable or unknown outcome, where it bore any number of any of the client's errors. | |
+| `CurrentAnswersTest` | Right. The old refusal after `READONLY` contradicted the released promise. Both other refusals are demanded. | |
+| `RegroupTest` | As strict: it waits until a retirement is saved, keeps every assertion, and gains six tests. | |
+| The simulator's `Model` | Right. Within a stored batch's epochs it takes an event's epoch from the product's own receipt, so it is looser only there. | |
+| The simulator's `Eraser` | Right, and as strict: a purge counts only if no delete was added after it was asked for. | |
