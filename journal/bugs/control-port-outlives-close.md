@@ -8,4 +8,4 @@ Found by a model running the tests on a crowded machine.
 
 **Fix:** it does.
 
-**Test:** `ControlPortTest`. **Cost:** none.
+**Test:** `ControlPortCloseTest`. **Cost:** none.
