@@ -126,4 +126,5 @@ These were seen once or read in the code, and have not been tried:
 - A stop during pieces may reset the stopwatch, and a node that was down during a restore keeps an old one.
 - A single update or timer that multiplies has no bound. During an `ingest` that fanned out, one small post waited 32 s.
 - A burst of over 32 MB behind a record that Kafka refuses may expire unread. A second restore into a renamed topic may repeat records.
+- `StoredFormatTest` does not pin the newest mark in lineage.
 - Simulator seed 555 found an erased key in lineage, on a commit before purges waited for a whole epoch. It passes since, but was not traced.

@@ -1,0 +1,20 @@
+# The timetables on one machine
+
+**Problem:** timetables A to D needed eight virtual machines, so they seldom ran, and never on the last fixes.
+
+**Choice:** `faults/timetable` builds the machines from network namespaces and loop devices, and runs `faults/inject` and `faults/record` in them unchanged. It does by itself only what a machine cannot do to itself.
+The whole run is in PID, mount and network namespaces of its own, so nothing outlasts it.
+
+| option | why not |
+| --- | --- |
+| Let `faults/inject` step the clock | Namespaces share the calendar, so it would step the host's. libfaketime gives it to the node alone. |
+| Slow a disk through cgroups | Their two versions differ, and a group outlasts a killed run. Freezing the file system 20 times a second needs neither. |
+| Kill the nodes and leave their links up | Peers would get resets, which a machine without power never sends. |
+
+**Runs,** all on a machine that other work kept at two to five times its cores:
+
+| timetable | commit | longest time without a commit | result |
+| --- | --- | --- | --- |
+| A | f3095a8c | 30 s | It passed the checks of that commit. The later check `fresh again` fails its record, with [114 s of stale reads](bugs/core-closed-producer-stale-reads.md). |
+| B | 9f658cd1 | 35 s | passed |
+| A | cf923f90 | 31 s | **Failed** `books` and `expiry`. The check took a backup's expired, unreported rows for live ones. It [was mended](review-of-changed-tests.md), and finds nothing in that run's data. |
