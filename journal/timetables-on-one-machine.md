@@ -18,3 +18,4 @@ The whole run is in PID, mount and network namespaces of its own, so nothing out
 | A | f3095a8c | 30 s | It passed the checks of that commit. The later check `fresh again` fails its record, with [114 s of stale reads](bugs/core-closed-producer-stale-reads.md). |
 | B | 9f658cd1 | 35 s | passed |
 | A | cf923f90 | 31 s | **Failed** `books` and `expiry`. The check took a backup's expired, unreported rows for live ones. It [was mended](review-of-changed-tests.md), and finds nothing in that run's data. |
+| D | aeac93b4 | 46 s, after a power cut of all | passed |
