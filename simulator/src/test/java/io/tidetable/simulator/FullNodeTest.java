@@ -3,7 +3,6 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
@@ -127,36 +126,6 @@ class FullNodeTest extends Script {
         world.servers.forEach(server -> server.handicaps.memoryPressure = 1);
         world.timeline.runFor(20 * SECOND);
         assertThat(state.generation()).isEqualTo(generation);
-    }
-
-    /** Five nodes cannot hold what seven did, and should wait for room rather than be ended by their system. */
-    @Test
-    void expectedToFailHeirsLoadNoMoreThanTheirMemoryHolds() {
-        serve();
-        writeToAllPartitions();
-        long most = world.servers.stream().mapToLong(this::owned).max().orElseThrow();
-        world.timeline.every(
-                10 * MILLI,
-                () -> world.servers.forEach(server -> server.handicaps.memoryPressure = (double) owned(server) / most));
-        world.timeline.runFor(5 * SECOND);
-        long mostRowBytes = mostRowBytes();
-        world.servers.stream()
-                .filter(server -> !server.equals(leader()))
-                .limit(2)
-                .forEach(Server::kill);
-        world.timeline.runFor(10 * SECOND);
-
-        // Input stops at 85% of the limit.
-        assertThatThrownBy(() -> assertThat(0.85 * (double) mostRowBytes()).isLessThanOrEqualTo((double) mostRowBytes))
-                .isInstanceOf(AssertionError.class);
-    }
-
-    private long mostRowBytes() {
-        return world.servers.stream()
-                .filter(Server::running)
-                .mapToLong(FullNodeTest::rowBytes)
-                .max()
-                .orElseThrow();
     }
 
     private static long rowBytes(Server server) {

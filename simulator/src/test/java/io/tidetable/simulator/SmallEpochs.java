@@ -15,7 +15,11 @@ abstract class SmallEpochs extends Script {
     private static final int EPOCH_BYTES = 1536;
 
     SmallEpochs(Extra extra) {
-        super(Mode.FAULTS, extra, withSmallEpochs(setup(5, 5, 2, false)));
+        this(extra, setup(5, 5, 2, false));
+    }
+
+    SmallEpochs(Extra extra, Setup setup) {
+        super(Mode.FAULTS, extra, withSmallEpochs(setup));
     }
 
     List<Reply> addOne(int id) {

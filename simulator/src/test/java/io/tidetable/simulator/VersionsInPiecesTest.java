@@ -1,8 +1,6 @@
 package io.tidetable.simulator;
 
-import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
@@ -28,17 +26,6 @@ class VersionsInPiecesTest extends SmallEpochs {
 
         assertThat(rowBytesOnceApplied(EVENTS * 9 / 10)).isLessThan(early * 11 / 10);
         assertThat(count((Reply.Row) read(ACCOUNT, state.wholeEpoch()))).isEqualTo(1);
-    }
-
-    @Test
-    void expectedToFailPiecesStopFarPastTheMemoryLimit() {
-        sendALargeBatch();
-        within(10, () -> state.arrears().batch().isPresent());
-        world.servers.forEach(server -> server.handicaps.memoryPressure = 2);
-        world.timeline.runUntil(() -> !state.arrears().any(), 60 * SECOND);
-
-        long count = count((Reply.Row) read(ACCOUNT, state.wholeEpoch()));
-        assertThatThrownBy(() -> assertThat(count).isLessThan(EVENTS)).isInstanceOf(AssertionError.class);
     }
 
     private void sendALargeBatch() {

@@ -4,6 +4,7 @@ import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.Allowance.Work;
+import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.Arrears;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
@@ -57,6 +58,9 @@ final class Allowances {
 
     private int duePieces;
 
+    /** The members that have no room for the next piece. */
+    private List<String> holdingUp = List.of();
+
     Allowances(ClusterState state, long mostBytes) {
         this.state = state;
         this.mostBytes = mostBytes;
@@ -77,6 +81,19 @@ final class Allowances {
     /** Whether the next epoch does a part of the work of an earlier one. */
     boolean catchingUp() {
         return next != Work.ALL || state.arrears().any();
+    }
+
+    /** Call with the answers to each tick. A member that had no room is not taken to have some because it is late. */
+    boolean waitsForRoom(Reports reports) {
+        holdingUp = !state.arrears().any()
+                ? List.of()
+                : state.layout().owners().stream()
+                        .filter(owner -> Optional.ofNullable(reports.byMember().get(owner))
+                                .map(ToController.Report::holdsUpPieces)
+                                .orElse(holdingUp.contains(owner.name())))
+                        .map(Peer::name)
+                        .toList();
+        return !holdingUp.isEmpty();
     }
 
     /** For the epoch that is about to open. Memory has room for what the nodes offer if it {@code takesInput}. */
@@ -204,6 +221,10 @@ final class Allowances {
                 .batch()
                 .map(batch -> "a batch of stream '" + batch.stream().name() + "' makes")
                 .orElse("saved updates or timers make");
-        return Optional.of(work + " more than an epoch can hold; that is being applied in pieces, and input waits");
+        String progress = holdingUp.isEmpty()
+                ? "that is being applied in pieces, and input waits"
+                : "the rest of that and all input wait for memory on " + holdingUp
+                        + ". Add nodes, raise memory-limit, or deploy a job that makes less";
+        return Optional.of(work + " more than an epoch can hold; " + progress);
     }
 }

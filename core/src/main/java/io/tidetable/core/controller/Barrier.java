@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * waiting -> gathering reports -> open -> committing -> waiting
- *            gathering reports -> waiting, if there is nothing to do
+ *            gathering reports -> waiting, if there is nothing to do, or no room for the next piece
  * open -> overflowed, when a round is too large, which the next decision aborts
  * gathering, open or overflowed -> waiting, when a decision raises the generation
  * </pre>
@@ -166,6 +166,12 @@ final class Barrier {
         }
         reports.close();
         full = reports.full();
+        if (allowances.waitsForRoom(reports)) {
+            quiet = true;
+            admitsInput = false;
+            finish();
+            return;
+        }
         boolean hasRoom = alignment.takesInput(reports.byMember().values());
         boolean needsEpoch = allowances.heldWorkBack();
         Catalog catalog = state.job().catalog();

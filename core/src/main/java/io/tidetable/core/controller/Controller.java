@@ -43,6 +43,7 @@ final class Controller {
     private final Resignation resignation;
     private final Planner planner;
     private final DamagedCopies damaged;
+    private final UnloadedPartitions unloaded;
     private final AdminDesk admin;
     private final StatusBoard board;
     private final Outage outage;
@@ -76,6 +77,7 @@ final class Controller {
                 Math.max(Planner.LEAST_NODES, context.config().seeds().size()));
         admin = new AdminDesk(context, leases, barrier::acceptClock, barrier::lastOutputDeadline, this::step);
         damaged = new DamagedCopies(state);
+        unloaded = new UnloadedPartitions(context, roster);
         board = new StatusBoard(context, roster, freshness);
         outage = new Outage(context);
     }
@@ -272,6 +274,7 @@ final class Controller {
             decisions.addAll(terms);
         }
         if (decisions.isEmpty()) decisions.addAll(damaged.newTerms());
+        if (decisions.isEmpty()) decisions.addAll(unloaded.newTerms());
         if (decisions.isEmpty()) decisions.addAll(admin.next(barrier.hasSlack()));
         return decisions;
     }

@@ -40,6 +40,7 @@ final class Reporter {
     private final BooleanSupplier outOfRoom;
     private final ReadTasks tasks;
     private final InputLag lag;
+    private final PieceRoom pieceRoom;
     private Shares shares;
 
     /** From a loss until the next report. */
@@ -75,6 +76,7 @@ final class Reporter {
         this.hasUpdates = hasUpdates;
         state = context.state();
         tasks = new ReadTasks(context, programs, this::reportIfRouted);
+        pieceRoom = new PieceRoom(context);
         shares = Shares.first(context.tuning().rangeBytes());
         committedNanos = context.now();
     }
@@ -205,6 +207,7 @@ final class Reporter {
                 context.memoryFull(),
                 outOfRoom.getAsBoolean(),
                 roomForSlowStreams.getAsBoolean(),
+                pieceRoom.isUsedUp(),
                 context.host().wallMillis(),
                 Math.max(sinceCommitNanos, tickNanos - committedNanos),
                 measured.isPresent()));

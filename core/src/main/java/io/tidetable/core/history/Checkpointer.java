@@ -32,11 +32,16 @@ public final class Checkpointer {
         final Decision.Checkpoint checkpoint;
         final CheckpointWriter writer;
         final ReplayDebt.Amount covered;
+
+        /** A delta picks request ids by their stamps, so one that followed a partial epoch would lack the rest of them. */
+        final boolean partial;
+
         long bytes;
         boolean written;
 
-        Job(Replica replica, Decision.Checkpoint checkpoint, long since) {
+        Job(Replica replica, Decision.Checkpoint checkpoint, long since, boolean partial) {
             this.replica = replica;
+            this.partial = partial;
             this.checkpoint = checkpoint;
             writer = new CheckpointWriter(replica, checkpoint, since);
             covered = replica.debt.clear();
@@ -85,7 +90,7 @@ public final class Checkpointer {
                 && (!job.checkpoint.base() || recorded.base() == job.checkpoint.epoch());
         if (!done && state.placement(replica.partition()).assigned().term() == job.checkpoint.term()) return false;
         replica.pinned = 0;
-        replica.deltaFrom = done && !replica.diverged ? job.checkpoint.epoch() : 0;
+        replica.deltaFrom = done && !replica.diverged && !job.partial ? job.checkpoint.epoch() : 0;
         if (!done) {
             replica.debt.owe(job.covered);
             return true;
@@ -136,11 +141,11 @@ public final class Checkpointer {
         for (Replica replica : replicas.serving()) {
             int partition = replica.partition();
             Placement placement = state.placement(partition);
-            // A delta picks request ids by their stamps, so one that followed a partial epoch would lack the rest of
-            // them.
-            if (replica.head == 0 || replica.head > state.wholeEpoch() || jobs.containsKey(partition)) continue;
+            // An accepted replay's head is above every committed epoch, and has its base already.
+            if (replica.head == 0 || replica.head > state.committed() || jobs.containsKey(partition)) continue;
             if (state.needsRepair(partition) && state.settled(partition)) return Optional.of(replica);
-            if (!settled) continue;
+            // Whoever loads a partial epoch's checkpoint has no rows for the one epoch that can be read.
+            if (!settled || replica.head > state.wholeEpoch()) continue;
             if (state.purgeAwaits(partition)
                     && !placement.hasSuccessor()
                     && (unpurged == null || replica.debt.nanos() > unpurged.debt.nanos())) unpurged = replica;
@@ -181,11 +186,14 @@ public final class Checkpointer {
                 || state.purgeAwaits(partition)
                 || replica.debt.wantsBase();
         long epoch = replica.diverged ? state.acceptedEpoch() : replica.head;
-        replica.pinned = state.committed();
+        boolean partial = replica.head > state.wholeEpoch();
+        // Read at a partial epoch, it would lack rows that readers of the last whole one still see.
+        replica.pinned = partial || replica.diverged ? state.committed() : state.wholeEpoch();
         Job job = new Job(
                 replica,
                 new Decision.Checkpoint(partition, placement.assigned().term(), epoch, base),
-                base ? 0 : replica.deltaFrom);
+                base ? 0 : replica.deltaFrom,
+                partial);
         jobs.put(partition, job);
         if (base) replica.deltaFrom = replica.head;
         writeNext(job);

@@ -67,7 +67,9 @@ final class Lifecycle {
         boolean level = replica.head == state.head(replica.partition());
         if (level && !replica.readable) {
             // A checkpoint may have been read at any epoch since the head, and lacks the rows that had expired by then.
-            replica.readableFrom = Math.max(replica.head, state.committed());
+            replica.readableFrom = replica.restoredAt <= state.wholeEpoch() && replica.head <= state.committed()
+                    ? state.wholeEpoch()
+                    : Math.max(replica.head, state.committed());
             replica.readable = true;
             rolesChanged = true;
         }

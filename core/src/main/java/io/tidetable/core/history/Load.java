@@ -3,6 +3,7 @@ package io.tidetable.core.history;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.port.Piece;
+import io.tidetable.core.port.PieceId;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.Checkpoints;
 import java.util.ArrayDeque;
@@ -47,6 +48,7 @@ final class Load {
 
     private final Context context;
     private final Keeper keeper;
+    private final LoadRoom room;
     private final LoadTasks tasks;
     private final int width;
     private final Replica replica;
@@ -65,7 +67,8 @@ final class Load {
     private boolean broken;
 
     /** @param width the most workers to use */
-    Load(Context context, Keeper keeper, Replica replica, Replay replay, int width) {
+    Load(Context context, Keeper keeper, LoadRoom room, Replica replica, Replay replay, int width) {
+        this.room = room;
         this.context = context;
         this.keeper = keeper;
         this.width = width;
@@ -127,6 +130,9 @@ final class Load {
         Optional<List<History.Copy>> chain = History.chain(copies, recorded, replica.head, head, context.self());
         if (chain.isEmpty()) return false;
 
+        for (History.Copy copy : chain.get())
+            if (copy.id().kind() == PieceId.Kind.CHECKPOINT)
+                replica.restoredAt = copy.id().to();
         for (List<History.Copy> batch :
                 Batches.of(chain.get(), copy -> copy.held().bytes(), batchBytes())) {
             for (int from = 0, to = 1; to <= batch.size(); to++) {
@@ -164,7 +170,19 @@ final class Load {
     private void run(Supplier<LoadTasks.Outcome> task) {
         applying++;
         boolean owned = replica.duty(context) == Duty.OWNER;
-        context.workers().run(owned ? Workers.Urgency.RECOVERY : Workers.Urgency.BACKGROUND, task, this::applied);
+        context.workers()
+                .run(
+                        owned ? Workers.Urgency.RECOVERY : Workers.Urgency.BACKGROUND,
+                        () -> room.isLeft() ? Optional.of(task.get()) : Optional.<LoadTasks.Outcome>empty(),
+                        outcome -> outcome.ifPresentOrElse(this::applied, () -> putOff(task)));
+    }
+
+    private void putOff(Supplier<LoadTasks.Outcome> task) {
+        room.await(replica, () -> {
+            applying--;
+            if (replica.spoiled) advance();
+            else run(task);
+        });
     }
 
     private void applied(LoadTasks.Outcome outcome) {

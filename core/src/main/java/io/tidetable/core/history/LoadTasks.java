@@ -68,7 +68,8 @@ final class LoadTasks {
             }
             parts.add(piece);
             if (!piece.id().last()) continue;
-            Replay.Folded folded = replay.fold(replica, parts, continues);
+            Replay.Folded folded =
+                    replay.fold(replica, parts, continues || piece.id().to() > replay.wholeEpoch());
             parts.clear();
             replica.ledger.add(folded.requestIds());
             spent = spent.plus(new Load.Cost(0, 0, folded.bytes(), folded.nanos()));

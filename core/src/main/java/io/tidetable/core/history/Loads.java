@@ -34,6 +34,7 @@ final class Loads {
     private final Keeper keeper;
     private final Programs programs;
     private final StandbyRoom standbyRoom;
+    private final LoadRoom memory;
     private final Consumer<Replica> ended;
     private final Deque<Replica> awaited = new ArrayDeque<>();
     private final Deque<Replica> standbys = new ArrayDeque<>();
@@ -49,6 +50,7 @@ final class Loads {
         this.programs = programs;
         this.standbyRoom = standbyRoom;
         this.ended = ended;
+        memory = new LoadRoom(context);
     }
 
     /** Forgets those that have not started. */
@@ -129,9 +131,13 @@ final class Loads {
             replica.differedAt = 0;
             replica.problem = "";
         }
+        // Of the partial epochs that it replays, only the last needs its versions.
+        if (!replica.readable && state.arrears().any())
+            replica.rows.retain(state.committed(), new long[] {state.wholeEpoch()}, replica.head);
         Load load = new Load(
                 context,
                 keeper,
+                memory,
                 replica,
                 new Replay(state.job().catalog(), programs.all(), state.wholeEpoch(), context.host()),
                 width(replica));
@@ -176,6 +182,15 @@ final class Loads {
     private void release(Replica replica) {
         replica.loading = false;
         ended.accept(replica);
+    }
+
+    int running() {
+        return running;
+    }
+
+    /** Whether some of this node's own partitions are not being loaded, because its memory is at the limit. */
+    boolean lackRoom() {
+        return memory.holdsUpOwned();
     }
 
     /** Whether loads that somebody waits for have yet to start or to end. */

@@ -45,7 +45,10 @@ public final class Replica {
     /** Whether it has ever been level with its partition, and so may have readers. */
     boolean readable;
 
-    /** The first epoch that can be read: the committed one when it first was level. */
+    /** The epoch of the last checkpoint that it was loaded from, or 0. */
+    long restoredAt;
+
+    /** The first epoch that can be read: the newest readable one when it first was level, unless it was loaded from a later one. */
     long readableFrom;
 
     /** The last epoch that can be read while it is not serving. */

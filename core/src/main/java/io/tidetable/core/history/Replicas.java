@@ -159,7 +159,7 @@ public final class Replicas {
     }
 
     public RowRoom rowRoom() {
-        return room.forOwned(serving.size(), standbys().size());
+        return room.forOwned(serving.size() + loads.running(), standbys().size(), loads.lackRoom());
     }
 
     /** R9: the replica, if this incarnation owns the partition and has run or replayed it through its head. */
@@ -251,11 +251,16 @@ public final class Replicas {
     }
 
     public List<String> problems() {
-        return unserved.stream()
+        Stream<String> ofMemory = loads.lackRoom()
+                ? Stream.of(
+                        "memory has no room for all its partitions, so epochs wait. Bring lost nodes back, add nodes,"
+                                + " or raise " + (context.host().heapExhausted() ? "-Xmx" : "memory-limit"))
+                : Stream.empty();
+        Stream<String> ofReplicas = unserved.stream()
                 .filter(replica -> !replica.problem.isEmpty())
                 .limit(8)
-                .map(Replicas::problem)
-                .toList();
+                .map(Replicas::problem);
+        return Stream.concat(ofMemory, ofReplicas).toList();
     }
 
     private static String problem(Replica replica) {

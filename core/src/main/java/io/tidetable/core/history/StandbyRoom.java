@@ -28,14 +28,17 @@ record StandbyRoom(Context context, Lease lease) {
     }
 
     /** What is left for owned partitions below the level at which standbys go, and so with a margin to where input stops. */
-    RowRoom forOwned(int owned, int standbys) {
+    RowRoom forOwned(int owned, int standbys, boolean loadsWait) {
         long rowBytes = context.ports().engine().memoryBytes();
         long partitionBytes = rowBytes / Math.max(1, owned + standbys);
+        long leftBytes = context.host().memoryLeftBytes();
+        if (leftBytes > 0) leftBytes = Math.min(leftBytes, MOST_ROOM_BYTES) + standbys * partitionBytes;
         // Something else fills it, so handing on its partitions would not help.
-        if (context.host().memoryPressureWith(-rowBytes) >= KEEP_BELOW) return new RowRoom(0, partitionBytes);
+        if (context.host().memoryPressureWith(-rowBytes) >= KEEP_BELOW)
+            return new RowRoom(0, partitionBytes, leftBytes, loadsWait);
         long fits = -rowBytes;
         for (long step = MOST_ROOM_BYTES; step > 0; step /= 2) if (wouldKeep(fits + step)) fits += step;
-        return new RowRoom(fits + standbys * partitionBytes, partitionBytes);
+        return new RowRoom(fits + standbys * partitionBytes, partitionBytes, leftBytes, loadsWait);
     }
 
     boolean isShort() {

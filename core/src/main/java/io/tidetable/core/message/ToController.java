@@ -99,6 +99,7 @@ public sealed interface ToController extends Message {
      * @param full whether its memory is at the limit
      * @param outOfRoom whether it is so far past the limit that it takes no more updates either
      * @param takesSlowStreams whether it has room past the limit for the streams that event time waits for
+     * @param holdsUpPieces whether another partial epoch could take it past its memory limit
      * @param wallMillis its calendar clock
      * @param sinceCommitNanos how long before the tick the last commit was at least
      * @param sawItAll whether its machine has measured all that time, and not only since the node started
@@ -115,6 +116,7 @@ public sealed interface ToController extends Message {
             boolean full,
             boolean outOfRoom,
             boolean takesSlowStreams,
+            boolean holdsUpPieces,
             long wallMillis,
             long sinceCommitNanos,
             boolean sawItAll)

@@ -43,6 +43,12 @@ public interface Host {
     /** Whether the heap is so full that a little more on it would end the process. */
     boolean heapExhausted();
 
+    /**
+     * How many more bytes of rows this process can take before it passes its memory limit, well above the level at which
+     * input stops. The system may end it there. It is 0 or less while the heap is exhausted. Any thread.
+     */
+    long memoryLeftBytes();
+
     /** The sum of the times for which this thread stood still with its process or machine. Waiting for a core is no pause. */
     default long pausedNanos() {
         return 0;

@@ -46,6 +46,7 @@ class ManifestTest {
                         false,
                         false,
                         true,
+                        false,
                         0,
                         0,
                         false));
@@ -63,6 +64,7 @@ class ManifestTest {
                         false,
                         false,
                         true,
+                        false,
                         0,
                         0,
                         false));

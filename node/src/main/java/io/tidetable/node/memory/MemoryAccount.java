@@ -60,6 +60,14 @@ public final class MemoryAccount implements MemoryGauge, AutoCloseable {
         return MemoryLimits.heapExhausted(use);
     }
 
+    /** A load adds a gigabyte a second, so the rows are counted as they are now. */
+    @Override
+    public long leftBytes() {
+        MemoryLimits.Use last = use;
+        return limits.leftBytes(
+                last.withRows(engine.map(OffHeapEngine::memoryBytes).orElse(0L) - last.rows()));
+    }
+
     private void measure() {
         use = engine.map(rows -> jvm.use(rows.memoryBytes(), rows.spareBytes())).orElseGet(() -> jvm.use(0, 0));
     }

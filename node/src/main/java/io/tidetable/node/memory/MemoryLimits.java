@@ -63,6 +63,12 @@ public record MemoryLimits(long processBytes, long rowBytes) {
         return Math.max(use.rows, use.offHeap) + Math.max(use.heap, heapBytes(use.mostHeap));
     }
 
+    /** What the limit leaves for more rows. Garbage does not count, since a collection frees it. */
+    long leftBytes(Use use) {
+        if (heapExhausted(use)) return 0;
+        return processBytes - Math.max(use.rows, use.offHeap) - Math.max(use.liveHeap, heapBytes(use.mostHeap));
+    }
+
     /** 1 where input is pushed back on, by whichever of the process, its rows and its heap is fullest. */
     double pressure(Use use) {
         // The heap's part is left out of both sides, or a small node would look nearly full while it is empty.

@@ -10,4 +10,8 @@ public interface MemoryGauge {
     default boolean heapExhausted() {
         return false;
     }
+
+    default long leftBytes() {
+        return Long.MAX_VALUE;
+    }
 }

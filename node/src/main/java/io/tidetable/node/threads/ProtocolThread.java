@@ -118,6 +118,11 @@ public final class ProtocolThread implements Host, AutoCloseable {
     }
 
     @Override
+    public long memoryLeftBytes() {
+        return memory.leftBytes();
+    }
+
+    @Override
     public long pausedNanos() {
         return pauses.sumNanos();
     }

@@ -12,6 +12,7 @@ import java.util.Objects;
 /** An incarnation's {@link Host}. Tasks wait in a mailbox while the process is paused or the thread is held up. */
 final class ProtocolThread implements Host {
     private static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
+    private static final double SHARE_FOR_INPUT = 0.85;
 
     private final Server server;
     private final World world;
@@ -66,8 +67,20 @@ final class ProtocolThread implements Host {
     }
 
     @Override
+    public long memoryLeftBytes() {
+        return heapExhausted() ? 0 : server.handicaps.mostRowBytes - heldBytes();
+    }
+
+    private long heldBytes() {
+        Incarnation running = server.incarnation();
+        return running == null ? 0 : running.rowBytes();
+    }
+
+    @Override
     public double memoryPressureWith(long rowBytes) {
-        return server.handicaps.memoryPressure + rowBytes * server.handicaps.pressurePerByte;
+        return Math.max(
+                server.handicaps.memoryPressure + rowBytes * server.handicaps.pressurePerByte,
+                (heldBytes() + rowBytes) / (SHARE_FOR_INPUT * server.handicaps.mostRowBytes));
     }
 
     @Override

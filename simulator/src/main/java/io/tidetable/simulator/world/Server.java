@@ -69,6 +69,10 @@ public final class Server {
 
         /** What each further byte of rows would add to that. */
         public double pressurePerByte;
+
+        /** The rows at which its process would pass its memory limit. */
+        public long mostRowBytes = Long.MAX_VALUE;
+
         /** What its host reports as its longest recent stall. */
         public long stalledNanos;
         /** Added to all that it sends in one lane, so that the other lanes overtake it. */
