@@ -1,5 +1,7 @@
 package io.tidetable.kafka;
 
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
@@ -55,12 +57,21 @@ record Inheritance(Schema output, List<Predecessor> predecessors, Function<Strin
     /**
      * Where the newest predecessor's sink stood that the brokers know of. One that never wrote leaves that to the one before,
      * and so does one whose cursor is from before its own restore.
+     *
+     * @param topic this sink's. Another restore of the same backup may have written to it, and has then left a cursor for it.
+     * @param committed asks the brokers for a predecessor's cursor for a topic
      */
-    Optional<OutputCursor> handedOver(Function<Predecessor, Optional<SinkProgress>> committed) {
+    Optional<OutputCursor> handedOver(String topic, BiFunction<Predecessor, String, Optional<SinkProgress>> committed) {
         for (int place = predecessors.size() - 1; place >= 0; place--) {
             Predecessor each = predecessors.get(place);
-            SinkProgress found = committed.apply(each).orElse(null);
-            if (found == null || found.restoredFrom() != before(place)) continue;
+            long restoredFrom = before(place);
+            SinkProgress found = Stream.of(topic, each.topic())
+                    .distinct()
+                    .flatMap(name -> committed.apply(each, name).stream())
+                    .filter(progress -> progress.restoredFrom() == restoredFrom)
+                    .findFirst()
+                    .orElse(null);
+            if (found == null) continue;
             return Optional.of(found.cursor().cluster() == 0 ? bound(found.cursor(), each) : found.cursor());
         }
         return Optional.empty();

@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import java.nio.file.Path;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.core.port.Sources;
@@ -18,11 +19,17 @@ public final class KafkaSinks implements AutoCloseable {
     private final String self;
     private final ClientOptions clientOptions;
     private final MeterRegistry meters;
+    private final Path folder;
     private final Map<SinkSettings, Sink> running = new ConcurrentHashMap<>();
     private boolean closed;
 
-    /** Starts no thread and opens no connection until a plan gives it a sink. */
-    public KafkaSinks(String self, ClientOptions clientOptions, MeterRegistry meters) {
+    /**
+     * Starts no thread and opens no connection until a plan gives it a sink.
+     *
+     * @param folder where a sink keeps the records behind one that the brokers refuse
+     */
+    public KafkaSinks(String self, ClientOptions clientOptions, MeterRegistry meters, Path folder) {
+        this.folder = folder;
         this.self = self;
         this.clientOptions = clientOptions;
         this.meters = meters;
@@ -45,7 +52,7 @@ public final class KafkaSinks implements AutoCloseable {
             sink.close();
         });
         for (SinkSettings settings : own)
-            running.computeIfAbsent(settings, _ -> new Sink(settings, clientOptions, meters));
+            running.computeIfAbsent(settings, _ -> new Sink(settings, clientOptions, meters, folder));
     }
 
     /** By rendezvous hashing, so that a sink seldom moves when another node comes or goes. */

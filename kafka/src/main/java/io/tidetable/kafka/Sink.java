@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import java.nio.file.Path;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.RefusedException;
@@ -22,13 +23,15 @@ final class Sink implements AutoCloseable {
 
     private final SinkSettings settings;
     private final ClientOptions clientOptions;
+    private final Path folder;
     private final SinkBacklog backlog;
     private final PageSize pageSize = new PageSize();
     private final Thread thread;
     private volatile @Nullable String trouble;
     private volatile boolean closed;
 
-    Sink(SinkSettings settings, ClientOptions clientOptions, MeterRegistry meters) {
+    Sink(SinkSettings settings, ClientOptions clientOptions, MeterRegistry meters, Path folder) {
+        this.folder = folder;
         this.settings = settings;
         this.clientOptions = clientOptions;
         backlog = new SinkBacklog(settings.output(), meters);
@@ -66,8 +69,8 @@ final class Sink implements AutoCloseable {
         Thread watcher = Thread.startVirtualThread(() -> backlog.watch(pages));
         try {
             while (!closed) {
-                try (var writer = new SinkWriter(settings, cluster)) {
-                    write(new SinkPump(writer.transactions(), writer.start(), pages, pageSize, backlog));
+                try (var writer = new SinkWriter(settings, cluster); var spill = new Spill(folder)) {
+                    write(new SinkPump(writer.transactions(), writer.start(), pages, pageSize, backlog, spill));
                 } catch (RuntimeException e) {
                     pageSize.onFailed();
                     pause("cannot write to topic " + settings.topic(), e);

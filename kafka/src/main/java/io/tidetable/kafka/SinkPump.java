@@ -27,9 +27,9 @@ final class SinkPump {
     private boolean stopped;
 
     SinkPump(
-            SinkTransactions transactions, SinkProgress from, SinkPages pages, PageSize pageSize, SinkBacklog backlog) {
+            SinkTransactions transactions, SinkProgress from, SinkPages pages, PageSize pageSize, SinkBacklog backlog, Spill spill) {
         this.transactions = transactions;
-        this.queue = new SinkQueue(pages, from.cursor(), pageSize);
+        this.queue = new SinkQueue(pages, from.cursor(), pageSize, spill);
         this.pageSize = pageSize;
         this.backlog = backlog;
         progress = from;

@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import java.util.function.Supplier;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
@@ -20,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 final class SinkQueue {
     private static final Duration WAIT = Duration.ofSeconds(1);
 
-    /** The most that is read ahead, give or take a page. */
+    /** The most that is held on the heap, give or take a page. */
     private static final long AHEAD_BYTES = 32 << 20;
 
     /** About what the objects of a record take. */
@@ -31,14 +32,28 @@ final class SinkQueue {
 
     private record Read(OutputCursor cursor, long askedNanos, CompletableFuture<OutputPage> page) {}
 
+    private record Spilled(Supplier<OutputPage> page, long askedNanos) {}
+
     private final SinkPages pages;
     private final PageSize pageSize;
     private final Deque<Held> held = new ArrayDeque<>();
+    private final Spill spill;
+
+    /** These follow the held pages. */
+    private final Deque<Spilled> spilled = new ArrayDeque<>();
+
     private long heldBytes;
-    private long heldRecords;
+
+    /** Held or spilled. */
+    private long readRecords;
+
+    /** That of the last page that was read. */
+    private long unreadRecords;
+
     private Read next;
 
-    SinkQueue(SinkPages pages, OutputCursor from, PageSize pageSize) {
+    SinkQueue(SinkPages pages, OutputCursor from, PageSize pageSize, Spill spill) {
+        this.spill = spill;
         this.pages = pages;
         this.pageSize = pageSize;
         next = ask(from);
@@ -46,6 +61,7 @@ final class SinkQueue {
 
     /** The first records, up to that many, as a page with a cursor of its own. It may be empty. */
     Held first(int limit) {
+        refill();
         if (held.isEmpty()) hold(take());
         Held first = held.getFirst();
         Held last = first;
@@ -62,7 +78,7 @@ final class SinkQueue {
         }
         int count = Math.min(limit, records.size());
         OutputCursor after = last.page.next().before(records.subList(count, records.size()));
-        long backlog = heldRecords - count + held.getLast().page.backlog();
+        long backlog = readRecords - count + unreadRecords;
         return new Held(
                 new OutputPage(records.subList(0, count), first.page.missed(), after, backlog, last.page.stale()),
                 last.askedNanos);
@@ -71,7 +87,7 @@ final class SinkQueue {
     /** @param written what {@link #first} gave */
     void remove(OutputPage written) {
         heldBytes -= bytes(written);
-        heldRecords -= written.records().size();
+        readRecords -= written.records().size();
         int left = written.records().size();
         do {
             Held first = held.removeFirst();
@@ -87,13 +103,21 @@ final class SinkQueue {
         } while (left > 0);
     }
 
-    /** The records behind one that the brokers refuse are dropped by the output just after it. Those held here outlast that. */
+    /** The records behind one that the brokers refuse are dropped by the output just after it. Those kept here outlast that. */
     void readAhead() {
-        while (heldBytes < AHEAD_BYTES
-                && (next.page.isDone() || held.getLast().page.backlog() > 0)) {
+        while (!spill.isFull() && (next.page.isDone() || unreadRecords > 0)) {
             Held read = take();
             if (read.page.records().isEmpty() && read.page.missed().isEmpty()) return;
-            hold(read);
+            if (spilled.isEmpty() && heldBytes < AHEAD_BYTES) hold(read);
+            else spilled.addLast(new Spilled(spill.put(read.page), read.askedNanos));
+        }
+    }
+
+    private void refill() {
+        while (!spilled.isEmpty() && heldBytes < AHEAD_BYTES) {
+            Spilled first = spilled.removeFirst();
+            hold(new Held(first.page.get(), first.askedNanos));
+            if (spilled.isEmpty()) spill.close();
         }
     }
 
@@ -109,7 +133,6 @@ final class SinkQueue {
     private void hold(Held read) {
         held.addLast(read);
         heldBytes += bytes(read.page);
-        heldRecords += read.page.records().size();
     }
 
     private Held take() {
@@ -117,6 +140,8 @@ final class SinkQueue {
         try {
             OutputPage page = Futures.await(read.page);
             next = ask(page.next());
+            readRecords += page.records().size();
+            unreadRecords = page.backlog();
             return new Held(page, read.askedNanos);
         } catch (RefusedException e) {
             next = ask(read.cursor);

@@ -7,7 +7,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Predecessor;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 
 /**
@@ -26,7 +26,7 @@ record SinkStart(
         SinkSettings settings,
         Tidetable cluster,
         Inheritance inheritance,
-        Function<Predecessor, Optional<SinkProgress>> committed) {
+        BiFunction<Predecessor, String, Optional<SinkProgress>> committed) {
     /** Every job has this source. */
     private static final String SOURCE = Catalog.IMPORT_PREFIX + Catalog.DEAD_LETTERS;
 
@@ -46,13 +46,13 @@ record SinkStart(
     }
 
     private Optional<OutputCursor> inherited() {
-        return inheritance.handedOver(committed).or(inheritance::oldest);
+        return inheritance.handedOver(settings.topic(), committed).or(inheritance::oldest);
     }
 
     private String inheritanceAdvice() {
         if (inheritance.predecessors().isEmpty()) return "";
         try {
-            if (inheritance.handedOver(committed).isPresent())
+            if (inheritance.handedOver(settings.topic(), committed).isPresent())
                 return ". Only oldest also writes the backup's records that the first cluster's sink did not";
         } catch (GroupAuthorizationException e) {
             return ". Only oldest also writes the backup's records, for which the account needs the right to group "

@@ -25,7 +25,7 @@ record SinkTransactions(
         ConsumerGroupMetadata group,
         Optional<PredecessorGroup> predecessor) {
     /**
-     * That of the sink that was backed up. Its cursor moves with the inherited records, so that another restore of the same
+     * That of the sink that was backed up. Its cursor for this sink's topic moves with the inherited records, so that another restore of the same
      * backup does not write them again.
      *
      * @param restoredFrom as in that sink's {@link SinkProgress}

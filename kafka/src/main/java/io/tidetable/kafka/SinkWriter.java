@@ -70,7 +70,7 @@ final class SinkWriter implements AutoCloseable {
 
     private Optional<SinkTransactions.PredecessorGroup> predecessorGroup(SinkSettings steered) {
         List<Predecessor> all = inheritance.predecessors();
-        if (all.isEmpty() || !all.getLast().topic().equals(settings.topic())) return Optional.empty();
+        if (all.isEmpty()) return Optional.empty();
         try (var consumer = consumer(steered, id(all.getLast().cluster()))) {
             return Optional.of(new SinkTransactions.PredecessorGroup(
                     consumer.groupMetadata(),
@@ -80,7 +80,7 @@ final class SinkWriter implements AutoCloseable {
     }
 
     private SinkProgress resume(KafkaConsumer<?, ?> consumer, SinkSettings steered) {
-        var chooser = new SinkStart(settings, cluster, inheritance, predecessor -> progressOf(predecessor, steered));
+        var chooser = new SinkStart(settings, cluster, inheritance, (predecessor, topic) -> progressOf(predecessor, topic, steered));
         SinkProgress found = committed(consumer, settings.topic())
                 // One that was saved while this cluster was still empty knows nothing of the backup that it has taken
                 // since.
@@ -96,9 +96,9 @@ final class SinkWriter implements AutoCloseable {
     }
 
     /** It needs no fence. That sink has ended, and the brokers answer only once its last commit has gone one way or the other. */
-    private Optional<SinkProgress> progressOf(Predecessor predecessor, SinkSettings steered) {
+    private Optional<SinkProgress> progressOf(Predecessor predecessor, String topic, SinkSettings steered) {
         try (var consumer = consumer(steered, id(predecessor.cluster()))) {
-            return committed(consumer, predecessor.topic());
+            return committed(consumer, topic);
         }
     }
 

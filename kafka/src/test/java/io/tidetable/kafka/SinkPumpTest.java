@@ -1,5 +1,7 @@
 package io.tidetable.kafka;
 
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -27,6 +29,9 @@ import org.junit.jupiter.api.Test;
 class SinkPumpTest {
     private static final SinkSettings SETTINGS =
             new SinkSettings("out", "out", "", Map.of("bootstrap.servers", "127.0.0.1:1"));
+
+    @TempDir
+    Path folder;
 
     private final FakeLog log = new FakeLog();
     private final PageSize pageSize = new PageSize();
@@ -69,6 +74,19 @@ class SinkPumpTest {
     }
 
     @Test
+    void aBurstBehindARefusedRecordIsWrittenThoughItOutgrowsTheHeapThatASinkMayTake() {
+        String burst = "b".repeat(500_000);
+        log.add("X", burst, "c");
+        SinkPump pump = pump(log.inheritance().oldest().orElseThrow());
+        assertThat(run(pump)).isPresent();
+        log.expireThrough(3);
+        do assertThat(pump.step()).isEmpty();
+ while (committed().cursor().cluster() != 0);
+ assertThat(committed().missedRecords()).isOne();
+        assertThat(written().equals(burst + "c")).isTrue();
+    }
+
+    @Test
     void aRefusedRecordThatIsTakenAtLastKeepsItsPlaceAlsoForAnotherWriter() {
         log.add("a", "b", "X", "c");
         assertThat(run(pump(log.inheritance().oldest().orElseThrow()))).isPresent();
@@ -90,7 +108,7 @@ class SinkPumpTest {
 
         Optional<SinkProgress> left = Optional.of(committed());
         OutputCursor at = log.inheritance()
-                .handedOver(each -> left.filter(_ -> each.equals(first)))
+                .handedOver("out", (each, _) -> left.filter(_ -> each.equals(first)))
                 .orElseThrow();
         for (; at.cluster() != 0; at = committed().cursor()) {
             pageSize.onFailed();
@@ -125,9 +143,20 @@ class SinkPumpTest {
         log.add("ab", "c");
         assertThat(run(pump(log.inheritance().oldest().orElseThrow()))).isEmpty();
         OutputCursor second =
-                log.inheritance().handedOver(_ -> committed("old")).orElseThrow();
+                log.inheritance().handedOver("out", (_, _) -> committed("old")).orElseThrow();
         assertThat(run(pump(second))).isEmpty();
         assertThat(written()).hasSize(3);
+    }
+
+    @Test
+    void soDoesOneIntoTheNewTopicThatTheFirstWroteTo() {
+        log.add("ab", "c");
+        Map<String, SinkProgress> byTopic = Map.of(
+                "out", SinkProgress.at(OutputCursor.fromEpoch(1), 0), "renamed", SinkProgress.at(OutputCursor.fromEpoch(2), 0));
+        for (String topic : List.of("renamed", "unused"))
+            assertThat(log.inheritance().handedOver(topic, (_, asked) -> Optional.ofNullable(byTopic.get(asked))))
+                    .map(OutputCursor::fromEpoch)
+                    .hasValue(topic.equals("renamed") ? 2L : 1L);
     }
 
     @Test
@@ -138,7 +167,7 @@ class SinkPumpTest {
             var saved = SinkProgress.parse(
                     SinkProgress.at(OutputCursor.fromEpoch(1), restoredFrom).toOffset());
             Optional<SinkProgress> original = Optional.of(SinkProgress.at(OutputCursor.fromEpoch(2), 0));
-            assertThat(log.inheritance().handedOver(each -> each.equals(spare) ? saved : original))
+            assertThat(log.inheritance().handedOver("out", (each, _) -> each.equals(spare) ? saved : original))
                     .map(OutputCursor::cluster)
                     .hasValue((restoredFrom == 0 ? first : spare).cluster());
         }
@@ -158,7 +187,7 @@ class SinkPumpTest {
                 SinkProgress.at(from, 0),
                 log,
                 pageSize,
-                new SinkBacklog("out", new SimpleMeterRegistry()));
+                new SinkBacklog("out", new SimpleMeterRegistry()), new Spill(folder));
     }
 
     /** What stops the pump after more steps than any test needs. */
