@@ -38,9 +38,15 @@ final class BrokerSurvey implements AutoCloseable {
      * @param disputed the ids of the brokers that some list and others do not
      * @param agreed the addresses of those that all list
      * @param unheard those of them that have no say
+     * @param withoutController whether the others were asked to pass a question on to Kafka's controller, and none could
      */
-    record Verdict(Set<Integer> disputed, Set<String> agreed, Set<String> unheard) {
-        /** Whether the brokers that answer are too few to speak for Kafka. The others may have elected leaders without them. */
+    record Verdict(Set<Integer> disputed, Set<String> agreed, Set<String> unheard, boolean withoutController) {
+        /** Whether the unheard brokers may have been made leaders without the knowledge of those that answer. */
+        boolean mayBeOutdated() {
+            return isOfMinority() || withoutController;
+        }
+
+        /** Whether the brokers that answer are too few to speak for Kafka. */
         boolean isOfMinority() {
             return agreed.size() > 1 && 2 * unheard.size() >= agreed.size();
         }
@@ -70,6 +76,7 @@ final class BrokerSurvey implements AutoCloseable {
     private final List<String> bootstrap;
     private final Metrics metrics = new Metrics();
     private final NetworkClient client;
+    private final ControllerProbe controller;
 
     /** By address. The ids are made up, since a bootstrap address has none. */
     private final Map<String, Node> nodes = new HashMap<>();
@@ -80,7 +87,7 @@ final class BrokerSurvey implements AutoCloseable {
     /** Connections that are not waited for until they answer again, so that a dead broker slows one round only. */
     private final Set<String> silent = new HashSet<>();
 
-    private Verdict last = new Verdict(Set.of(), Set.of(), Set.of());
+    private Verdict last = new Verdict(Set.of(), Set.of(), Set.of(), false);
 
     /** One broker of each round is asked about this topic too, which saves the admin client's two round trips. */
     private final @Nullable String topic;
@@ -91,12 +98,17 @@ final class BrokerSurvey implements AutoCloseable {
         this.topic = topic;
         var config = new AdminClientConfig(settings);
         bootstrap = config.getList(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG);
-        client = ClientUtils.createNetworkClient(
+        client = connect(config, "survey");
+        controller = new ControllerProbe(connect(config, "controller-probe"));
+    }
+
+    private NetworkClient connect(AdminClientConfig config, String name) {
+        return ClientUtils.createNetworkClient(
                 config,
                 bootstrap,
-                "tidetable-survey",
+                "tidetable-" + name,
                 metrics,
-                "survey",
+                name,
                 new LogContext(),
                 new ApiVersions(),
                 Time.SYSTEM,
@@ -122,8 +134,15 @@ final class BrokerSurvey implements AutoCloseable {
             Thread.sleep(NEWS_DELAY);
             verdict = round(patience);
         }
+        // Brokers that are cut off together answer as they would if the unheard ones had just died.
+        if (!verdict.unheard().isEmpty() && !verdict.isOfMinority() && !controller.answers(heard(verdict), patience))
+            verdict = new Verdict(verdict.disputed(), verdict.agreed(), verdict.unheard(), true);
         last = verdict;
         return verdict;
+    }
+
+    private List<Node> heard(Verdict verdict) {
+        return verdict.agreed().stream().filter(address -> !verdict.unheard().contains(address)).map(nodes::get).toList();
     }
 
     Verdict last() {
@@ -212,7 +231,7 @@ final class BrokerSurvey implements AutoCloseable {
         List<Set<Integer>> ids = lists.stream()
                 .map(list -> list.stream().map(Node::id).collect(Collectors.toSet()))
                 .toList();
-        var verdict = new Verdict(new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
+        var verdict = new Verdict(new TreeSet<>(), new TreeSet<>(), new TreeSet<>(), false);
         lists.stream().flatMap(Collection::stream).forEach(broker -> {
             if (ids.stream().allMatch(list -> list.contains(broker.id())))
                 verdict.agreed().add(address(broker));
@@ -228,6 +247,7 @@ final class BrokerSurvey implements AutoCloseable {
     @Override
     public void close() {
         client.close();
+        controller.close();
         metrics.close();
     }
 }

@@ -236,7 +236,7 @@ final class Feed implements AutoCloseable {
         Map<TopicPartition, Progress> own = Objects.requireNonNull(partitions);
         if (ends == null || !ends.isOf(connected, own)) ends = new EndsProbe(connected, own, task.inEventTime());
         ends.await();
-        if (survey.last().isOfMinority())
+        if (survey.last().mayBeOutdated())
             throw new IllegalStateException("the brokers " + survey.last().unheard()
                     + " do not answer, so those that do may be cut off from Kafka's controller, and lack new records");
     }
@@ -282,7 +282,7 @@ final class Feed implements AutoCloseable {
                 topic = now;
             }
         }
-        if (!survey.last().isOfMinority()) describedNanos = seen.askedNanos();
+        if (!survey.last().mayBeOutdated()) describedNanos = seen.askedNanos();
         Map<TopicPartition, Progress> own = partitions;
         if (share != null || own == null) return;
         if (cluster.map().catalog().sources().size() <= settings.sourceNumber())

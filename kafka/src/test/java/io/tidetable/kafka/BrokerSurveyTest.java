@@ -1,8 +1,9 @@
 package io.tidetable.kafka;
 
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.message.DescribeQuorumResponseData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -33,6 +34,7 @@ class BrokerSurveyTest {
     private static final Uuid TOPIC_ID = new Uuid(1, 2);
 
     private volatile int partitions;
+    private volatile Errors fromController = Errors.NONE;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Stub one = new Stub(1);
     private final Stub two = new Stub(2);
@@ -82,16 +84,20 @@ class BrokerSurveyTest {
 
     /** Two brokers are cut off from the controller and from the third, which leads now. They look as if that had just died. */
     @Test
-    void expectedToFailMostBrokersThatAreCutOffTogetherAreNotBelieved() throws Exception {
+    void mostBrokersAreBelievedOnlyWhileTheControllerAnswersThroughThem() throws Exception {
         var three = new Stub(3);
         three.server.close();
         one.listed = two.listed = List.of(one, two, three);
+        try (var survey = new BrokerSurvey(Map.of("bootstrap.servers", one.address()), null)) {
+            for (Errors answer : List.of(Errors.NONE, Errors.CLUSTER_AUTHORIZATION_FAILED)) {
+                fromController = answer;
+                assertThat(survey.ask(BrokerSurvey.TIMEOUT).mayBeOutdated()).isFalse();
+            }
+        }
+        fromController = Errors.REQUEST_TIMED_OUT;
         BrokerSurvey.Verdict verdict = BrokerSurvey.once(Map.of("bootstrap.servers", one.address()));
         assertThat(verdict.unheard()).containsExactly(three.address());
-        assertThatThrownBy(() -> assertThat(
-                                verdict.isOfMinority() || !verdict.disputed().isEmpty())
-                        .isTrue())
-                .isInstanceOf(AssertionError.class);
+        assertThat(verdict.mayBeOutdated()).isTrue();
     }
 
     @Test
@@ -121,7 +127,7 @@ class BrokerSurveyTest {
         }
     }
 
-    /** Speaks just enough of Kafka's protocol to list brokers and describe topics. */
+    /** Speaks just enough of Kafka's protocol to list brokers, describe topics and answer for the controller. */
     private final class Stub {
         final int id;
         final ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
@@ -161,8 +167,10 @@ class BrokerSurveyTest {
             if (asked.apiKey() == ApiKeys.API_VERSIONS) {
                 var versions = new ApiVersionsResponseData();
                 versions.apiKeys().add(ApiVersionsResponse.toApiVersion(ApiKeys.METADATA));
+                versions.apiKeys().add(ApiVersionsResponse.toApiVersion(ApiKeys.DESCRIBE_QUORUM));
                 return versions;
             }
+            if (asked.apiKey() == ApiKeys.DESCRIBE_QUORUM) return new DescribeQuorumResponseData().setErrorCode(fromController.code());
             var metadata = new MetadataResponseData();
             for (Stub broker : listed)
                 metadata.brokers()
