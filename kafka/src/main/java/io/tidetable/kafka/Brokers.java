@@ -1,5 +1,8 @@
 package io.tidetable.kafka;
 
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.errors.TimeoutException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -24,6 +27,7 @@ import org.apache.kafka.common.errors.InterruptException;
 /** What a source asks Kafka, apart from records. The calls block. */
 final class Brokers implements AutoCloseable {
     private static final int TIMEOUT_MILLIS = 3000;
+    private static final int CHECK_FETCH_BYTES = 1 << 20;
 
     private final SourceSettings settings;
     private final Admin admin;
@@ -58,6 +62,29 @@ final class Brokers implements AutoCloseable {
             return false;
         } catch (InterruptedException e) {
             throw new InterruptException(e);
+        }
+    }
+
+    /** Whether the log has a record from the dates' first offset to the mark that is newer than they say. */
+    static boolean hasNewer(SourceSettings settings, TopicPartition partition, ReadDates dates, Mark mark) {
+        var bytes = new PollBudget();
+        Duration patience = Duration.ofMillis(TIMEOUT_MILLIS);
+        try (var consumer = new KafkaConsumer<>(settings.consumerConfig(CHECK_FETCH_BYTES), bytes, bytes)) {
+            OffsetAndTimestamp first = consumer.offsetsForTimes(Map.of(partition, dates.firstExcludedMillis()), patience).get(partition);
+            if (first == null) return false;
+            // That may be a transaction's marker, an aborted record, or one from before the reading began.
+            long next = Math.max(first.offset(), dates.fromOffset());
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, next);
+            while (next < mark.offset()) {
+                bytes.renew();
+                for (var record : consumer.poll(patience))
+                    if (record.offset() < mark.offset() && dates.exclude(record)) return true;
+                long reached = consumer.position(partition);
+                if (reached == next) throw new TimeoutException("the leader of " + partition + " sends no records");
+                next = reached;
+            }
+            return false;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidetable.kafka;
 
+import java.util.function.BiPredicate;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
@@ -24,17 +25,26 @@ final class LogCheck {
     private static final int UNSEEN = -2;
 
     private final BooleanSupplier keepsAll;
+    private final BiPredicate<ReadDates, Mark> hasNewer;
 
     private State state = State.SAME;
     private @Nullable Mark mark;
+    private ReadDates dates = ReadDates.UNKNOWN;
+
+    /** Whether the dates are those of all records from their first offset to where the reading stands. */
+    private boolean datesContinue;
 
     /** That of the records which may follow without another check. */
     private int leaderEpoch = UNSEEN;
 
     private long silences;
 
-    /** @param keepsAll asks the brokers whether the topic is certainly not compacted */
-    LogCheck(BooleanSupplier keepsAll) {
+    /**
+     * @param keepsAll asks the brokers whether the topic is certainly not compacted
+     * @param hasNewer asks them whether the log has a record before the mark that the dates exclude
+     */
+    LogCheck(BooleanSupplier keepsAll, BiPredicate<ReadDates, Mark> hasNewer) {
+        this.hasNewer = hasNewer;
         this.keepsAll = keepsAll;
     }
 
@@ -45,6 +55,24 @@ final class LogCheck {
     @Nullable
     Mark mark() {
         return mark;
+    }
+
+    ReadDates dates() {
+        return dates;
+    }
+
+    /** An earlier reader may have got further than its mark, and then left no dates of the records between. */
+    void resume(@Nullable Mark stored, ReadDates storedDates, long nextOffset) {
+        startFrom(stored);
+        dates = storedDates;
+        datesContinue = stored != null && stored.offset() + 1 == nextOffset && dates.fromOffset() <= nextOffset;
+    }
+
+    /** Call for each record that is sent. */
+    void onRecord(ConsumerRecord<?, ?> record) {
+        if (!datesContinue) dates = new ReadDates(record.offset(), dates.newestSecond());
+        datesContinue = true;
+        dates = dates.with(record);
     }
 
     void startFrom(@Nullable Mark stored) {
@@ -71,7 +99,7 @@ final class LogCheck {
         if (state == State.FETCHING) {
             if (!records.isEmpty() && isFetching(records.getFirst().offset())) compare(records.getFirst());
             // A transaction's marker or an aborted record is where the mark was, or else compaction has been there.
-            else if (keepsAll.getAsBoolean()) state = State.DIFFERENT;
+            else if (keepsAll.getAsBoolean() || hasNewerBeforeMark()) state = State.DIFFERENT;
             else startFrom(null);
             return false;
         }
@@ -80,6 +108,10 @@ final class LogCheck {
             state = State.DUE;
         }
         return state == State.SAME;
+    }
+
+    private boolean hasNewerBeforeMark() {
+        return mark != null && dates.fromOffset() < mark.offset() && hasNewer.test(dates, mark);
     }
 
     private void compare(ConsumerRecord<ByteBuffer, ByteBuffer> atMark) {

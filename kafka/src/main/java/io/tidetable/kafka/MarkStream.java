@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Keeps a partition's last committed {@link Mark}, or its {@link EpochHistory}, as the offset of a stream without events, for whoever reads next. */
+/** Keeps one of the {@link Bookmarks}, a number that never falls, as the offset of a stream without events. */
 final class MarkStream {
     private final Feed.Task task;
     private final Tidetable cluster;
@@ -23,16 +23,25 @@ final class MarkStream {
     }
 
     CompletableFuture<Long> load() {
-        stored = task.position(name);
+        return loadAfter(CompletableFuture.completedFuture(0L));
+    }
+
+    CompletableFuture<Long> loadAfter(CompletableFuture<?> first) {
+        stored = first.thenCompose(_ -> task.position(name));
         return stored;
     }
 
+    /** Whether that number or a higher one is known to be stored. */
+    boolean holds(long offset) {
+        return stored.isDone() && stored.resultNow() >= offset;
+    }
+
     /** Any thread. */
-    void onCommitted(long offset) {
+    void want(long offset) {
         wanted.set(offset);
     }
 
-    /** Sends the newest mark, unless one is on its way. Does not block. */
+    /** Sends the newest number, unless one is on its way. Does not block. */
     void store() {
         if (!stored.isDone()) return;
         long from = stored.resultNow();

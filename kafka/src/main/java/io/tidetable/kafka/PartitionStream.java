@@ -37,14 +37,13 @@ final class PartitionStream {
 
     private final Tidetable cluster;
     private final Function<String, CompletableFuture<Long>> positions;
-    private final MarkStream marks;
-    private final MarkStream histories;
+    private final Bookmarks bookmarks;
     private final ProducerOptions options;
 
     /** Whether the cluster may refuse this partition until another has caught up, which the same thread may have to read. */
     private final boolean inEventTime;
 
-    private record Stored(long position, long mark, long history) {}
+    private record Stored(long position, Bookmarks.Stored bookmarks) {}
 
     private record Jump(Position to, String why) {}
 
@@ -63,8 +62,7 @@ final class PartitionStream {
             Tidetable cluster,
             Function<String, CompletableFuture<Long>> positions,
             LogCheck check,
-            MarkStream marks,
-            MarkStream histories,
+            Bookmarks bookmarks,
             ProducerOptions options,
             boolean inEventTime) {
         this.inEventTime = inEventTime;
@@ -73,15 +71,13 @@ final class PartitionStream {
         this.cluster = cluster;
         this.positions = positions;
         this.check = check;
-        this.marks = marks;
-        this.histories = histories;
+        this.bookmarks = bookmarks;
         this.options = options;
     }
 
     /** Takes the next step towards reading, without blocking. Whether the partition may be fetched now. */
     boolean prepare(Consumer<Position> seek, RecordDecoder events) {
-        marks.store();
-        histories.store();
+        bookmarks.store();
         if (producer != null && broken.get()) rewindAfter(RETRY);
         if (producer != null) return finishJump(events) && !(inEventTime && progress.stalled(System.nanoTime()));
         if (System.nanoTime() - resumeNanos < 0) return false;
@@ -98,18 +94,14 @@ final class PartitionStream {
         broken = new AtomicBoolean();
         producer = cluster.producer(options.withStream(options.stream(), offset));
         progress.onRewound(offset);
-        check.startFrom(Mark.stored(stored.mark(), at));
-        history.startFrom(at, stored.history());
+        check.resume(Mark.stored(stored.bookmarks.mark(), at), stored.bookmarks.dates(), at.offset());
+        history.startFrom(at, stored.bookmarks.history());
         seek.accept(at);
         return true;
     }
 
     private CompletableFuture<Stored> load() {
-        CompletableFuture<Long> offset = positions.apply(options.stream());
-        CompletableFuture<Long> mark = marks.load();
-        CompletableFuture<Long> past = histories.load();
-        return CompletableFuture.allOf(offset, mark, past)
-                .thenApply(_ -> new Stored(offset.join(), mark.join(), past.join()));
+        return positions.apply(options.stream()).thenCombine(bookmarks.load(), Stored::new);
     }
 
     /** How far records have been handed over, or null while the partition is not being read. */
@@ -129,6 +121,7 @@ final class PartitionStream {
         if (from == null) return true;
         for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
             events.add(record);
+            check.onRecord(record);
             history.onRecord(record.leaderEpoch().orElse(-1), record.offset());
             if (events.batch().sizeBytes() >= BATCH_BYTES
                     && !handUnlessStalled(events, from.advance(record.offset() + 1, record.leaderEpoch()), record))
@@ -175,12 +168,14 @@ final class PartitionStream {
         if (producer != null && to > producer.nextOffset()) {
             AtomicBoolean flag = broken;
             Mark mark = check.mark();
+            ReadDates dates = check.dates();
+            bookmarks.onHanded(dates);
             long past = history.streamOffset();
             CompletableFuture<Long> committed = producer.send(events.batch(), to);
             progress.onHanded(to, System.nanoTime());
             var _ = committed.whenComplete((epoch, failure) -> {
-                if (failure == null && mark != null) marks.onCommitted(mark.streamOffset(next));
-                if (failure == null) histories.onCommitted(past);
+                if (failure == null && mark != null) bookmarks.onMarkCommitted(mark.streamOffset(next), dates);
+                if (failure == null) bookmarks.onHistoryCommitted(past);
                 if (failure == null) progress.onCommitted(to, System.nanoTime());
                 else if (!flag.getAndSet(true))
                     LOG.debug("Stream {} rewinds: {}", options.stream(), failure.getMessage());

@@ -31,9 +31,8 @@ final class Share implements AutoCloseable {
                 progress,
                 cluster,
                 task::position,
-                new LogCheck(() -> Brokers.keepsAll(settings)),
-                new MarkStream(task, cluster, topic.markStream(partition.partition())),
-                new MarkStream(task, cluster, topic.historyStream(partition.partition())),
+                new LogCheck(() -> Brokers.keepsAll(settings), (dates, mark) -> Brokers.hasNewer(settings, partition, dates, mark)),
+                new Bookmarks(task, cluster, topic, partition.partition()),
                 options.withStream(topic.stream(partition.partition()), 0),
                 task.inEventTime())));
         int threads = Math.min(settings.readers(), streams.size());

@@ -54,6 +54,16 @@ record Topic(String name, String id, int partitions, int attempt) {
         return startStream() + "#" + partition + ":past";
     }
 
+    /** See {@link ReadDates}. */
+    String datedFromStream(int partition) {
+        return startStream() + "#" + partition + ":from";
+    }
+
+    /** See {@link ReadDates}. */
+    String newestSecondStream(int partition) {
+        return startStream() + "#" + partition + ":date";
+    }
+
     /** A stream with no events, whose offset is the reading's state. */
     String startStream() {
         return namePrefix() + reading();

@@ -15,10 +15,15 @@ import org.junit.jupiter.api.Test;
 
 class LogCheckTest {
     private boolean compacted = true;
-    private final LogCheck check = new LogCheck(() -> !compacted);
+
+    /** Whether a record before the mark is dated a minute after those that were read. */
+    private boolean newer;
+
+    private final LogCheck check = new LogCheck(() -> !compacted, (dates, _) -> newer && dates.firstExcludedMillis() <= 61_700);
 
     @BeforeEach
     void read() {
+        check.onRecord(record(1, 30, "first"));
         check.onRead(record(1, 59, "second"));
         assertThat(check.begin(0)).isEmpty();
     }
@@ -57,7 +62,23 @@ class LogCheckTest {
     }
 
     @Test
-    void expectedToFailNorIsThatOfACompactedTopic() {
+    void norIsThatOfACompactedTopic() {
+        newer = true;
+        assertThat(afterGapAtTheMark()).isEqualTo(LogCheck.State.DIFFERENT);
+    }
+
+    @Test
+    void datesDoNotReachBackOverRecordsThatAnotherReaderSentWithoutAMark() {
+        for (long next : List.of(60L, 70L)) {
+            check.resume(new Mark(59, 0), new ReadDates(30, 0), next);
+            check.onRecord(record(1, next, "next"));
+            assertThat(check.dates()).isEqualTo(new ReadDates(next == 60 ? 30 : 70, 1));
+        }
+    }
+
+    /** Its producers gave the new records old timestamps, so it could be the log that was read. */
+    @Test
+    void expectedToFailNorIsThatOfACompactedTopicWithNoNewerRecord() {
         LogCheck.State found = afterGapAtTheMark();
         assertThatThrownBy(() -> assertThat(found).isEqualTo(LogCheck.State.DIFFERENT))
                 .isInstanceOf(AssertionError.class);

@@ -67,9 +67,8 @@ class PushedBackPartitionTest {
                 new Progress(System.nanoTime(), Duration.ofDays(1).toNanos()),
                 cluster,
                 _ -> CompletableFuture.completedFuture(0L),
-                new LogCheck(() -> false),
-                new MarkStream(task, cluster, "marks"),
-                new MarkStream(task, cluster, "marks"),
+                new LogCheck(() -> false, (_, _) -> false),
+                new Bookmarks(task, cluster, new Topic("clicks", "id", 1), 0),
                 ProducerOptions.of("events").withStream("clicks-0", 0),
                 true);
         assertThat(mayFetch()).isTrue();
