@@ -11,6 +11,9 @@ Found by a model testing the core.
 
 **Fix:** a jar's versions share its classes, unless its definition assigns a static field. `StaticWrites` finds that in the bytecode, by following the calls from the constructor and `define` within the job's package.
 
-Left, since no loader suits both kinds: a `define` that changes an object in a `static final` field, or assigns a field only in a lambda or another package, and a jar with native methods. The manual says that a fold may depend on no such field.
+`StaticObjects` also finds a method among those that takes an object from a static field and changes one of that type: by a store into an array, an assignment to a field, or a call with arguments whose result is not used. Loggers do not count.
 
-**Test:** `StaticFieldsTest`, in which the case of the object is expected to fail. **Cost:** such a job's code starts cold after each deploy.
+Left, since no loader suits both kinds: a change that is made only in a lambda, in another package or by a method that is handed the object, and a jar with native methods. The manual says that a fold may depend on no such field.
+To check every deploy in a loader of its own was rejected on paper. The controller would need room for a large constant twice, and an accepted deploy would still change the version before it.
+
+**Test:** `StaticFieldsTest`, in which the case of the lambda is expected to fail. **Cost:** such a job's code starts cold after each deploy.

@@ -1,5 +1,8 @@
 package io.tidetable.engine;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,10 +27,7 @@ class StaticFieldsTest {
         @Override
         public void define(JobBuilder job) {
             raise(job.intParameter("fee", 1));
-            var events = job.source("events");
-            var accounts = job.table("accounts");
-            var paid = accounts.integer("paid");
-            events.keyBy(events.key("key")).fold("pay", accounts, (_, row, _) -> row.add(paid, fee));
+            Payments.charge(job, () -> fee);
         }
     }
 
@@ -37,10 +37,60 @@ class StaticFieldsTest {
         @Override
         public void define(JobBuilder job) {
             FEE[0] = job.intParameter("fee", 1);
-            var events = job.source("events");
-            var accounts = job.table("accounts");
-            var paid = accounts.integer("paid");
-            events.keyBy(events.key("key")).fold("pay", accounts, (_, row, _) -> row.add(paid, FEE[0]));
+            Payments.charge(job, () -> FEE[0]);
+        }
+    }
+
+    public static final class FeesInAMap implements Job {
+        private static final Map<String, Integer> FEES = new HashMap<>();
+
+        @Override
+        public void define(JobBuilder job) {
+            FEES.put("fee", job.intParameter("fee", 1));
+            Payments.charge(job, () -> FEES.get("fee"));
+        }
+    }
+
+    public static final class FeesInAnObject implements Job {
+        private static final FeesInAnObject SETTINGS = new FeesInAnObject();
+        private long fee;
+
+        @Override
+        public void define(JobBuilder job) {
+            FeesInAnObject settings = SETTINGS;
+            settings.fee = job.intParameter("fee", 1);
+            Payments.charge(job, () -> SETTINGS.fee);
+        }
+    }
+
+    public static final class FeesSetInALambda implements Job {
+        private static long fee;
+
+        @Override
+        public void define(JobBuilder job) {
+            List.of("fee").forEach(name -> fee = job.intParameter(name, 1));
+            Payments.charge(job, () -> fee);
+        }
+    }
+
+    public interface Payments {
+ static void charge(JobBuilder job, LongSupplier fee) {
+        var events = job.source("events");
+        var accounts = job.table("accounts");
+        var paid = accounts.integer("paid");
+        events.keyBy(events.key("key")).fold("pay", accounts, (_, row, _) -> row.add(paid, fee.getAsLong()));
+    }}
+
+    public static final class LoggedScores implements Job {
+        private static final System.Logger LOG = System.getLogger("scores");
+        private static final long[] MODEL = new long[1000];
+        private static final Map<String, Integer> DEFAULTS = new HashMap<>();
+
+        @Override
+        public void define(JobBuilder job) {
+            long[] ends = {MODEL[0], MODEL[999]};
+            LOG.log(System.Logger.Level.DEBUG, "{0} to {1}", ends[0], ends[1]);
+            job.intParameter("threshold", DEFAULTS.getOrDefault("threshold", 1));
         }
     }
 
@@ -65,7 +115,7 @@ class StaticFieldsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(classes = {Scores.class, NativeScores.class})
+    @ValueSource(classes = {Scores.class, LoggedScores.class, NativeScores.class})
     void theVersionsOfAJarShareItsConstantsAndItsNativeLibrary(Class<?> job) throws IOException {
         byte[] jar = Jars.of(job, job.getName());
         Job first = JarLoader.instantiate(new JobSpec(jar, List.of()));
@@ -74,38 +124,33 @@ class StaticFieldsTest {
         assertThat(second.getClass()).isSameAs(first.getClass()).isNotSameAs(job);
     }
 
-    @Test
-    void definingTheSameJarAgainLeavesTheRunningJobAlone() throws IOException {
-        byte[] jar = Jars.of(Fees.class, Fees.class.getName());
-        JobSpec running = new JobSpec(jar, List.of());
-        JobSpec misspelt =
-                new JobSpec(jar, List.of(new JobSpec.Parameter("fee", "1000"), new JobSpec.Parameter("feee", "3")));
-        try (Rig rig = new Rig(job -> JarLoader.instantiate(running).define(job), 1, 1);
-                OffHeapEngine controller = new OffHeapEngine()) {
-            assertThatThrownBy(() -> controller.describe(misspelt, rig.catalog)).hasMessageContaining("feee");
-            controller.describe(running, rig.catalog);
-
-            rig.send("events", Packing.pack("ann")).commit();
-
-            assertThat(rig.read("accounts", "ann")).containsExactly(1L);
-        }
+    @ParameterizedTest
+    @ValueSource(classes = {Fees.class, FeesInAnArray.class, FeesInAMap.class, FeesInAnObject.class})
+    void definingTheSameJarAgainLeavesTheRunningJobAlone(Class<?> job) throws IOException {
+        assertThat(paidAfterOtherDefinitions(job)).containsExactly(1L);
     }
 
     @Test
-    void expectedToFailARefusedDeployLeavesAnObjectInAStaticFieldAlone() throws IOException {
-        byte[] jar = Jars.of(FeesInAnArray.class, FeesInAnArray.class.getName());
+    void expectedToFailSoItDoesIfALambdaAssignsTheField() throws IOException {
+        List<Object> paid = paidAfterOtherDefinitions(FeesSetInALambda.class);
+        assertThatThrownBy(() -> assertThat(paid).containsExactly(1L))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("1000");
+    }
+
+    private static List<Object> paidAfterOtherDefinitions(Class<?> type) throws IOException {
+        byte[] jar = Jars.of(type, type.getName());
         JobSpec running = new JobSpec(jar, List.of());
         JobSpec misspelt =
                 new JobSpec(jar, List.of(new JobSpec.Parameter("fee", "1000"), new JobSpec.Parameter("feee", "3")));
         try (Rig rig = new Rig(job -> JarLoader.instantiate(running).define(job), 1, 1);
                 OffHeapEngine controller = new OffHeapEngine()) {
+            controller.describe(running, rig.catalog);
             assertThatThrownBy(() -> controller.describe(misspelt, rig.catalog)).hasMessageContaining("feee");
 
             rig.send("events", Packing.pack("ann")).commit();
 
-            assertThatThrownBy(() -> assertThat(rig.read("accounts", "ann")).containsExactly(1L))
-                    .isInstanceOf(AssertionError.class)
-                    .hasMessageContaining("1000");
+            return rig.read("accounts", "ann");
         }
     }
 }

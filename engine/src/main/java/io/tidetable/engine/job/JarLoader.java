@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Loads a job's jar from memory. The jar's classes come before the node's, so a job may bring its own libraries.
  *
  * <p>The versions of one jar share its classes, and so any large constant or native library that those load. A job whose
- * definition assigns static fields gets classes of its own each time, or checking a deploy would change the running job.
+ * definition changes static fields gets classes of its own each time, or checking a deploy would change the running job.
  */
 public final class JarLoader extends ClassLoader {
     private static final int MOST_UNPACKED_BYTES = 256 << 20;

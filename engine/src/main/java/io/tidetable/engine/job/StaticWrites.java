@@ -2,7 +2,7 @@ package io.tidetable.engine.job;
 
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
@@ -14,9 +14,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Finds whether defining a job assigns a static field. It follows the calls from the job's constructor and its {@code
- * define} through the job's own package and those below it. It leaves out static initialisers, which run once, and lambdas,
- * which are mostly folds.
+ * Finds whether defining a job assigns a static field, or {@link StaticObjects changes the object} in one. It follows the
+ * calls from the job's constructor and its {@code define} through the job's own package and those below it.
+ * It leaves out static initialisers, which run once, and lambdas, which are mostly folds.
  */
 final class StaticWrites {
     private final Map<String, byte[]> files;
@@ -57,11 +57,11 @@ final class StaticWrites {
                     .isPresent();
         return methods.stream()
                 .flatMap(method -> method.code().stream())
-                .flatMap(body -> body.elementStream())
-                .anyMatch(this::writes);
+                .map(body -> body.elementStream().filter(Instruction.class::isInstance).map(Instruction.class::cast).toList())
+                .anyMatch(body -> body.stream().anyMatch(this::writes) || StaticObjects.areChangedBy(body, name -> files.containsKey(name + ".class")));
     }
 
-    private boolean writes(CodeElement instruction) {
+    private boolean writes(Instruction instruction) {
         return switch (instruction) {
             case FieldInstruction access -> access.opcode() == Opcode.PUTSTATIC;
             case InvokeInstruction call ->
