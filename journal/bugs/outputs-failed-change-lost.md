@@ -9,10 +9,11 @@ Found by a model testing outputs.
 **Fix:** a deploy adds a source `retry:changes:TABLE` to the catalog, which takes no input and keeps the fields of that table's changes. A deploy that alters the fields adds another.
 The letter names that source, so `list` shows its fields, and a resend converts it by field name and passes it to the running job's steps.
 
-**Left:** a job that an earlier release deployed has no such source until its next deploy, so that its lineage replays as it ran. Letters from before that deploy still cannot be sent.
-Such a letter holds packed values without names, and `before(a)` packs like `after(b)`, so only the jar that made it can read it. For a jar that has been replaced and forgotten, no fix is possible.
-For the one that runs at the first deploy after the upgrade, that deploy could load it and keep its fields with its first epoch. That was not built.
+A job that an earlier release deployed has no such source, so that its lineage replays as it ran, and its letters name none. They hold packed values without names, and `before(a)` packs like `after(b)`, so only the jar that made them can read them.
+The first deploy after the upgrade therefore loads the running job once more, and keeps the fields of its changes with its first epoch (`UnnamedChanges`). `list` and `resend` give that source to the letters from that epoch on.
 
-**Tests:** `DeadLetterTest.aChangeThatFailedIsTakenAgainByAJobThatAsksForOtherFields`. `expectedToFailSoIsOneThatFailedInAJobThatTheFifthReleaseDeployed` shows what is left.
+**No fix is possible** for the letters of a job that has been replaced and forgotten. Nor can those of a cluster that an earlier release restored be told from its backup's, whose epochs have the same numbers. Both kinds stay, and are named.
+
+**Tests:** `DeadLetterTest.aChangeThatFailedIsTakenAgainByAJobThatAsksForOtherFields` and `soIsOneThatFailedInAJobThatTheFifthReleaseDeployed`. `expectedToFailSoIsOneOfAJobThatTheFifthReleaseReplaced` shows what is left.
 
 **Cost:** one more source in the catalog for each table whose changes are taken.

@@ -1,5 +1,7 @@
 package io.tidetable.engine;
 
+import io.tidetable.engine.job.ChangeLetters;
+import io.tidetable.core.port.OutputClock;
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.Lookups;
@@ -55,6 +57,15 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
         return DeclaredOrder.deploy(Definition.of(job, jobs), previous);
     }
 
+    @Override
+    public Catalog nameChanges(JobSpec job, Catalog catalog, long firstEpoch) {
+        try {
+            return ChangeLetters.nameAfterwards(Definition.of(job, jobs, catalog), catalog, firstEpoch);
+        } catch (IllegalArgumentException _) {
+            return catalog;
+        }
+    }
+
     /** @throws IllegalArgumentException if the job can be loaded neither as this release deploys it, nor as an earlier one did */
     public void checkLoads(JobSpec job) {
         try {
@@ -71,6 +82,11 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
         var program = new CompiledProgram(plan, partitions, job.restoring().isPresent(), store, watchdog, timers);
         programs.add(program);
         return program;
+    }
+
+    @Override
+    public void learn(OutputClock clock) {
+        store.learn(clock);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidetable.engine;
 
+import io.tidetable.wire.UnnamedChanges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -289,9 +290,20 @@ class DeadLetterTest {
         }
     }
 
-    /** Its catalog has no source that keeps the fields of changes. */
     @Test
-    void expectedToFailSoIsOneThatFailedInAJobThatTheFifthReleaseDeployed() {
+    void soIsOneThatFailedInAJobThatTheFifthReleaseDeployed() {
+        assertThat(totalAfterUpgrade(0)).containsExactly(14L);
+    }
+
+    /** The job that made it is gone, and with it the names of its values. */
+    @Test
+    void expectedToFailSoIsOneOfAJobThatTheFifthReleaseReplaced() {
+        List<Object> total = totalAfterUpgrade(1);
+        assertThatThrownBy(() -> assertThat(total).containsExactly(14L)).isInstanceOf(AssertionError.class);
+    }
+
+    /** The catalog has no source that keeps the fields of changes. The running job began that many epochs after the letter's. */
+    private static List<Object> totalAfterUpgrade(int epochsLater) {
         try (Rig rig = new Rig(totalling(1), 4, 2)) {
             rig.catalog = new Catalog(
                     rig.catalog.version(),
@@ -303,10 +315,10 @@ class DeadLetterTest {
             rig.send("events", Packing.pack("a", 1L), Packing.pack("a", 13L)).commit();
             assertThat(rig.scan("dead_letters", rig.committed)).hasSize(1);
 
+            rig.catalog = rig.engine.nameChanges(new JobSpec(new byte[0], List.of()), rig.catalog, rig.committed + epochsLater);
             rig.deploy(totalling(3));
             resend(rig).commit();
-            var totals = rig.read("totals", "a");
-            assertThatThrownBy(() -> assertThat(totals).containsExactly(14L)).isInstanceOf(AssertionError.class);
+            return rig.read("totals", "a");
         }
     }
 
@@ -396,9 +408,14 @@ class DeadLetterTest {
                         .map(letter -> new Resent(
                                         Packing.utf8(letter.getKey()),
                                         (String) letter.getValue().get(1),
-                                        (String) letter.getValue().get(2))
+                                        sourceOf(letter.getValue(), rig))
                                 .withRecord(((String) letter.getValue().get(3)).getBytes(StandardCharsets.ISO_8859_1)))
                         .toArray(byte[][]::new));
+    }
+
+    private static String sourceOf(List<Object> letter, Rig rig) {
+        String named = (String) letter.get(2);
+        return named.isEmpty() ? UnnamedChanges.source(rig.catalog, (String) letter.get(1), rig.committed).orElse("") : named;
     }
 
     private static byte[] event(String key, Where where, long amount) {

@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.UnnamedChanges;
 import io.tidetable.client.Row;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
@@ -44,15 +45,15 @@ record DeadLetter(
                 Catalog.DEAD_LETTERS,
                 SCAN_THREADS,
                 page -> page.forEach((key, row) -> {
+                    String failed = row.getString("stage");
+                    var place = LetterPlace.of(new String(key, StandardCharsets.UTF_8), failed, row.getString("cause"));
+                    String source = row.getString("source");
                     DeadLetter letter = new DeadLetter(
                             ByteBuffer.wrap(key),
-                            LetterPlace.of(
-                                    new String(key, StandardCharsets.UTF_8),
-                                    row.getString("stage"),
-                                    row.getString("cause")),
+                            place,
                             row.getLong("time"),
-                            row.getString("stage"),
-                            row.getString("source"),
+                            failed,
+                            source.isEmpty() ? UnnamedChanges.source(snapshot.catalog(), failed, place.epoch()).orElse("") : source,
                             row.getString("cause"),
                             row.getBytes("record"));
                     synchronized (lock) {

@@ -1,5 +1,7 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.wire.Restoring;
+import io.tidetable.wire.UnnamedChanges;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
@@ -248,11 +250,29 @@ final class AdminDesk {
                 if (prepared.isEmpty() && !proposed) refuse(asked, "the job did not finish defining itself");
                 else if (asked.equals(current) && isHeld()) putOff(asked);
             });
-            describe(context, job, previous, problem -> refuse(asked, change.explain(problem)), catalog -> {
+            Supplier<Catalog> before = asked.request() instanceof Request.RestoreJob ? () -> previous : withNamedChanges(running);
+            describe(context, job, before, problem -> refuse(asked, change.explain(problem)), catalog -> {
                 if (asked.equals(current)) prepared = List.of(new Decision.Deploy(job, catalog));
                 wake.run();
             });
         }
+    }
+
+    /**
+     * The running job's catalog, for a worker to get. Only now can the {@link UnnamedChanges} of an earlier release's job still be named.
+     * Letters that a restore has brought cannot be told from that job's by their epochs, and may be another's.
+     */
+    private Supplier<Catalog> withNamedChanges(JobVersion running) {
+        ClusterState state = context.state();
+        if (running.catalog().sourceIndex(Catalog.DECLARED_ORDER) >= 0
+                || state.streams().stream().anyMatch(each -> each.stream().name().startsWith(Restoring.STREAM_PREFIX)))
+            return running::catalog;
+        long firstEpoch = state.jobs().reversed().stream()
+                .takeWhile(job -> job.spec().equals(running.spec()))
+                .toList()
+                .getLast()
+                .firstEpoch();
+        return () -> context.ports().engine().nameChanges(running.spec(), running.catalog(), firstEpoch);
     }
 
     private void drain(Asked asked, String node, Decision decision) {
@@ -292,11 +312,12 @@ final class AdminDesk {
     static void describe(
             LeaderContext context,
             JobSpec job,
-            @Nullable Catalog previous,
+            @Nullable Supplier<Catalog> before,
             Consumer<String> refused,
             Consumer<Catalog> accepted) {
         Supplier<Described> work = () -> {
             try {
+                Catalog previous = before == null ? null : before.get();
                 Catalog catalog = context.ports().engine().describe(job, previous);
                 context.ports().sources().check(job.parameters(), catalog);
                 // A first job's input may be set up after its cluster, and a refusal would halt the node.

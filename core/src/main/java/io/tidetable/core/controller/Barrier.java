@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +76,9 @@ final class Barrier {
 
     /** Whether the epoch opened before all segments were active. Its length then says nothing of its size. */
     private boolean early;
+
+    /** Whether batch time may have passed since the last commit in which no output could be read. */
+    private boolean resumes = true;
 
     private long tick;
     private long dueNanos;
@@ -221,6 +223,8 @@ final class Barrier {
     }
 
     private void readClocks() {
+        resumes |= clock.mayLeap();
+        if (!clock.hasBeenRead() && state.timeStoodStill()) clock.standStill();
         clock.measured(
                 committedMillis() + TimeUnit.NANOSECONDS.toMillis(reports.sinceCommitNanos()), reports.sawItAll());
         clock.follow(reports.wallMillis(), tickNanos, state.job().catalog());
@@ -281,13 +285,18 @@ final class Barrier {
         BitSet touched = new BitSet();
         prepared.values().forEach(report -> report.touched().forEach(partition -> touched.set(partition.partition())));
         var commit = new Decision.Commit(epoch, touched.toByteArray(), manifest.consumed());
-        return Stream.concat(allowances.deferral(prepared.values()).stream(), Stream.of(commit))
-                .toList();
+        List<Decision> decisions = new ArrayList<>(allowances.deferral(prepared.values()));
+        if (resumes && state.committed() > 0 && beginningRestore().isEmpty())
+            decisions.add(new Decision.Resume(epoch.timeMillis()));
+        decisions.add(commit);
+        return List.copyOf(decisions);
     }
 
     /** Call after each of this controller's proposals has taken effect. */
     void decided(Proposal proposal) {
         if (proposal.decisions().stream().noneMatch(Decision.Commit.class::isInstance)) return;
+        // That epoch had its time before its owners had loaded their rows.
+        resumes = early;
         finish();
         // One owner reads all of a stored batch, so a piece says nothing of who is slow.
         if (!allowances.heldWorkBack()) tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);

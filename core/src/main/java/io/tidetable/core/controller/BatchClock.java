@@ -1,13 +1,11 @@
 package io.tidetable.core.controller;
 
 import io.tidetable.wire.Catalog;
-import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.Status;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * R11: batch time. It never goes back and rows expire by it, so calendar clocks that ran ahead would destroy rows for good.
@@ -62,16 +60,14 @@ final class BatchClock {
     void follow(long wallMillis, long nowNanos, Catalog catalog) {
         long passed = TimeUnit.NANOSECONDS.toMillis(nowNanos - readNanos);
         readNanos += TimeUnit.MILLISECONDS.toNanos(passed);
-        if (stoodStill && passed > harmlessMillis(catalog)) passed = 0;
+        // After pieces, a stop is a part of their pause.
+        long unseen = first ? Math.min(wallMillis, measuredMillis) - millis : 0;
+        if (stoodStill && Math.max(passed, unseen) > harmlessToRowsMillis(catalog)) passed = unseen = 0;
         stoodStill = false;
         // While the clocks are behind it goes at half speed, so that rows still expire.
-        millis = Math.clamp(wallMillis, millis + passed / 2, millis + passed + Math.ceilDiv(passed, GAIN_DIVISOR));
-        // Nobody could read an output during the stop, so that must not use up its records' time.
-        if (first)
-            millis += Math.clamp(
-                    Math.min(wallMillis, measuredMillis) - millis,
-                    0,
-                    harmlessMillis(catalog.tables().stream().filter(table -> Outputs.isLog(table.name()))));
+        millis = Math.max(
+                millis + unseen,
+                Math.clamp(wallMillis, millis + passed / 2, millis + passed + Math.ceilDiv(passed, GAIN_DIVISOR)));
         boolean believed = (first && !measuredWhole) || nowNanos - inStepNanos >= PROBATION.toNanos();
         if (accepted || (believed && wallMillis - millis <= harmlessMillis(catalog)))
             millis = Math.max(millis, wallMillis);
@@ -96,13 +92,13 @@ final class BatchClock {
     }
 
     private static long harmlessMillis(Catalog catalog) {
-        long forRows = harmlessMillis(catalog.tables().stream());
+        long forRows = harmlessToRowsMillis(catalog);
         // Timers fire for good too. They skip only a lag that is too short for status to ask for an operator.
         return catalog.hasTimers() ? Math.min(forRows, PROBATION.toMillis()) : forRows;
     }
 
-    private static long harmlessMillis(Stream<Catalog.Table> tables) {
-        return tables.filter(table -> table.expiryMillis() > 0)
+    private static long harmlessToRowsMillis(Catalog catalog) {
+        return catalog.tables().stream().filter(table -> table.expiryMillis() > 0)
                 .mapToLong(table -> table.expiryMillis() / HARMLESS_DIVISOR)
                 .min()
                 .orElse(Long.MAX_VALUE);
@@ -110,6 +106,11 @@ final class BatchClock {
 
     boolean hasBeenRead() {
         return !first;
+    }
+
+    /** Whether the next call of {@link #follow} may skip time in which no epoch ran, however much that takes off rows' lives. */
+    boolean mayLeap() {
+        return first || accepted;
     }
 
     long millis() {

@@ -15,12 +15,21 @@ public interface Engine {
     Catalog describe(JobSpec job, @Nullable Catalog previous);
 
     /**
+     * The catalog of a running job of an earlier release, with its {@link io.tidetable.wire.UnnamedChanges}. It is unchanged if the
+     * job cannot be loaded, since a deploy may be the cure for that. Any thread.
+     */
+    Catalog nameChanges(JobSpec job, Catalog catalog, long firstEpoch);
+
+    /**
      * Loads a job that {@link #describe} accepted, with the catalog that it gave. Rows can be restored under that catalog
      * afterwards, whatever the outcome. Any thread.
      *
      * @throws IllegalArgumentException with the cause, if the job fails here, or declares other things than it did then
      */
     Program load(JobSpec job, Catalog catalog, int partitions);
+
+    /** Call with each commit, before its epoch is read. */
+    void learn(OutputClock clock);
 
     /** An empty partition, which costs next to nothing until it has rows. Any thread. */
     Rows create(int partition);

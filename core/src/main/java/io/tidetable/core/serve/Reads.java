@@ -85,6 +85,7 @@ public final class Reads {
             standbys = new Replica[state.partitions()];
             for (Replica replica : standing) standbys[replica.partition()] = replica;
         }
+        context.ports().engine().learn(state.outputClock());
         view = current();
         wakeWaiters();
     }

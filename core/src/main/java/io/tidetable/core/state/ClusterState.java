@@ -1,5 +1,6 @@
 package io.tidetable.core.state;
 
+import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.ControlLog;
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Partitioning;
@@ -30,6 +31,7 @@ public final class ClusterState implements ControlLog.Machine {
     long takeovers;
     List<CommittedEpoch> recent = new ArrayList<>(List.of(new CommittedEpoch(0, 0)));
     List<JobVersion> jobs = new ArrayList<>();
+    List<OutputClock.Stop> stops = List.of();
     final Streams streams = new Streams();
     final Nodes nodes = new Nodes();
     final Purges purges = new Purges();
@@ -121,6 +123,16 @@ public final class ClusterState implements ControlLog.Machine {
     /** The latest committed epochs, oldest first. */
     public List<CommittedEpoch> recent(int count) {
         return List.copyOf(recent.subList(Math.max(0, recent.size() - count), recent.size()));
+    }
+
+    public OutputClock outputClock() {
+        return new OutputClock(stops, recent.getLast().timeMillis());
+    }
+
+    /** Whether the last commit left batch time where it was, as those of pieces do. A step of 1 ms only tells epochs apart. */
+    public boolean timeStoodStill() {
+        return recent.size() > 1
+                && Math.abs(recent.getLast().timeMillis() - recent.get(recent.size() - 2).timeMillis()) <= 1;
     }
 
     public Arrears arrears() {

@@ -76,6 +76,9 @@ public sealed interface Decision {
     /** Goes with a {@link Defer}: that epoch has stored a batch, or has applied a piece of it. */
     record Stored(StoredBatch batch) implements Decision {}
 
+    /** Outputs could not be read from the last commit until that batch time, which the {@link Commit} that follows has. */
+    record Resume(long timeMillis) implements Decision {}
+
     /** Lineage holds the partition's updates up to that position of its log. */
     record Applied(int partition, long position) {}
 }

@@ -1,5 +1,6 @@
 package io.tidetable.core.state;
 
+import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Codec;
 import io.tidetable.wire.MalformedException;
@@ -36,12 +37,13 @@ record StateImage(
         List<Purges.Image> purges,
         List<Moves.Move> moves,
         List<Arrears.Image> arrears,
-        List<StoredBatch> stored) {
-    static final int FORMAT = 6;
+        List<StoredBatch> stored,
+ List<OutputClock.Stop> stops) {
+    static final int FORMAT = 7;
     static final int FORMAT_WITH_MOVES = 4;
 
     /** By format, from 1 on: how many lists at the end it lacks. An empty list is one zero. */
-    private static final int[] LISTS_LACKING = {8, 6, 3, 2, 1, 0};
+    private static final int[] LISTS_LACKING = {9, 7, 4, 3, 2, 1, 0};
 
     private static final Codec<StateImage> CODEC = Codec.of(StateImage.class);
 
@@ -73,7 +75,7 @@ record StateImage(
                 state.purges.image(),
                 state.partitions.moves.all(),
                 state.arrears.image(),
-                state.arrears.batch().stream().toList());
+                state.arrears.batch().stream().toList(), state.stops);
     }
 
     void restore(ClusterState state) {
@@ -87,6 +89,7 @@ record StateImage(
         state.takeovers = takeovers;
         state.recent = new ArrayList<>(recent);
         state.jobs = new ArrayList<>(jobs);
+        state.stops = stops;
         state.streams.restore(streams);
         state.nodes.restore(this);
         state.purges.restore(purges);

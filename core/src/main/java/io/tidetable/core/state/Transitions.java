@@ -1,5 +1,7 @@
 package io.tidetable.core.state;
 
+import io.tidetable.core.port.OutputClock;
+import io.tidetable.wire.Outputs;
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
@@ -13,6 +15,9 @@ import java.util.Optional;
 /** What each {@link Decision} does to a {@link ClusterState}. */
 final class Transitions {
     private static final int RECENT_EPOCHS = 16;
+
+    /** A stop of up to this share of the time for which an output is kept counts against its records. */
+    private static final int NEGLIGIBLE_STOP_DIVISOR = 100;
 
     private final ClusterState state;
 
@@ -51,6 +56,7 @@ final class Transitions {
             case Decision.Checkpoint checkpoint -> state.partitions.checkpoint(checkpoint);
             case Decision.Defer defer -> state.arrears.defer(state.nextEpoch, state.recent.getLast(), defer);
             case Decision.Stored stored -> state.arrears.stored(stored.batch());
+            case Decision.Resume resume -> resume(resume.timeMillis());
             case Decision.Commit commit -> commit(commit);
             case Decision.Deploy deploy -> deploy(deploy);
             case Decision.AcceptReplay _ -> state.acceptedEpoch = state.nextEpoch++;
@@ -68,6 +74,8 @@ final class Transitions {
 
     private void deploy(Decision.Deploy deploy) {
         boolean restoring = deploy.job().restoring().isPresent();
+        // A restore sets batch time anew.
+        if (restoring) state.stops = List.of();
         // No row has expired in the empty cluster of a restore.
         long timeMillis = restoring ? 0 : state.recent.getLast().timeMillis();
         Catalog catalog = TimerDates.dated(deploy.catalog(), timeMillis);
@@ -82,6 +90,16 @@ final class Transitions {
                             : new TimerDates.Gap(before.get().batchMillis(), timeMillis));
         }
         state.jobs.add(new JobVersion(deploy.job(), catalog, state.nextEpoch));
+    }
+
+    private void resume(long timeMillis) {
+        long length = timeMillis - state.recent.getLast().timeMillis();
+        List<Catalog.Table> tables = state.job().catalog().tables();
+        for (int table = 0; table < tables.size(); table++) {
+            long kept = tables.get(table).expiryMillis();
+            if (Outputs.isLog(tables.get(table).name()) && length > kept / NEGLIGIBLE_STOP_DIVISOR)
+                state.stops = state.outputClock().with(new OutputClock.Stop(table, timeMillis, length, kept));
+        }
     }
 
     private List<Peer> peers(List<String> names) {

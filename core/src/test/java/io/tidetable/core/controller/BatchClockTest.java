@@ -86,17 +86,17 @@ class BatchClockTest {
     }
 
     @Test
-    void aMeasuredStopTakesAtMostAHundredthOfTheTimeOfAnOutputsRecords() {
+    void aMeasuredStopLeavesNoLagThoughTheJobHasAnOutput() {
         assertThat(afterMeasuredStopOfADay("t")).isEqualTo(DAY);
-        assertThat(afterMeasuredStopOfADay(Outputs.PREFIX + "bans")).isEqualTo(DAY / 100);
+        assertThat(afterMeasuredStopOfADay(Outputs.PREFIX + "bans")).isEqualTo(DAY);
     }
 
-    /** Batch time is one clock, so timers wait with the records. */
     @Test
-    void expectedToFailAMeasuredStopLeavesNoLagThoughTheJobHasAnOutput() {
-        assertThatThrownBy(() -> assertThat(afterMeasuredStopOfADay(Outputs.PREFIX + "bans"))
-                        .isEqualTo(DAY))
-                .isInstanceOf(AssertionError.class);
+    void aStopDuringPiecesDoesNotUseUpTheLifeOfWhatTheyWrote() {
+        clock.standStill();
+        clock.measured(START + DAY, true);
+        clock.follow(START + DAY, 0, catalog(DAY));
+        assertThat(offsetMillis()).isZero();
     }
 
     private static long afterMeasuredStopOfADay(String table) {

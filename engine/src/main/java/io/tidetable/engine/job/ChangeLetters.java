@@ -1,5 +1,6 @@
 package io.tidetable.engine.job;
 
+import io.tidetable.wire.UnnamedChanges;
 import io.tidetable.wire.Catalog;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.List;
  * gets a new one whenever a deploy alters the fields of its changes. None takes input, and a job that an earlier release
  * deployed has none.
  */
-final class ChangeLetters {
+public final class ChangeLetters {
     private ChangeLetters() {}
 
     static Catalog deploy(Definition job, Catalog catalog) {
@@ -21,6 +22,12 @@ final class ChangeLetters {
             if (catalog.sourceIndex(name) < 0) sources.add(new Catalog.Source(name, List.copyOf(fields), false));
         }
         return new Catalog(catalog.version(), catalog.tables(), List.copyOf(sources));
+    }
+
+    /** For the catalog of such a job, before another is deployed in its place. */
+    public static Catalog nameAfterwards(Definition job, Catalog catalog, long firstEpoch) {
+        List<String> tables = job.all(DeclaredTable.class).stream().filter(table -> table.changes != null).map(table -> table.name).toList();
+        return UnnamedChanges.noted(deploy(job, catalog), tables, firstEpoch);
     }
 
     /** Empty if the catalog has none. */

@@ -1,5 +1,6 @@
 package io.tidetable.engine.job;
 
+import io.tidetable.wire.UnnamedChanges;
 import io.tidetable.engine.tuple.Shape;
 import java.util.List;
 
@@ -20,7 +21,7 @@ public record Watch(
         List<Step> then,
         String letterSource) {
     /** Before the table's name, in that of the source of its changes' dead letters. */
-    public static final String LETTERS_PREFIX = "changes:";
+    public static final String LETTERS_PREFIX = UnnamedChanges.PREFIX;
 
     static final int OWN_FIELDS = 4;
 

@@ -1,5 +1,6 @@
 package io.tidetable.engine.run;
 
+import io.tidetable.wire.UnnamedChanges;
 import io.tidetable.api.Changes;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Watch;
@@ -140,7 +141,7 @@ final class ChangeFeed {
                     Plan.DEAD_LETTER_STAGE,
                     letters.of(
                             cause,
-                            "(changes of " + watch.change().name() + ")",
+                            UnnamedChanges.stage(watch.change().name()),
                             watch.letterSource(),
                             packed,
                             0,

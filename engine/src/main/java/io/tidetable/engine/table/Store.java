@@ -1,5 +1,9 @@
 package io.tidetable.engine.table;
 
+import io.tidetable.core.port.OutputClock;
+import io.tidetable.wire.Outputs;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.wire.Catalog;
 import java.util.HashSet;
@@ -16,6 +20,8 @@ public final class Store {
 
     private final Set<Partition> open = new HashSet<>();
     private volatile List<RowLayout> layouts = List.of();
+    private volatile BitSet outputs = new BitSet();
+    private volatile OutputClock outputClock = OutputClock.BATCH_TIME;
     private int catalogVersion = Integer.MIN_VALUE;
     private final NavigableMap<Integer, JobTimers> timersByVersion = new ConcurrentSkipListMap<>();
     private boolean closed;
@@ -23,7 +29,14 @@ public final class Store {
     public synchronized void learn(Catalog catalog) {
         if (catalog.version() <= catalogVersion) return;
         catalogVersion = catalog.version();
+        outputs = IntStream.range(0, catalog.tables().size())
+                .filter(table -> Outputs.isLog(catalog.tables().get(table).name()))
+                .collect(BitSet::new, BitSet::set, BitSet::or);
         layouts = catalog.tables().stream().map(RowLayout::new).toList();
+    }
+
+    public void learn(OutputClock clock) {
+        outputClock = clock;
     }
 
     /** For readers, which go by the timers of the job that ran their epoch. */
@@ -62,8 +75,14 @@ public final class Store {
     /** Whether a reader of the epoch with that batch time sees that version of a row. */
     boolean isLive(int table, long row, long timeMillis) {
         int form = Version.form(row);
-        return Version.isUnexpired(row, form, timeMillis)
-                || (!Version.isTombstone(form) && unfiredAt(table, timeMillis).isLive(row, form, timeMillis));
+        if (Version.isUnexpired(row, form, timeMillis)) return true;
+        if (outputs.get(table)) return Version.isUnexpired(row, form, outputClock.millis(table, timeMillis));
+        return !Version.isTombstone(form) && unfiredAt(table, timeMillis).isLive(row, form, timeMillis);
+    }
+
+    /** The time by which the epoch with that batch time frees a table's expired rows. */
+    long sweepMillis(int table, long timeMillis) {
+        return outputs.get(table) ? outputClock.certainMillis(table, timeMillis) : timeMillis;
     }
 
     /** A node that has started since a deploy may not know the job before, and then goes by the oldest that it has. */

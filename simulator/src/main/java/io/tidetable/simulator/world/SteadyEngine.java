@@ -1,5 +1,6 @@
 package io.tidetable.simulator.world;
 
+import io.tidetable.core.port.OutputClock;
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.Engine;
@@ -42,10 +43,20 @@ final class SteadyEngine implements Engine {
     }
 
     @Override
+    public Catalog nameChanges(JobSpec job, Catalog catalog, long firstEpoch) {
+        return real.nameChanges(job, catalog, firstEpoch);
+    }
+
+    @Override
     public Program load(JobSpec job, Catalog catalog, int partitions) {
         Program program = real.load(job, catalog, partitions);
         if (unloadableJobs.contains(catalog.version())) throw new IllegalArgumentException("a file is missing");
         return new SteadyProgram(program, LedgerJob.hangs(job));
+    }
+
+    @Override
+    public void learn(OutputClock clock) {
+        real.learn(clock);
     }
 
     @Override

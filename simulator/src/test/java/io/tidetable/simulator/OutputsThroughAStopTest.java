@@ -1,0 +1,81 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.simulator.job.Announcements;
+import io.tidetable.simulator.job.Extra;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Outputs;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Batch time goes on through a stop of all nodes, and the time of an output's records does not. */
+class OutputsThroughAStopTest extends Script {
+    private long madeEpoch;
+
+    OutputsThroughAStopTest() {
+        super(Mode.FAULTS, Extra.OUTPUTS, setup(5, 5, 2, false));
+    }
+
+    @BeforeEach
+    void makeRecords() {
+        serve();
+        world.timeline.runFor(2 * SECOND);
+        assertThat(answer(leader(), move(0))).isInstanceOf(Reply.Committed.class);
+        madeEpoch = state.committed();
+    }
+
+    @Test
+    void recordsOutliveStopsThatLeaveNoLagAndAreThenDropped() {
+        long lag = lagMillis();
+        for (int stop = 0; stop < 2; stop++) {
+            world.servers.forEach(Server::kill);
+            world.timeline.runFor(60 * SECOND);
+            long before = state.committed();
+            world.servers.forEach(Server::start);
+            within(30, () -> state.committed() > before);
+            assertThat(lagMillis()).isLessThan(lag + 5000);
+        }
+        assertThat(shardsWithFirstRecord()).isPositive();
+        world.timeline.runFor(5 * SECOND);
+        assertThat(shardsWithFirstRecord()).isZero();
+
+        assertThat(answer(leader(), move(1))).isInstanceOf(Reply.Committed.class);
+        world.timeline.runFor(5 * SECOND);
+        assertThat(slices()).allMatch(slice -> slice.batches().isEmpty());
+    }
+
+    @Test
+    void theyOutliveTheJumpThatAnOperatorAccepts() {
+        long lag = lagMillis();
+        world.servers.forEach(server -> server.handicaps.wallStepMillis = 3_600_000);
+        assertThat(answer(leader(), new Request.AcceptClock(0))).isInstanceOf(Reply.Done.class);
+        within(5, () -> lagMillis() < lag - 3_000_000);
+        assertThat(shardsWithFirstRecord()).isPositive();
+    }
+
+    private long shardsWithFirstRecord() {
+        return slices().stream().filter(slice -> slice.batches().stream().anyMatch(batch -> batch.epoch() <= madeEpoch)).count();
+    }
+
+    private List<Reply.OutputSlice> slices() {
+        int table = state.job().catalog().tableIndex(Outputs.PREFIX + Announcements.BRIEF);
+        var asked = IntStream.range(0, Outputs.SHARDS)
+                .mapToObj(shard -> ask(
+                        owner(Outputs.partitionOf(shard, state.partitions())),
+                        new Request.ReadOutput(0, 0, table, shard, 0, Request.ReadOutput.OLDEST, 100, state.committed(), 3000)))
+                .toList();
+        within(5, () -> asked.stream().noneMatch(List::isEmpty));
+        return asked.stream().map(replies -> (Reply.OutputSlice) replies.getFirst()).toList();
+    }
+
+    private long lagMillis() {
+        return world.now() / MILLI - state.recent(1).getFirst().timeMillis();
+    }
+}
