@@ -17,7 +17,10 @@ class OutputClockTest {
     @Test
     void eachRecordIsKeptForItsTimeOutsideTheStops() {
         var clock = new OutputClock(STOPS, 3000);
-        List<Long> running = LongStream.range(50, 2200).filter(t -> t <= 100 || (t > 1100 && t <= 1110) || t > 2110).boxed().toList();
+        List<Long> running = LongStream.range(50, 2200)
+                .filter(t -> t <= 100 || (t > 1100 && t <= 1110) || t > 2110)
+                .boxed()
+                .toList();
         for (int made = 0; made + KEPT < running.size(); made++) {
             long deadline = running.get(made) + KEPT;
             assertThat(clock.millis(1, running.get(made + (int) KEPT - 1))).isLessThan(deadline);

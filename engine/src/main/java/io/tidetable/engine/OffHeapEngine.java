@@ -1,12 +1,12 @@
 package io.tidetable.engine;
 
-import io.tidetable.engine.job.ChangeLetters;
-import io.tidetable.core.port.OutputClock;
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.Lookups;
+import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Rows;
+import io.tidetable.engine.job.ChangeLetters;
 import io.tidetable.engine.job.DeclaredOrder;
 import io.tidetable.engine.job.Definition;
 import io.tidetable.engine.job.JarLoader;

@@ -1,6 +1,5 @@
 package io.tidetable.engine;
 
-import io.tidetable.wire.UnnamedChanges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import io.tidetable.wire.Bundle;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Resent;
+import io.tidetable.wire.UnnamedChanges;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
@@ -315,7 +315,8 @@ class DeadLetterTest {
             rig.send("events", Packing.pack("a", 1L), Packing.pack("a", 13L)).commit();
             assertThat(rig.scan("dead_letters", rig.committed)).hasSize(1);
 
-            rig.catalog = rig.engine.nameChanges(new JobSpec(new byte[0], List.of()), rig.catalog, rig.committed + epochsLater);
+            rig.catalog = rig.engine.nameChanges(
+                    new JobSpec(new byte[0], List.of()), rig.catalog, rig.committed + epochsLater);
             rig.deploy(totalling(3));
             resend(rig).commit();
             return rig.read("totals", "a");
@@ -415,7 +416,10 @@ class DeadLetterTest {
 
     private static String sourceOf(List<Object> letter, Rig rig) {
         String named = (String) letter.get(2);
-        return named.isEmpty() ? UnnamedChanges.source(rig.catalog, (String) letter.get(1), rig.committed).orElse("") : named;
+        return named.isEmpty()
+                ? UnnamedChanges.source(rig.catalog, (String) letter.get(1), rig.committed)
+                        .orElse("")
+                : named;
     }
 
     private static byte[] event(String key, Where where, long amount) {

@@ -1,8 +1,5 @@
 package io.tidetable.engine;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.LongSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,7 +8,10 @@ import io.tidetable.api.JobBuilder;
 import io.tidetable.engine.job.JarLoader;
 import io.tidetable.wire.JobSpec;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,12 +74,13 @@ class StaticFieldsTest {
     }
 
     public interface Payments {
- static void charge(JobBuilder job, LongSupplier fee) {
-        var events = job.source("events");
-        var accounts = job.table("accounts");
-        var paid = accounts.integer("paid");
-        events.keyBy(events.key("key")).fold("pay", accounts, (_, row, _) -> row.add(paid, fee.getAsLong()));
-    }}
+        static void charge(JobBuilder job, LongSupplier fee) {
+            var events = job.source("events");
+            var accounts = job.table("accounts");
+            var paid = accounts.integer("paid");
+            events.keyBy(events.key("key")).fold("pay", accounts, (_, row, _) -> row.add(paid, fee.getAsLong()));
+        }
+    }
 
     public static final class LoggedScores implements Job {
         private static final System.Logger LOG = System.getLogger("scores");

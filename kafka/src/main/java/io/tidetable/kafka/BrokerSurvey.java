@@ -142,7 +142,10 @@ final class BrokerSurvey implements AutoCloseable {
     }
 
     private List<Node> heard(Verdict verdict) {
-        return verdict.agreed().stream().filter(address -> !verdict.unheard().contains(address)).map(nodes::get).toList();
+        return verdict.agreed().stream()
+                .filter(address -> !verdict.unheard().contains(address))
+                .map(nodes::get)
+                .toList();
     }
 
     Verdict last() {

@@ -1,8 +1,5 @@
 package io.tidetable.kafka;
 
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
-import org.apache.kafka.common.errors.TimeoutException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -18,11 +15,14 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /** What a source asks Kafka, apart from records. The calls block. */
 final class Brokers implements AutoCloseable {
@@ -70,7 +70,9 @@ final class Brokers implements AutoCloseable {
         var bytes = new PollBudget();
         Duration patience = Duration.ofMillis(TIMEOUT_MILLIS);
         try (var consumer = new KafkaConsumer<>(settings.consumerConfig(CHECK_FETCH_BYTES), bytes, bytes)) {
-            OffsetAndTimestamp first = consumer.offsetsForTimes(Map.of(partition, dates.firstExcludedMillis()), patience).get(partition);
+            OffsetAndTimestamp first = consumer.offsetsForTimes(
+                            Map.of(partition, dates.firstExcludedMillis()), patience)
+                    .get(partition);
             if (first == null) return false;
             // That may be a transaction's marker, an aborted record, or one from before the reading began.
             long next = Math.max(first.offset(), dates.fromOffset());

@@ -33,7 +33,8 @@ record ControllerProbe(NetworkClient client) implements AutoCloseable {
         do {
             if (Thread.interrupted()) throw new InterruptedException();
             for (Node broker : brokers) if (!asked.contains(broker) && send(broker)) asked.add(broker);
-            if (client.poll(POLL_MILLIS, Time.SYSTEM.milliseconds()).stream().anyMatch(ControllerProbe::reassures)) return true;
+            if (client.poll(POLL_MILLIS, Time.SYSTEM.milliseconds()).stream().anyMatch(ControllerProbe::reassures))
+                return true;
         } while (Time.SYSTEM.hiResClockMs() < deadline);
         return false;
     }
@@ -48,7 +49,9 @@ record ControllerProbe(NetworkClient client) implements AutoCloseable {
 
     private static boolean reassures(ClientResponse response) {
         return response.versionMismatch() != null
-                || (response.hasResponse() && FROM_CONTROLLER.containsAll(response.responseBody().errorCounts().keySet()));
+                || (response.hasResponse()
+                        && FROM_CONTROLLER.containsAll(
+                                response.responseBody().errorCounts().keySet()));
     }
 
     @Override

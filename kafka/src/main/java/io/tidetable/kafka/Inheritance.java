@@ -1,7 +1,5 @@
 package io.tidetable.kafka;
 
-import java.util.function.BiFunction;
-import java.util.stream.Stream;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
@@ -17,8 +15,10 @@ import io.tidetable.wire.Predecessor;
 import io.tidetable.wire.Reply;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -31,7 +31,9 @@ final class Share implements AutoCloseable {
                 progress,
                 cluster,
                 task::position,
-                new LogCheck(() -> Brokers.keepsAll(settings), (dates, mark) -> Brokers.hasNewer(settings, partition, dates, mark)),
+                new LogCheck(
+                        () -> Brokers.keepsAll(settings),
+                        (dates, mark) -> Brokers.hasNewer(settings, partition, dates, mark)),
                 new Bookmarks(task, cluster, topic, partition.partition()),
                 options.withStream(topic.stream(partition.partition()), 0),
                 task.inEventTime())));

@@ -1,11 +1,11 @@
 package io.tidetable.kafka;
 
-import java.nio.file.Path;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidetable.client.ClientOptions;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Status;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -69,7 +69,8 @@ final class Sink implements AutoCloseable {
         Thread watcher = Thread.startVirtualThread(() -> backlog.watch(pages));
         try {
             while (!closed) {
-                try (var writer = new SinkWriter(settings, cluster); var spill = new Spill(folder)) {
+                try (var writer = new SinkWriter(settings, cluster);
+                        var spill = new Spill(folder)) {
                     write(new SinkPump(writer.transactions(), writer.start(), pages, pageSize, backlog, spill));
                 } catch (RuntimeException e) {
                     pageSize.onFailed();

@@ -27,7 +27,12 @@ final class SinkPump {
     private boolean stopped;
 
     SinkPump(
-            SinkTransactions transactions, SinkProgress from, SinkPages pages, PageSize pageSize, SinkBacklog backlog, Spill spill) {
+            SinkTransactions transactions,
+            SinkProgress from,
+            SinkPages pages,
+            PageSize pageSize,
+            SinkBacklog backlog,
+            Spill spill) {
         this.transactions = transactions;
         this.queue = new SinkQueue(pages, from.cursor(), pageSize, spill);
         this.pageSize = pageSize;

@@ -1,6 +1,5 @@
 package io.tidetable.kafka;
 
-import java.util.function.Supplier;
 import io.tidetable.client.Futures;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.client.OutputPage;
@@ -13,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The pages that a sink has read and not yet written. That is mostly one, and the next is fetched while it is written.

@@ -80,7 +80,8 @@ final class SinkWriter implements AutoCloseable {
     }
 
     private SinkProgress resume(KafkaConsumer<?, ?> consumer, SinkSettings steered) {
-        var chooser = new SinkStart(settings, cluster, inheritance, (predecessor, topic) -> progressOf(predecessor, topic, steered));
+        var chooser = new SinkStart(
+                settings, cluster, inheritance, (predecessor, topic) -> progressOf(predecessor, topic, steered));
         SinkProgress found = committed(consumer, settings.topic())
                 // One that was saved while this cluster was still empty knows nothing of the backup that it has taken
                 // since.

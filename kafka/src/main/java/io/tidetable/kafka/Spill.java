@@ -59,8 +59,14 @@ final class Spill implements AutoCloseable {
             FileChannel open = file;
             long start = open.position();
             while (bytes.hasRemaining()) open.write(bytes);
-            full = open.position() * (DISK_DIVISOR - 1) >= Files.getFileStore(folder).getUsableSpace();
-            return () -> new OutputPage(decode(schema, read(open, start, length)), rest.missed(), rest.next(), rest.backlog(), rest.stale());
+            full = open.position() * (DISK_DIVISOR - 1)
+                    >= Files.getFileStore(folder).getUsableSpace();
+            return () -> new OutputPage(
+                    decode(schema, read(open, start, length)),
+                    rest.missed(),
+                    rest.next(),
+                    rest.backlog(),
+                    rest.stale());
         } catch (IOException e) {
             LOG.warn("A sink cannot keep records in {}, so it reads no further ahead: {}", folder, e.toString());
             full = true;
@@ -69,10 +75,15 @@ final class Spill implements AutoCloseable {
     }
 
     private static ByteBuffer encode(List<OutputRecord> records) {
-        ByteBuffer out = ByteBuffer.allocate(records.stream().mapToInt(record -> HEADER_BYTES + record.fields().packed().length).sum());
+        ByteBuffer out = ByteBuffer.allocate(records.stream()
+                .mapToInt(record -> HEADER_BYTES + record.fields().packed().length)
+                .sum());
         for (OutputRecord record : records) {
             byte[] packed = record.fields().packed();
-            out.putLong(record.epoch()).putLong(record.timeMillis()).putInt(packed.length).put(packed);
+            out.putLong(record.epoch())
+                    .putLong(record.timeMillis())
+                    .putInt(packed.length)
+                    .put(packed);
         }
         return out.flip();
     }

@@ -1,7 +1,5 @@
 package io.tidetable.kafka;
 
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.message.DescribeQuorumResponseData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
@@ -18,11 +16,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -170,7 +170,8 @@ class BrokerSurveyTest {
                 versions.apiKeys().add(ApiVersionsResponse.toApiVersion(ApiKeys.DESCRIBE_QUORUM));
                 return versions;
             }
-            if (asked.apiKey() == ApiKeys.DESCRIBE_QUORUM) return new DescribeQuorumResponseData().setErrorCode(fromController.code());
+            if (asked.apiKey() == ApiKeys.DESCRIBE_QUORUM)
+                return new DescribeQuorumResponseData().setErrorCode(fromController.code());
             var metadata = new MetadataResponseData();
             for (Stub broker : listed)
                 metadata.brokers()

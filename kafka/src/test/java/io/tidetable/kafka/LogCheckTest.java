@@ -19,7 +19,8 @@ class LogCheckTest {
     /** Whether a record before the mark is dated a minute after those that were read. */
     private boolean newer;
 
-    private final LogCheck check = new LogCheck(() -> !compacted, (dates, _) -> newer && dates.firstExcludedMillis() <= 61_700);
+    private final LogCheck check =
+            new LogCheck(() -> !compacted, (dates, _) -> newer && dates.firstExcludedMillis() <= 61_700);
 
     @BeforeEach
     void read() {

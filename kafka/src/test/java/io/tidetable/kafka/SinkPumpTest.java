@@ -1,13 +1,12 @@
 package io.tidetable.kafka;
 
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidetable.client.OutputCursor;
 import io.tidetable.wire.Predecessor;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +24,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SinkPumpTest {
     private static final SinkSettings SETTINGS =
@@ -81,8 +81,8 @@ class SinkPumpTest {
         assertThat(run(pump)).isPresent();
         log.expireThrough(3);
         do assertThat(pump.step()).isEmpty();
- while (committed().cursor().cluster() != 0);
- assertThat(committed().missedRecords()).isOne();
+        while (committed().cursor().cluster() != 0);
+        assertThat(committed().missedRecords()).isOne();
         assertThat(written().equals(burst + "c")).isTrue();
     }
 
@@ -152,7 +152,10 @@ class SinkPumpTest {
     void soDoesOneIntoTheNewTopicThatTheFirstWroteTo() {
         log.add("ab", "c");
         Map<String, SinkProgress> byTopic = Map.of(
-                "out", SinkProgress.at(OutputCursor.fromEpoch(1), 0), "renamed", SinkProgress.at(OutputCursor.fromEpoch(2), 0));
+                "out",
+                SinkProgress.at(OutputCursor.fromEpoch(1), 0),
+                "renamed",
+                SinkProgress.at(OutputCursor.fromEpoch(2), 0));
         for (String topic : List.of("renamed", "unused"))
             assertThat(log.inheritance().handedOver(topic, (_, asked) -> Optional.ofNullable(byTopic.get(asked))))
                     .map(OutputCursor::fromEpoch)
@@ -187,7 +190,8 @@ class SinkPumpTest {
                 SinkProgress.at(from, 0),
                 log,
                 pageSize,
-                new SinkBacklog("out", new SimpleMeterRegistry()), new Spill(folder));
+                new SinkBacklog("out", new SimpleMeterRegistry()),
+                new Spill(folder));
     }
 
     /** What stops the pump after more steps than any test needs. */

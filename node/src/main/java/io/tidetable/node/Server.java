@@ -66,7 +66,11 @@ public final class Server {
                 Gateway gateway = Gateway.start(gatewayConfig(policy));
                 KafkaSources kafka = new KafkaSources(
                         config.id(), own.clientOptions(config.advertised(), tls).withHome(home()), registry);
-                KafkaSinks sinks = new KafkaSinks(config.id(), own.clientOptions(config.advertised(), tls), registry, config.folder().root())) {
+                KafkaSinks sinks = new KafkaSinks(
+                        config.id(),
+                        own.clientOptions(config.advertised(), tls),
+                        registry,
+                        config.folder().root())) {
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
             var sources = new NodeSources(kafka, gateway.posted(), sinks);
             var around = new Incarnation.Surroundings(

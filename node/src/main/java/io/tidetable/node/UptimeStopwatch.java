@@ -5,7 +5,8 @@ import io.tidetable.node.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.OptionalLong;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -17,13 +18,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the difference between batch time and the machine's uptime in a file, with the id of the boot for which it holds:
  *
- * <pre>format 1 | boot id | batch time less uptime, in milliseconds</pre>
+ * <pre>format 2 | boot id | batch time less uptime, in milliseconds | epoch</pre>
  *
- * That seldom changes, so the file is seldom written. Without it a stop is only not measured, so no failure here is an error.
+ * Format 1 has no epoch. The difference seldom changes, so the file is seldom written. Without it a stop is only not measured, so no failure here is an error.
  */
 final class UptimeStopwatch implements Stopwatch {
     private static final Logger LOG = LoggerFactory.getLogger(UptimeStopwatch.class);
-    private static final Pattern FORM = Pattern.compile("1 (\\S+) (-?\\d{1,18})\n");
+    private static final Pattern FORM = Pattern.compile("[12] (\\S+) (-?\\d{1,18})(?: (\\d{1,18}))?\n");
 
     /** Commits reach a node with delays that vary by less than this. */
     private static final long WORTH_SAVING_MILLIS = 1000;
@@ -35,8 +36,11 @@ final class UptimeStopwatch implements Stopwatch {
     private final String boot;
     private final LongSupplier uptimeMillis;
     private final Executor writer;
-    private OptionalLong offset;
-    private OptionalLong saved;
+
+    /** What it would have read at an uptime of 0. */
+    private Optional<Reading> atBoot;
+
+    private Optional<Reading> saved;
     private long nextSaveMillis;
     private volatile boolean saving;
 
@@ -46,8 +50,8 @@ final class UptimeStopwatch implements Stopwatch {
         this.boot = boot;
         this.uptimeMillis = uptimeMillis;
         this.writer = writer;
-        offset = read();
-        saved = offset;
+        atBoot = load();
+        saved = atBoot;
     }
 
     static UptimeStopwatch ofThisMachine(Path file) {
@@ -72,26 +76,27 @@ final class UptimeStopwatch implements Stopwatch {
     }
 
     @Override
-    public synchronized void set(long batchMillis) {
+    public synchronized void set(long epoch, long batchMillis) {
         long now = uptimeMillis.getAsLong();
-        long difference = batchMillis - now;
-        offset = OptionalLong.of(difference);
-        boolean differs = saved.isEmpty() || Math.abs(difference - saved.getAsLong()) >= WORTH_SAVING_MILLIS;
+        var next = new Reading(epoch, batchMillis - now);
+        atBoot = Optional.of(next);
+        boolean differs =
+                saved.isEmpty() || Math.abs(next.batchMillis() - saved.get().batchMillis()) >= WORTH_SAVING_MILLIS;
         if (!differs || boot.isEmpty() || saving || now < nextSaveMillis) return;
-        saved = offset;
+        saved = atBoot;
         saving = true;
         nextSaveMillis = now + LEAST_MILLIS_BETWEEN_SAVES;
-        writer.execute(() -> save(difference));
+        writer.execute(() -> save(next));
     }
 
     @Override
-    public synchronized OptionalLong batchMillis() {
-        return offset.isEmpty() ? offset : OptionalLong.of(offset.getAsLong() + uptimeMillis.getAsLong());
+    public synchronized Optional<Reading> read() {
+        return atBoot.map(was -> new Reading(was.epoch(), was.batchMillis() + uptimeMillis.getAsLong()));
     }
 
-    private void save(long difference) {
+    private void save(Reading next) {
         try {
-            PrivateFiles.write(file, "1 " + boot + " " + difference + "\n");
+            PrivateFiles.write(file, "2 " + boot + " " + next.batchMillis() + " " + next.epoch() + "\n");
         } catch (IOException e) {
             LOG.debug("cannot write {}", file, e);
         } finally {
@@ -99,13 +104,16 @@ final class UptimeStopwatch implements Stopwatch {
         }
     }
 
-    private OptionalLong read() {
+    private Optional<Reading> load() {
         try {
             Matcher parts = FORM.matcher(Files.readString(file));
-            if (parts.matches() && parts.group(1).equals(boot)) return OptionalLong.of(Long.parseLong(parts.group(2)));
+            if (parts.matches() && parts.group(1).equals(boot))
+                return Optional.of(new Reading(
+                        Long.parseLong(Objects.requireNonNullElse(parts.group(3), "0")),
+                        Long.parseLong(parts.group(2))));
         } catch (IOException e) {
             LOG.debug("cannot read {}", file, e);
         }
-        return OptionalLong.empty();
+        return Optional.empty();
     }
 }

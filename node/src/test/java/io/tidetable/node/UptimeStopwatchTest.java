@@ -2,6 +2,7 @@ package io.tidetable.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidetable.core.port.Stopwatch.Reading;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,22 +20,26 @@ class UptimeStopwatchTest {
     @Test
     void itRunsThroughARestartOfTheNodeButNotOfTheMachine() {
         UptimeStopwatch first = start("boot");
-        assertThat(first.batchMillis()).isEmpty();
-        first.set(TIME);
+        assertThat(first.read()).isEmpty();
+        first.set(1, TIME);
         uptimeMillis += 30_000;
-        assertThat(start("boot").batchMillis()).hasValue(TIME + 30_000);
-        assertThat(start("another").batchMillis()).isEmpty();
+        assertThat(start("boot").read()).hasValue(new Reading(1, TIME + 30_000));
+        assertThat(start("another").read()).isEmpty();
 
-        first.set(TIME);
-        assertThat(start("boot").batchMillis())
-                .as("after batch time has stood still")
-                .hasValue(TIME);
+        first.set(2, TIME);
+        assertThat(start("boot").read()).as("after batch time has stood still").hasValue(new Reading(2, TIME));
     }
 
     @Test
     void aFileThatIsCutShortCountsForNothing() throws IOException {
         Files.writeString(folder.resolve("stopwatch"), "1 boot 17999");
-        assertThat(start("boot").batchMillis()).isEmpty();
+        assertThat(start("boot").read()).isEmpty();
+    }
+
+    @Test
+    void aFileOfTheFirstFormatIsRead() throws IOException {
+        Files.writeString(folder.resolve("stopwatch"), "1 boot 17999\n");
+        assertThat(start("boot").read()).hasValue(new Reading(0, 17999 + uptimeMillis));
     }
 
     private UptimeStopwatch start(String boot) {

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.simulator.job.LedgerJob;
 import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.Restoring;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** All nodes stop, and their machines run on. */
@@ -36,6 +39,32 @@ class MeasuredStopTest extends Script {
         assertThat(answer(leader(), move(1))).isInstanceOf(Reply.Committed.class);
         assertThat(lagMillis() - before).isBetween(-2000L, 2000L);
         assertThat(status().problems()).anyMatch(problem -> problem.contains("accept-clock"));
+    }
+
+    @Test
+    void aNodeThatWasDownWhileARestoreSetBatchTimeBackIsNotBelieved() {
+        serve();
+        assertThat(answer(leader(), move(0))).isInstanceOf(Reply.Committed.class);
+        world.timeline.runFor(SECOND);
+        follower().kill();
+        world.timeline.runFor(5 * SECOND);
+        long now = state.recent(1).getFirst().timeMillis();
+        var restoring = new Restoring("id", now - Duration.ofHours(1).toMillis(), now);
+        var withLifetimes = new Request.Deploy(0, LedgerJob.version(2));
+        assertThat(answer(leader(), withLifetimes)).isInstanceOf(Reply.Done.class);
+        assertThat(answer(
+                        leader(),
+                        new Request.RestoreJob(
+                                0,
+                                new JobSpec(withLifetimes.job().jar(), List.of(restoring.toParameter())),
+                                state.job().catalog())))
+                .isInstanceOf(Reply.Done.class);
+        world.timeline.runFor(3 * SECOND);
+        long before = lagMillis();
+        assertThat(now - state.recent(1).getFirst().timeMillis())
+                .isGreaterThan(Duration.ofMinutes(59).toMillis());
+        stopAllFor(30 * SECOND);
+        assertThat(lagMillis() - before).isBetween(-2000L, 2000L);
     }
 
     private void stopAllFor(long nanos) {

@@ -61,7 +61,9 @@ class OutputsThroughAStopTest extends Script {
     }
 
     private long shardsWithFirstRecord() {
-        return slices().stream().filter(slice -> slice.batches().stream().anyMatch(batch -> batch.epoch() <= madeEpoch)).count();
+        return slices().stream()
+                .filter(slice -> slice.batches().stream().anyMatch(batch -> batch.epoch() <= madeEpoch))
+                .count();
     }
 
     private List<Reply.OutputSlice> slices() {
@@ -69,10 +71,13 @@ class OutputsThroughAStopTest extends Script {
         var asked = IntStream.range(0, Outputs.SHARDS)
                 .mapToObj(shard -> ask(
                         owner(Outputs.partitionOf(shard, state.partitions())),
-                        new Request.ReadOutput(0, 0, table, shard, 0, Request.ReadOutput.OLDEST, 100, state.committed(), 3000)))
+                        new Request.ReadOutput(
+                                0, 0, table, shard, 0, Request.ReadOutput.OLDEST, 100, state.committed(), 3000)))
                 .toList();
         within(5, () -> asked.stream().noneMatch(List::isEmpty));
-        return asked.stream().map(replies -> (Reply.OutputSlice) replies.getFirst()).toList();
+        return asked.stream()
+                .map(replies -> (Reply.OutputSlice) replies.getFirst())
+                .toList();
     }
 
     private long lagMillis() {

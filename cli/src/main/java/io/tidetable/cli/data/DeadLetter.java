@@ -1,6 +1,5 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.UnnamedChanges;
 import io.tidetable.client.Row;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
@@ -8,6 +7,7 @@ import io.tidetable.client.UnknownNameException;
 import io.tidetable.kafka.KeptRecord;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.UnnamedChanges;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -53,7 +53,10 @@ record DeadLetter(
                             place,
                             row.getLong("time"),
                             failed,
-                            source.isEmpty() ? UnnamedChanges.source(snapshot.catalog(), failed, place.epoch()).orElse("") : source,
+                            source.isEmpty()
+                                    ? UnnamedChanges.source(snapshot.catalog(), failed, place.epoch())
+                                            .orElse("")
+                                    : source,
                             row.getString("cause"),
                             row.getBytes("record"));
                     synchronized (lock) {

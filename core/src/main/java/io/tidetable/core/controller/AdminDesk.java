@@ -1,7 +1,5 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.wire.Restoring;
-import io.tidetable.wire.UnnamedChanges;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToMember;
 import io.tidetable.core.port.Peer;
@@ -15,7 +13,9 @@ import io.tidetable.wire.OutputFloors;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.Restoring;
 import io.tidetable.wire.TimerDates;
+import io.tidetable.wire.UnnamedChanges;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -250,7 +250,8 @@ final class AdminDesk {
                 if (prepared.isEmpty() && !proposed) refuse(asked, "the job did not finish defining itself");
                 else if (asked.equals(current) && isHeld()) putOff(asked);
             });
-            Supplier<Catalog> before = asked.request() instanceof Request.RestoreJob ? () -> previous : withNamedChanges(running);
+            Supplier<Catalog> before =
+                    asked.request() instanceof Request.RestoreJob ? () -> previous : withNamedChanges(running);
             describe(context, job, before, problem -> refuse(asked, change.explain(problem)), catalog -> {
                 if (asked.equals(current)) prepared = List.of(new Decision.Deploy(job, catalog));
                 wake.run();
@@ -265,7 +266,8 @@ final class AdminDesk {
     private Supplier<Catalog> withNamedChanges(JobVersion running) {
         ClusterState state = context.state();
         if (running.catalog().sourceIndex(Catalog.DECLARED_ORDER) >= 0
-                || state.streams().stream().anyMatch(each -> each.stream().name().startsWith(Restoring.STREAM_PREFIX)))
+                || state.streams().stream()
+                        .anyMatch(each -> each.stream().name().startsWith(Restoring.STREAM_PREFIX)))
             return running::catalog;
         long firstEpoch = state.jobs().reversed().stream()
                 .takeWhile(job -> job.spec().equals(running.spec()))

@@ -98,7 +98,8 @@ final class BatchClock {
     }
 
     private static long harmlessToRowsMillis(Catalog catalog) {
-        return catalog.tables().stream().filter(table -> table.expiryMillis() > 0)
+        return catalog.tables().stream()
+                .filter(table -> table.expiryMillis() > 0)
                 .mapToLong(table -> table.expiryMillis() / HARMLESS_DIVISOR)
                 .min()
                 .orElse(Long.MAX_VALUE);

@@ -4,6 +4,7 @@ import io.tidetable.core.message.ToController;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Member;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,17 +97,18 @@ final class Reports {
         return clocks[(clocks.length - 1) / 2];
     }
 
-    /** The longest that any member has measured since the last commit. */
+    /** The time since the last commit, by the stopwatch that was set last. Without any, the longest that a member has waited. */
     long sinceCommitNanos() {
         return reports.values().stream()
-                .mapToLong(ToController.Report::sinceCommitNanos)
-                .max()
-                .orElseThrow();
+                .max(Comparator.comparingLong(ToController.Report::stopwatchEpoch)
+                        .thenComparingLong(ToController.Report::sinceCommitNanos))
+                .orElseThrow()
+                .sinceCommitNanos();
     }
 
     /** Whether that is all the time since. */
     boolean sawItAll() {
-        return reports.values().stream().anyMatch(ToController.Report::sawItAll);
+        return reports.values().stream().anyMatch(report -> report.stopwatchEpoch() != ToController.Report.UNMEASURED);
     }
 
     List<ToController.Demand> demands() {

@@ -5,6 +5,7 @@ import io.tidetable.core.member.Programs;
 import io.tidetable.core.message.Shares;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
+import io.tidetable.core.port.Stopwatch;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.wire.RemoteClock;
@@ -14,7 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +99,9 @@ final class Reporter {
         if (committed != state.committed()) {
             committedNanos = context.now();
             // A commit that is only read from the log may be of any age.
-            if (hasReported) context.ports().stopwatch().set(committedMillis());
+            // The stopwatch runs on while batch time stands still, so that the next controller can make up the pause.
+            if (hasReported && !state.timeStoodStill())
+                context.ports().stopwatch().set(state.committed(), committedMillis());
             hasReported = false;
         }
         committed = state.committed();
@@ -191,10 +194,10 @@ final class Reporter {
         shares = next;
         recovering = false;
         hasReported = true;
-        OptionalLong measured = context.ports().stopwatch().batchMillis();
+        Optional<Stopwatch.Reading> measured = context.ports().stopwatch().read();
         long sinceCommitNanos = measured.isEmpty()
                 ? 0
-                : TimeUnit.MILLISECONDS.toNanos(measured.getAsLong() - committedMillis()) - (now - tickNanos);
+                : TimeUnit.MILLISECONDS.toNanos(measured.get().batchMillis() - committedMillis()) - (now - tickNanos);
         context.tellController(new ToController.Report(
                 answered.tick(),
                 ranges,
@@ -210,7 +213,7 @@ final class Reporter {
                 pieceRoom.isUsedUp(),
                 context.host().wallMillis(),
                 Math.max(sinceCommitNanos, tickNanos - committedNanos),
-                measured.isPresent()));
+                measured.map(Stopwatch.Reading::epoch).orElse(ToController.Report.UNMEASURED)));
         for (Backlog stream : streams) {
             stream.takeAll();
             route(stream);

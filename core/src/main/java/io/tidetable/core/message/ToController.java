@@ -102,7 +102,7 @@ public sealed interface ToController extends Message {
      * @param holdsUpPieces whether another partial epoch could take it past its memory limit
      * @param wallMillis its calendar clock
      * @param sinceCommitNanos how long before the tick the last commit was at least
-     * @param sawItAll whether its machine has measured all that time, and not only since the node started
+     * @param stopwatchEpoch that of its machine's stopwatch, or {@link #UNMEASURED} if it has measured only since the node started
      */
     record Report(
             long tick,
@@ -119,8 +119,10 @@ public sealed interface ToController extends Message {
             boolean holdsUpPieces,
             long wallMillis,
             long sinceCommitNanos,
-            boolean sawItAll)
-            implements ToController {}
+            long stopwatchEpoch)
+            implements ToController {
+        public static final long UNMEASURED = -1;
+    }
 
     /**
      * What one stream has in a report's ranges.

@@ -49,7 +49,8 @@ public record OutputClock(List<Stop> stops, long committedMillis) {
         long longAgo = committedMillis - REMEMBERED_MILLIS;
         long settled = millis(next.table, longAgo);
         return Stream.concat(
-                        stops.stream().filter(stop -> stop.table != next.table || stop.endMillis > settled - stop.keptMillis),
+                        stops.stream()
+                                .filter(stop -> stop.table != next.table || stop.endMillis > settled - stop.keptMillis),
                         Stream.of(next))
                 .toList();
     }

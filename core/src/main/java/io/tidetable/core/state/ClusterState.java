@@ -1,7 +1,7 @@
 package io.tidetable.core.state;
 
-import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.ControlLog;
+import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Reply;
@@ -132,7 +132,9 @@ public final class ClusterState implements ControlLog.Machine {
     /** Whether the last commit left batch time where it was, as those of pieces do. A step of 1 ms only tells epochs apart. */
     public boolean timeStoodStill() {
         return recent.size() > 1
-                && Math.abs(recent.getLast().timeMillis() - recent.get(recent.size() - 2).timeMillis()) <= 1;
+                && Math.abs(recent.getLast().timeMillis()
+                                - recent.get(recent.size() - 2).timeMillis())
+                        <= 1;
     }
 
     public Arrears arrears() {

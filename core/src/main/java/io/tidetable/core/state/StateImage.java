@@ -38,7 +38,7 @@ record StateImage(
         List<Moves.Move> moves,
         List<Arrears.Image> arrears,
         List<StoredBatch> stored,
- List<OutputClock.Stop> stops) {
+        List<OutputClock.Stop> stops) {
     static final int FORMAT = 7;
     static final int FORMAT_WITH_MOVES = 4;
 
@@ -75,7 +75,8 @@ record StateImage(
                 state.purges.image(),
                 state.partitions.moves.all(),
                 state.arrears.image(),
-                state.arrears.batch().stream().toList(), state.stops);
+                state.arrears.batch().stream().toList(),
+                state.stops);
     }
 
     void restore(ClusterState state) {

@@ -1,10 +1,10 @@
 package io.tidetable.core.state;
 
 import io.tidetable.core.port.OutputClock;
-import io.tidetable.wire.Outputs;
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.TimerDates;
 import java.util.BitSet;

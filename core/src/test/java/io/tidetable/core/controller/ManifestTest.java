@@ -49,7 +49,7 @@ class ManifestTest {
                         false,
                         0,
                         0,
-                        false));
+                        ToController.Report.UNMEASURED));
         reports.put(
                 B,
                 new ToController.Report(
@@ -67,7 +67,7 @@ class ManifestTest {
                         false,
                         0,
                         0,
-                        false));
+                        ToController.Report.UNMEASURED));
         return Manifest.of(reports, new ClusterState(), true);
     }
 

@@ -1,7 +1,7 @@
 package io.tidetable.engine.job;
 
-import io.tidetable.wire.UnnamedChanges;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.UnnamedChanges;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,7 +26,10 @@ public final class ChangeLetters {
 
     /** For the catalog of such a job, before another is deployed in its place. */
     public static Catalog nameAfterwards(Definition job, Catalog catalog, long firstEpoch) {
-        List<String> tables = job.all(DeclaredTable.class).stream().filter(table -> table.changes != null).map(table -> table.name).toList();
+        List<String> tables = job.all(DeclaredTable.class).stream()
+                .filter(table -> table.changes != null)
+                .map(table -> table.name)
+                .toList();
         return UnnamedChanges.noted(deploy(job, catalog), tables, firstEpoch);
     }
 

@@ -42,7 +42,8 @@ final class StaticObjects {
     private void note(Instruction instruction, Predicate<String> isOwn) {
         switch (instruction) {
             case FieldInstruction access
-            when access.opcode() == Opcode.GETSTATIC && isOwn.test(access.owner().asInternalName()) -> {
+            when access.opcode() == Opcode.GETSTATIC
+                    && isOwn.test(access.owner().asInternalName()) -> {
                 if (!access.typeSymbol().displayName().endsWith("Logger")) taken.add(access.typeSymbol());
             }
             case NewPrimitiveArrayInstruction array -> made.add(stored(array.typeKind()));
@@ -53,8 +54,11 @@ final class StaticObjects {
 
     private boolean changes(Instruction instruction, boolean resultIsDropped) {
         return switch (instruction) {
-            case FieldInstruction access -> access.opcode() == Opcode.PUTFIELD && taken.contains(access.owner().asSymbol());
-            case ArrayStoreInstruction store -> !made.contains(store.typeKind()) && taken.stream().anyMatch(type -> fits(store, type));
+            case FieldInstruction access ->
+                access.opcode() == Opcode.PUTFIELD
+                        && taken.contains(access.owner().asSymbol());
+            case ArrayStoreInstruction store ->
+                !made.contains(store.typeKind()) && taken.stream().anyMatch(type -> fits(store, type));
             // A call that gives nothing back is made for what it does with its arguments.
             case InvokeInstruction call ->
                 call.opcode() != Opcode.INVOKESTATIC
@@ -67,7 +71,9 @@ final class StaticObjects {
     }
 
     private static boolean fits(ArrayStoreInstruction store, ClassDesc type) {
-        return type.isArray() && (store.typeKind() == stored(TypeKind.from(type.componentType())) || fits(store, type.componentType()));
+        return type.isArray()
+                && (store.typeKind() == stored(TypeKind.from(type.componentType()))
+                        || fits(store, type.componentType()));
     }
 
     /** Booleans are stored as bytes. */

@@ -57,8 +57,12 @@ final class StaticWrites {
                     .isPresent();
         return methods.stream()
                 .flatMap(method -> method.code().stream())
-                .map(body -> body.elementStream().filter(Instruction.class::isInstance).map(Instruction.class::cast).toList())
-                .anyMatch(body -> body.stream().anyMatch(this::writes) || StaticObjects.areChangedBy(body, name -> files.containsKey(name + ".class")));
+                .map(body -> body.elementStream()
+                        .filter(Instruction.class::isInstance)
+                        .map(Instruction.class::cast)
+                        .toList())
+                .anyMatch(body -> body.stream().anyMatch(this::writes)
+                        || StaticObjects.areChangedBy(body, name -> files.containsKey(name + ".class")));
     }
 
     private boolean writes(Instruction instruction) {

@@ -1,7 +1,7 @@
 package io.tidetable.engine.job;
 
-import io.tidetable.wire.UnnamedChanges;
 import io.tidetable.engine.tuple.Shape;
+import io.tidetable.wire.UnnamedChanges;
 import java.util.List;
 
 /**

@@ -1,6 +1,5 @@
 package io.tidetable.engine.run;
 
-import io.tidetable.wire.UnnamedChanges;
 import io.tidetable.api.Changes;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Watch;
@@ -10,6 +9,7 @@ import io.tidetable.engine.table.ProbeBatch;
 import io.tidetable.engine.table.RowEditor;
 import io.tidetable.engine.table.RowImage;
 import io.tidetable.engine.tuple.Slots;
+import io.tidetable.wire.UnnamedChanges;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

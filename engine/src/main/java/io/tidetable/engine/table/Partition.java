@@ -197,7 +197,12 @@ public final class Partition implements Rows {
             if (table == null) continue;
             table.heap.shrink();
             table.sweeper.step(
-                    epoch, store.sweepMillis(number, timeMillis), floor, wanted.checkpointed, watched.test(number), unfired.apply(number));
+                    epoch,
+                    store.sweepMillis(number, timeMillis),
+                    floor,
+                    wanted.checkpointed,
+                    watched.test(number),
+                    unfired.apply(number));
         }
     }
 

@@ -1,16 +1,16 @@
 package io.tidetable.engine.table;
 
 import io.tidetable.core.port.OutputClock;
-import io.tidetable.wire.Outputs;
-import java.util.BitSet;
-import java.util.stream.IntStream;
 import io.tidetable.engine.memory.BlockPool;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
 
 /** What an engine's partitions share: the memory, and the row layouts of the newest catalog, which fit every row. */
 public final class Store {

@@ -1,11 +1,11 @@
 package io.tidetable.simulator.world;
 
-import io.tidetable.core.port.OutputClock;
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Allowance;
 import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Lookups;
+import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.core.port.Rows;
