@@ -26,7 +26,7 @@ An open row that names no test has none yet.
 | d19 | open | Fixed for jobs that this version has deployed (DeadLetterTest.aChangeThatFailedIsTakenAgainByAJobThatAsksForOtherFields). Letters of a job that the fifth release deployed cannot be resent: DeadLetterTest.expectedToFailSoIsOneThatFailedInAJobThatTheFifthReleaseDeployed. |
 | d21 | open | Survivors that together lack the room still load all rows. FullNodeTest.expectedToFailHeirsLoadNoMoreThanTheirMemoryHolds. |
 | d24, j42 | open | Repeated: 35% of reads were stale beside exports, 21% beside new nodes and 69% in a drain, against none in the control (bugs/planned-work-makes-reads-stale). No fix was attempted. |
-| d29, j25, j26 | fixed in part | A machine's uptime measures the stop: MeasuredStopTest, UptimeStopwatchTest. After a restart of all machines a long stop and wrong clocks look the same. Under a job with an output the lag stays too (`BatchClockTest`, expected to fail). |
+| d29, j25, j26 | fixed in part | A machine's uptime measures the stop: MeasuredStopTest, UptimeStopwatchTest. After a restart of all machines a long stop and wrong clocks look the same. Outputs have a clock of their own, so they cause no lag (`OutputsThroughAStopTest`). |
 | d30, j38 (the rest) | no fix possible | No erasure can reach a retired node's disk, an earlier backup or disk copy, Kafka, or a key that the job has encoded; refusing later input would need a list that holds the erased keys. |
 | d30 (outputs, waiting records under another key, request hashes) | open | Not attempted. `erase` names the outputs and the tables, and docs/erasure.md says when to erase again. |
 | d37 | no fix possible | Until its lease ends a node cannot tell a cut from a delay, and a write that has left it may have arrived, so it must end as unknown. A plain Redis reply has no place for an epoch; such reads are refused when stale, and `_epoch` and `TT.GET` name it. |
@@ -110,7 +110,10 @@ An open row that names no test has none yet.
 | two processes with one id | fixed | The second took the first's place at its restart, with no row lost. It now stops with the cause (NamesakeTest, and seen on real processes). |
 | a drained node of five keeps its seat | open | Seen on real processes: after its removal, two lost disks stop the control log for good. Four nodes are outside the promises; drain and the manual now say to add the successor first. |
 | a checkpoint's repair waits for pieces | open | It still waits, but pieces now follow one another at once, so only for as long as their work takes. |
-| static fields | open | StaticFieldsTest.expectedToFailARefusedDeployLeavesAnObjectInAStaticFieldAlone shows what is left. |
+| static fields | fixed in part | Arrays, maps and objects in static fields are covered. StaticFieldsTest.expectedToFailSoItDoesIfALambdaAssignsTheField shows what is left. |
+| a stop during pieces, and an old stopwatch | fixed | Both showed in the simulator ([time-stopwatch-misread](bugs/time-stopwatch-misread.md)). |
+| a burst behind a refused record | fixed | It showed in SinkPumpTest ([kafka-burst-behind-refused-record](bugs/kafka-burst-behind-refused-record.md)). |
+| a second restore into a renamed topic | fixed | It showed with a real broker ([kafka-second-restore-into-new-topic](bugs/kafka-second-restore-into-new-topic.md)). |
 | `READONLY` without a quorum | fixed | After READONLY a port without a quorum gives stale rows again (CurrentAnswersTest; seen with three of five processes gone). |
 | an HTTP erasure answers 503 after deleting | did not repeat | By reading: Eraser turns every refusal after its first delete into an unknown outcome, which is 504. |
 | concurrent scans share a cursor | fixed | ScanUnderChangeTest.scansOfOneTableInOneSnapshotDoNotDisturbEachOther failed before. |
@@ -123,8 +126,6 @@ These were seen once or read in the code, and have not been tried:
 - With `--skip-bad-lines`, a joined header with an unknown column is skipped, and its rows go under the first header.
 - `import` of a backup's file revives expired rows whose expiry had not been reported.
 - If the first epoch after an outage overflows, its leftover updates can meet expired rows.
-- A stop during pieces may reset the stopwatch, and a node that was down during a restore keeps an old one.
 - A single update or timer that multiplies has no bound. During an `ingest` that fanned out, one small post waited 32 s.
-- A burst of over 32 MB behind a record that Kafka refuses may expire unread. A second restore into a renamed topic may repeat records.
 - `StoredFormatTest` does not pin the newest mark in lineage.
 - Simulator seed 555 found an erased key in lineage, on a commit before purges waited for a whole epoch. It passes since, but was not traced.
