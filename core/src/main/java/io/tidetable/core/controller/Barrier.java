@@ -1,5 +1,6 @@
 package io.tidetable.core.controller;
 
+import io.tidetable.wire.Outputs;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Allowance;
@@ -79,6 +80,9 @@ final class Barrier {
 
     /** Whether batch time may have passed since the last commit in which no output could be read. */
     private boolean resumes = true;
+
+    /** Whether an epoch has been given up since the last commit, for the sake of the updates that it left behind. */
+    private boolean timeWentBack;
 
     private long tick;
     private long dueNanos;
@@ -210,7 +214,7 @@ final class Barrier {
         early = !state.layout().settled();
         prepared.clear();
 
-        long step = state.arrears().any() ? 0 : 1;
+        long step = state.arrears().any() || timeWentBack ? 0 : 1;
         long earliestMillis = beginningRestore().isPresent() ? 0 : committedMillis() + step;
         epoch = new CommittedEpoch(state.nextEpoch(), Math.max(earliestMillis, clock.millis()));
         behind = BehindStreams.of(reports.byMember().values());
@@ -280,6 +284,12 @@ final class Barrier {
         if (phase == Phase.OVERFLOWED) return List.of(new Decision.Abort());
         Layout layout = state.layout();
         if (phase != Phase.OPEN || prepared.size() < layout.owners().size() || !layout.settled()) return List.of();
+        if (expiresRowsAheadOfUpdates()) {
+            phase = Phase.OVERFLOWED;
+            timeWentBack = true;
+            clock.goBackTo(committedMillis());
+            return List.of(new Decision.Abort());
+        }
         phase = Phase.COMMITTING;
         preparedNanos = context.now();
         BitSet touched = new BitSet();
@@ -292,11 +302,21 @@ final class Barrier {
         return List.copyOf(decisions);
     }
 
+    /** Updates meet the rows that were live in the epoch before theirs. So a piece that leaves some behind must not move batch time. */
+    private boolean expiresRowsAheadOfUpdates() {
+        return epoch.timeMillis() > committedMillis()
+                && state.committed() > 0
+                && prepared.values().stream().anyMatch(ToController.Prepared::updatesLeft)
+                && state.job().catalog().tables().stream()
+                        .anyMatch(table -> table.expiryMillis() != 0 && !Outputs.isLog(table.name()));
+    }
+
     /** Call after each of this controller's proposals has taken effect. */
     void decided(Proposal proposal) {
         if (proposal.decisions().stream().noneMatch(Decision.Commit.class::isInstance)) return;
         // That epoch had its time before its owners had loaded their rows.
         resumes = early;
+        timeWentBack = false;
         finish();
         // One owner reads all of a stored batch, so a piece says nothing of who is slow.
         if (!allowances.heldWorkBack()) tasks.committed(prepared, openNanos - tickNanos, preparedNanos - tickNanos);

@@ -33,6 +33,7 @@ final class BatchClock {
     private boolean first = true;
 
     private boolean accepted;
+    private boolean lastWasAccepted;
     private long measuredMillis;
     private boolean measuredWhole;
     private boolean stoodStill;
@@ -74,6 +75,7 @@ final class BatchClock {
         behindMillis = wallMillis - millis;
         if (behindMillis <= 0) inStepNanos = nowNanos;
         first = false;
+        lastWasAccepted = accepted;
         accepted = false;
     }
 
@@ -85,7 +87,14 @@ final class BatchClock {
         stoodStill = true;
     }
 
-    /** Call after {@link #follow}. This alone may set it back, since a cluster is empty when its restore begins. */
+    /** Gives up time at which no epoch has committed, as if it had {@linkplain #standStill stood still} since the last one. */
+    void goBackTo(long committedMillis) {
+        if (!lastWasAccepted) readNanos -= TimeUnit.MILLISECONDS.toNanos(millis - committedMillis);
+        millis = committedMillis;
+        accepted |= lastWasAccepted;
+    }
+
+    /** Call after {@link #follow}. This may set it back past a commit, since a cluster is empty when its restore begins. */
     void goOnFrom(Restoring restore, long wallMillis) {
         millis = restore.batchMillisAt(wallMillis);
         behindMillis = wallMillis - millis;

@@ -69,7 +69,7 @@ public final class Epochs implements Watcher {
         if (state.arrears().batch().isPresent()) throw new Violation("P3Whole", "a part of a batch can be read");
         if (!committed.add(state.committed())) return;
         committedByOpening.put(Objects.requireNonNull(openedAt.get(state.committed())), state.committed());
-        committedByTime.put(state.recent(1).getFirst().timeMillis(), state.committed());
+        committedByTime.putIfAbsent(state.recent(1).getFirst().timeMillis(), state.committed());
         world.trace.count("epochs", 1);
     }
 
