@@ -44,7 +44,7 @@ class PiecesAtTheLimitTest extends SmallEpochs {
         answers = ask(leader(), batch("large", EVENTS));
         within(10, () -> state.arrears().any());
         whole = state.wholeEpoch();
-        untilItWaits();
+        untilItWaits(MOST_ROW_BYTES);
     }
 
     @Test
@@ -68,7 +68,7 @@ class PiecesAtTheLimitTest extends SmallEpochs {
         running.forEach(Server::cutPower);
         running.forEach(Server::start);
         within(20, () -> running.stream().allMatch(Server::ready));
-        untilItWaits();
+        untilItWaits(MOST_ROW_BYTES);
 
         assertThat(count((Reply.Row) read(ACCOUNT, whole))).isEqualTo(1);
     }
@@ -89,20 +89,21 @@ class PiecesAtTheLimitTest extends SmallEpochs {
         assertThat(countNow()).isEqualTo(2 + EVENTS);
     }
 
+    /** This one makes as much, so the batch soon waits again, a little further on. */
     @Test
     void aNewJobMayShowWhetherItMakesLess() {
         int before = applied();
         assertThat(answer(leader(), new Request.Deploy(0, LedgerJob.version(5))))
                 .isInstanceOf(Reply.Done.class);
-        untilItWaits();
+        untilItWaits(MOST_ROW_BYTES * 21 / 20);
 
         assertThat(applied()).isGreaterThan(before);
     }
 
-    private void untilItWaits() {
+    private void untilItWaits(long belowBytes) {
         for (int before = -1; applied() > before; world.timeline.runFor(10 * SECOND)) before = applied();
         assertThat(applied()).isLessThan(EVENTS);
-        assertThat(mostRowBytes()).isLessThanOrEqualTo(MOST_ROW_BYTES);
+        assertThat(mostRowBytes()).isLessThanOrEqualTo(belowBytes);
     }
 
     private int applied() {

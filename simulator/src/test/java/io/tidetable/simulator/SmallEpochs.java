@@ -19,7 +19,11 @@ abstract class SmallEpochs extends Script {
     }
 
     SmallEpochs(Extra extra, Setup setup) {
-        super(Mode.FAULTS, extra, withSmallEpochs(setup));
+        this(extra, setup, EPOCH_BYTES);
+    }
+
+    SmallEpochs(Extra extra, Setup setup, int epochBytes) {
+        super(Mode.FAULTS, extra, withSmallEpochs(setup, epochBytes));
     }
 
     List<Reply> addOne(int id) {
@@ -48,7 +52,7 @@ abstract class SmallEpochs extends Script {
         return Ledger.row(row.row(), 0, row.row().length)[Ledger.COUNT];
     }
 
-    private static Setup withSmallEpochs(Setup usual) {
+    private static Setup withSmallEpochs(Setup usual, int epochBytes) {
         Tuning was = usual.tuning();
         var tuning = new Tuning(
                 was.suspectAfter(),
@@ -56,7 +60,7 @@ abstract class SmallEpochs extends Script {
                 was.updateLinger(),
                 was.commitsPerInterval(),
                 was.rangeBytes(),
-                EPOCH_BYTES,
+                epochBytes,
                 was.backlogBytes(),
                 was.pendingUpdateBytes(),
                 was.keyLifetime(),

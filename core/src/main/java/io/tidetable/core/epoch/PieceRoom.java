@@ -38,9 +38,14 @@ final class PieceRoom {
                 !state.arrears().any() || (job >= 0 && job != state.job().number());
         leastRowBytes = startsOver ? rowBytes : Math.min(leastRowBytes, rowBytes);
         job = state.job().number();
-        long roundBytes = context.tuning().shuffleBytes();
+        return nearTheLimit(context)
+                && rowBytes - leastRowBytes > context.tuning().shuffleBytes() / GROWTH_DIVISOR;
+    }
+
+    /** Whether one more epoch's rows could take the process past its memory limit. */
+    static boolean nearTheLimit(Context context) {
         return context.memoryFull()
-                && context.host().memoryLeftBytes() < ROUNDS_OF_MARGIN * roundBytes
-                && rowBytes - leastRowBytes > roundBytes / GROWTH_DIVISOR;
+                && context.host().memoryLeftBytes()
+                        < ROUNDS_OF_MARGIN * context.tuning().shuffleBytes();
     }
 }

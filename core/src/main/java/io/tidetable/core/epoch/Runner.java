@@ -55,6 +55,11 @@ public final class Runner {
         RoundInput input;
         long firstInputBytes;
         long pieceBytes;
+
+        /** This node's rows when the epoch began, and what it has added, if that took the node near its memory limit. */
+        final long firstRowBytes;
+
+        long newRowBytes;
         long waitedNanos;
         int round;
         boolean readingPiece;
@@ -72,6 +77,7 @@ public final class Runner {
                 EarlyLineage early) {
             generation = context.state().generation();
             jobVersion = context.state().job().number();
+            firstRowBytes = context.ports().engine().memoryBytes();
             grid = new Grid(context.state().layout().owners());
             input = RoundInput.first(context, grid, open);
             this.open = open;
@@ -236,6 +242,9 @@ public final class Runner {
 
     /** Tells the controller, once, if a round has made or brought more than the epoch allows. */
     private boolean hasOverflowed(Run current) {
+        // Small records can make wide rows. Each beat looks, so that one round cannot fill the machine.
+        if (current.running && PieceRoom.nearTheLimit(context))
+            current.newRowBytes = context.ports().engine().memoryBytes() - current.firstRowBytes;
         if (!current.overflowed && peakBytes(current) > current.open.allowance().mostBytes()) {
             current.overflowed = true;
             context.tellController(new ToController.Overflowed(current.epoch()));
@@ -246,9 +255,10 @@ public final class Runner {
     private long peakBytes(Run current) {
         // The first round may bring twice as much: the senders' quotas fill one round, and each may overdraw by a
         // batch.
-        return Math.max(
+        long shuffled = Math.max(
                 Math.max(current.pieceBytes, current.firstInputBytes / 2),
                 Math.max(current.work.peakBytes(), staging.peakBytes(current.epoch())));
+        return Math.max(shuffled, current.newRowBytes);
     }
 
     private Run begin(ToRunner.Open open) {
@@ -284,8 +294,8 @@ public final class Runner {
 
     private void ran(Run current, List<byte[]> output) {
         if (current.aborting) return;
-        current.running = false;
         if (hasOverflowed(current)) return;
+        current.running = false;
         if (current.round++ == 0) context.tellController(new ToController.Ran(current.epoch(), current.waitedNanos));
         if (current.round == current.rounds) {
             prepare(current);

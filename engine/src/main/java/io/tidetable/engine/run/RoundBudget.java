@@ -34,6 +34,11 @@ final class RoundBudget {
         if (now > allowance.mostBytes()) overflowed = true;
     }
 
+    /** For an epoch that is aborted. One partition's task could otherwise fill the node before it ended. */
+    void end() {
+        overflowed = true;
+    }
+
     /** Once this is true, the round drops what it makes and ends as soon as it can. */
     boolean overflowed() {
         return overflowed;

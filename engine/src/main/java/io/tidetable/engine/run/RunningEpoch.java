@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 
 /**
  * One epoch on one node. In each round every worker takes slices until none is left, combining over all that it takes.
- * Apart from {@link #work} and {@link #aborted}, all of this belongs to the protocol thread.
+ * Apart from {@link #work}, all of this belongs to the protocol thread.
  */
 final class RunningEpoch implements EpochRun {
     /** What one worker made in a round. */
@@ -33,10 +33,11 @@ final class RunningEpoch implements EpochRun {
     private final List<Runnable> waitingForAbort = new ArrayList<>();
     private InputListener listener = (_, _) -> {};
     private Allowance allowance = Allowance.UNLIMITED;
+    private RoundBudget latest = RoundBudget.unlimited();
     private long peakBytes;
     private int rounds;
     private int running;
-    private volatile boolean aborted;
+    private boolean aborted;
 
     RunningEpoch(CompiledProgram program, long epoch, List<TaskState> tasks, Routing routing, Workers workers) {
         this.program = program;
@@ -83,6 +84,7 @@ final class RunningEpoch implements EpochRun {
         int round = rounds++;
         if (round == 0) dealRations();
         RoundBudget budget = new RoundBudget(allowance);
+        latest = budget;
         Inbox inbox = new Inbox(blocks, program.plan.version());
         timers.eventTimes.hear(inbox);
         Queue<Slices.Slice> waiting = new ConcurrentLinkedQueue<>(slices);
@@ -147,6 +149,7 @@ final class RunningEpoch implements EpochRun {
     @Override
     public void abort(Runnable done) {
         aborted = true;
+        latest.end();
         waitingForAbort.add(done);
         if (running == 0) dropVersions();
     }
@@ -154,7 +157,7 @@ final class RunningEpoch implements EpochRun {
     private LaneOutput work(Lane lane, int round, Inbox inbox, Queue<Slices.Slice> waiting, RoundBudget budget) {
         lane.folder.checkNext();
         lane.shuffle.spend(budget);
-        while (!aborted && !budget.overflowed()) {
+        while (!budget.overflowed()) {
             Slices.Slice slice = waiting.poll();
             if (slice == null) break;
             for (Inbox.Runs runs : lane.runs) runs.clear();
