@@ -10,7 +10,7 @@ Found by a model testing the core under faults.
 A partition with updates sweeps only up to that time. Lineage has the time, so copies agree, and older lineage replays as it ran.
 
 To date the first epoch after an outage early would have cut short the lives of all rows that it writes.
-If that epoch also overflows, the updates that are left to later pieces meet the rows of its time.
+That is done only [if it leaves updates to later pieces](memory-later-piece-meets-expired-row.md).
 
 **Test:** `LateUpdateTest`, and `TwinTest`, whose twin now expires rows after an epoch's updates.
 **Cost:** under a job with lifetimes, 10 bytes of lineage for each partition with updates in an epoch, and an expiry there is reported an epoch later.

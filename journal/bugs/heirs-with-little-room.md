@@ -1,4 +1,4 @@
-# Heirs with little room stopped all input, and can run out of memory (partly open)
+# Heirs with little room stopped all input
 
 **Found in** [the failure scenarios](../../docs/failure-scenarios.md) and [the fault runs](../independent-check.md), and shown by a model testing real nodes with small limits.
 
@@ -17,6 +17,4 @@ A full node's checkpoints do not give way to input.
 **Did not repeat.** A stall during the repair, where the survivors had room. With limits of 1,500 MiB, 1.15 million rows of 1 kB and up to 60,000 events a second, one death took the survivors to a pressure of 0.95 to 1, and no post waited over 1.5 s.
 Two deaths left no room anywhere, and input rightly stopped. It went on 22 s after both nodes had been started again.
 
-**Still open.** If the survivors together cannot hold the rows and request ids, they load them all the same. One that passes its machine's memory, or `-Xmx`, is ended. Nothing is lost, and the cluster comes back with its lost nodes.
-Leaving partitions unloaded would stop every epoch, and with them the deletes that can free a full cluster, also where the limit is well below the machine's memory. It would also need a way to move a partition that nobody serves. That was not attempted.
-`FullNodeTest.expectedToFailHeirsLoadNoMoreThanTheirMemoryHolds` shows it.
+Survivors that cannot hold the rows at all [wait for room](memory-heirs-load-past-the-limit.md).

@@ -14,4 +14,4 @@
 
 **Tests.** In `StoredBatchTest`: `aRetryOfAnUpdateThatOnlyAPartialEpochHoldsWaitsForTheLastPiece`, `aRequestIdDoesNotAgeWithThePieces` and `noPurgeCoversAnEpochWhoseUpdatesWaitForIt`.
 
-**Left.** A partition that a run has changed is checkpointed, and so repaired, only after it. Pieces follow one another at once, so that is no longer than the run's own work takes.
+**Left.** A partition that a run has changed is checkpointed during it [only for a repair](memory-pieces-outgrow-the-machines.md).

@@ -12,7 +12,4 @@
 
 **Cost.** Each piece does the work of keeping a pinned epoch.
 
-**Still open.** A stored batch is finished whatever memory and disk it takes: its new rows, and its lineage, since a partition that the run has changed gets no checkpoint until the end.
-One whose rows outgrow the machines ends the nodes again after each restart, until they have more memory or a deploy makes less of the remaining events.
-Waiting at the limit would leave every read stale and every delete unapplied, and the batch can no longer be taken back. Making dead letters of its rest, at the limit of the whole process, is the fix to try.
-`VersionsInPiecesTest.expectedToFailPiecesStopFarPastTheMemoryLimit` shows it.
+A batch whose new rows outgrow the machines [waits for room](memory-pieces-outgrow-the-machines.md).

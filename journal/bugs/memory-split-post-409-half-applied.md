@@ -17,4 +17,4 @@ The control log would be the simplest place for the events, but no purge reaches
 **Tests.** `StoredBatchTest`, with a rival, an update meanwhile, and the deaths of the batch's node, of the rows' owner, of the controller and of all. The simulator stores about one batch a run, and the mutant `update-inside-a-batch` breaks the order.
 
 **Cost.** The control state has a new format, and the control log a new decision. Reads are stale and other input waits while a batch is applied, as they do behind any long epoch.
-A partition that changes its owner meanwhile cannot be read until the run ends. A run goes on even if memory is at its limit.
+`LimitsOfPiecesTest.expectedToFailAnotherStreamIsAnsweredBeforeTheLastPiece` shows the wait.

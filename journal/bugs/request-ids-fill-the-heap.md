@@ -8,4 +8,4 @@
 
 **Test.** `LimitsOfThePromisesTest.whileTheHeapIsExhaustedDeletesAreRefusedTooButTheirRetriesAreAnswered`.
 
-**Left.** The ids of a lost node's partitions are loaded whatever the heap holds, as their rows are.
+The same level [stops the load](memory-heirs-load-past-the-limit.md) of a lost node's partitions, and so of their ids.

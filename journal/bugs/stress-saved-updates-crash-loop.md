@@ -22,5 +22,5 @@ Stamping the updates again would break the tokens that clients already hold. Mer
 The simulator draws small limits, so its runs with outputs have partial epochs. The mutants `apply-a-piece-twice`, `read-a-partial-epoch` and `forget-deferred-updates` break each rule.
 
 **Cost.** The control state has a new format and the control log a new decision. The first update of a watched row in each epoch reads that row, if the watched fields may be over 4 kB.
-While pieces are applied, reads are stale, input waits, updates of watched tables are refused as busy, and a partition that changes its owner cannot be read.
-The rows that saved updates lead to, such as an output's records, must still fit the node.
+While pieces are applied, reads are stale, input waits, and updates of watched tables are refused as busy.
+The rows that saved updates lead to, such as an output's records, must fit the node, or the pieces [wait for room](memory-pieces-outgrow-the-machines.md).

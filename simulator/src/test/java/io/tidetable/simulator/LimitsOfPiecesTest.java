@@ -1,6 +1,5 @@
 package io.tidetable.simulator;
 
-import io.tidetable.core.port.Lane;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidetable.core.message.Message;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Allowance;
+import io.tidetable.core.port.Lane;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;

@@ -1,6 +1,5 @@
 package io.tidetable.core.controller;
 
-import io.tidetable.wire.Outputs;
 import io.tidetable.core.message.ToController;
 import io.tidetable.core.message.ToRunner;
 import io.tidetable.core.port.Allowance;
@@ -12,6 +11,7 @@ import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Layout;
 import io.tidetable.core.state.Proposal;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.Status;
 import java.util.ArrayList;
