@@ -24,7 +24,7 @@ An open row that names no test has none yet.
 | d17 | fixed | A refused record is waited for until the output drops it, and those behind it are still written (SinkPumpTest; on real processes 1 of 12,611 was missed). Records that outlast the output's stated time in a Kafka outage are still dropped, and counted. |
 | d18 | fixed | A restored sink writes exactly what the first had yet to (RestoredSinkChecks, and a chain of two restores with 21,100 records once each). Not for backups of the fifth release, which lack record numbers; restore says so. Without any cursor at the brokers a start can still repeat records. |
 | d19 | open | Fixed for jobs that this version has deployed (DeadLetterTest.aChangeThatFailedIsTakenAgainByAJobThatAsksForOtherFields). Letters of a job that the fifth release deployed cannot be resent: DeadLetterTest.expectedToFailSoIsOneThatFailedInAJobThatTheFifthReleaseDeployed. |
-| d21 | open | Survivors that together lack the room still load all rows. FullNodeTest.expectedToFailHeirsLoadNoMoreThanTheirMemoryHolds. |
+| d21 | fixed | Loads wait at the limit, and their partitions go to nodes with room (memory-heirs-load-past-the-limit.md, HeirsWithoutRoomTest). |
 | d24, j42 | open | Repeated: 35% of reads were stale beside exports, 21% beside new nodes and 69% in a drain, against none in the control (bugs/planned-work-makes-reads-stale). No fix was attempted. |
 | d29, j25, j26 | fixed in part | A machine's uptime measures the stop: MeasuredStopTest, UptimeStopwatchTest. After a restart of all machines a long stop and wrong clocks look the same. Outputs have a clock of their own, so they cause no lag (`OutputsThroughAStopTest`). |
 | d30, j38 (the rest) | no fix possible | No erasure can reach a retired node's disk, an earlier backup or disk copy, Kafka, or a key that the job has encoded; refusing later input would need a list that holds the erased keys. |
@@ -36,8 +36,8 @@ An open row that names no test has none yet.
 | j11 | fixed | Once every node has answered, a sync waits for each of two commits by itself (`SyncTest`). Under the original overload `erase`, `get --sync` and `TT.GET` all worked. |
 | j12 | open | Repeated faults were not tried again, and no test shows it. |
 | j13 | open | A healthy node was passed over in one of two runs far above capacity (bugs/overload-passes-over-healthy-nodes). No fix was attempted. |
-| j14 | open | No overshoot in failovers at a limit of 1,500 MiB (1,136 at most). One event that multiplies took nodes to 1,559 MiB, mapped files included, while it was tried with the highest limit. |
-| j15 | open | Updates stop before request ids fill the heap (request-ids-fill-the-heap.md), but a lost node's ids are still loaded whatever the heap holds. |
+| j14 | partly fixed | Loads, pieces and an epoch's new rows stop at the limit (HeirsWithoutRoomTest, PiecesAtTheLimitTest, RowsOfOneEpochTest). A node can pass it by one step of those, as by one event that is tried with 256 MiB. One update or timer has no bound (LimitsOfPiecesTest). |
+| j15 | fixed | Updates stop before request ids fill the heap (request-ids-fill-the-heap.md), and so do loads (HeirsWithoutRoomTest.oneWhoseHeapIsExhaustedLoadsNothing). Not tried on real processes. |
 | j18 | did not repeat | One backup of 220,000 rows succeeded in 41 s while the lag grew from 24 to 56 s. |
 | j19 | fixed | Pages of scans leave every fourth turn to checkpoints and standbys (WorkerPoolTest.aCheckpointGetsATurnHoweverManyPagesWait, which failed before). Not tried on real processes. |
 | j22 | fixed | EventTimeTest.aBusyKeyIsNoReasonToPushBackOnTheOnlyStreamWhileInputStarts. One thread that feeds two streams still needs a thread for each. |
@@ -109,7 +109,11 @@ An open row that names no test has none yet.
 | a never-admitted node's foreign ledger | fixed | Its retirements are not passed on until it has met that ledger's cluster (RegroupTest.theRetirementsInAnotherClustersFolderAreNotPassedOn). |
 | two processes with one id | fixed | The second took the first's place at its restart, with no row lost. It now stops with the cause (NamesakeTest, and seen on real processes). |
 | a drained node of five keeps its seat | open | Seen on real processes: after its removal, two lost disks stop the control log for good. Four nodes are outside the promises; drain and the manual now say to add the successor first. |
-| a checkpoint's repair waits for pieces | open | It still waits, but pieces now follow one another at once, so only for as long as their work takes. |
+| a checkpoint's repair waits for pieces | fixed | A repair writes a base of the partial epoch (PiecesAtTheLimitTest.moreNodesLetItEnd). Other checkpoints still wait. |
+| leftover updates meet expired rows | fixed | memory-later-piece-meets-expired-row.md. PiecesAfterAnOutageTest failed before. |
+| one update or timer that multiplies | open | It runs without a limit. LimitsOfPiecesTest.expectedToFailOneUpdateThatOverflowsAloneStillHasALimit. |
+| other input waits for a stored batch | open | One small post waited 32 s. No later epoch can be read before the batch is whole, and ingest's batches have not been made smaller. LimitsOfPiecesTest.expectedToFailAnotherStreamIsAnsweredBeforeTheLastPiece. |
+| a deploy during pieces splits a post between two jobs | as designed | Each event is applied once, and the post shows whole. Holding the deploy would take away the cure for a job that hangs or fills memory (DeployInPiecesTest). |
 | static fields | fixed in part | Arrays, maps and objects in static fields are covered. StaticFieldsTest.expectedToFailSoItDoesIfALambdaAssignsTheField shows what is left. |
 | a stop during pieces, and an old stopwatch | fixed | Both showed in the simulator ([time-stopwatch-misread](bugs/time-stopwatch-misread.md)). |
 | a burst behind a refused record | fixed | It showed in SinkPumpTest ([kafka-burst-behind-refused-record](bugs/kafka-burst-behind-refused-record.md)). |
@@ -125,7 +129,5 @@ These were seen once or read in the code, and have not been tried:
 - `close-streams` of a prefix that covers the resend's stream makes `dead-letters resend` fail for good.
 - With `--skip-bad-lines`, a joined header with an unknown column is skipped, and its rows go under the first header.
 - `import` of a backup's file revives expired rows whose expiry had not been reported.
-- If the first epoch after an outage overflows, its leftover updates can meet expired rows.
-- A single update or timer that multiplies has no bound. During an `ingest` that fanned out, one small post waited 32 s.
 - `StoredFormatTest` does not pin the newest mark in lineage.
 - Simulator seed 555 found an erased key in lineage, on a commit before purges waited for a whole epoch. It passes since, but was not traced.
