@@ -9,7 +9,7 @@ import io.tidetable.wire.Reply;
  * So whoever closes the stream knows that no letter from an earlier snapshot can be applied any more.
  */
 public record ResendStream(long offset) {
-    public static final String NAME = Catalog.RESEND_STREAM + "-again";
+    public static final String NAME = Catalog.RESEND_PREFIX + "again";
 
     /** More than a batch has events. A node cuts a batch to fit its stream only if each offset has an event. */
     private static final long OFFSETS_PER_BATCH = 1 << 24;

@@ -35,8 +35,14 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
     /** The position of a stream with this prefix says where the nodes go on reading a Kafka partition. */
     public static final String KAFKA_STREAM_PREFIX = "kafka:";
 
-    /** Dead letters are sent again in streams of this name, followed by a dash and their stage. */
+    /** The names of all streams that have ever sent dead letters again start with this and a dash. */
     public static final String RESEND_STREAM = "dead-letters";
+
+    /**
+     * Those that do so now start with this. No closure of a prefix covers them: they are few, and a resend can neither
+     * do without them nor take other names.
+     */
+    public static final String RESEND_PREFIX = RESEND_STREAM + "-kept:";
 
     /** Before the source's name, in the dead letter of a record that must be decoded before the source can take it. */
     public static final String UNDECODED_PREFIX = "undecoded:";

@@ -44,7 +44,9 @@ final class ResendMarks {
      */
     boolean mayHaveBeenSent(DeadLetter letter) {
         long earlier = positions.getOrDefault(new StreamId(letter.taker(), name + "-" + letter.stage()), 0L);
-        long passed = Math.max(earlier, position(streamOf(letter)));
+        // Marks once had names that could be closed.
+        long marked = Math.max(position(streamOf(letter)), position(Catalog.RESEND_STREAM + "-" + origin(letter)));
+        long passed = Math.max(earlier, marked);
         return passed > 0 && letter.timeMillis() <= (passed - 1) >> OFFSET_BITS_PER_MILLI;
     }
 
@@ -62,7 +64,11 @@ final class ResendMarks {
     }
 
     private String streamOf(DeadLetter letter) {
+        return Catalog.RESEND_PREFIX + origin(letter);
+    }
+
+    private String origin(DeadLetter letter) {
         String own = name.equals(Catalog.RESEND_STREAM) ? "" : " as " + name;
-        return Catalog.RESEND_STREAM + "-" + letter.stage() + " of " + letter.taker() + own;
+        return letter.stage() + " of " + letter.taker() + own;
     }
 }

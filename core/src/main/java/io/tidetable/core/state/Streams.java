@@ -1,5 +1,6 @@
 package io.tidetable.core.state;
 
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Request;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,6 +30,7 @@ final class Streams {
 
     private boolean underClosure(StreamId stream) {
         String name = stream.name();
+        if (name.startsWith(Catalog.RESEND_PREFIX)) return false;
         return prefixLengths.stream()
                 .takeWhile(length -> length <= name.length())
                 .mapToObj(
