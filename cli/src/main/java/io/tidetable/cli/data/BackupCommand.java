@@ -5,6 +5,7 @@ import io.tidetable.client.Operator;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.json.ExportJson;
 import io.tidetable.node.DataFolder;
 import io.tidetable.storage.Durably;
 import io.tidetable.wire.Catalog;
@@ -73,7 +74,7 @@ public final class BackupCommand extends DataCommand {
         for (Catalog.Table table : catalog.tables())
             tables.add(new BackupManifest.Table(
                     table.name(),
-                    TableExport.toFile(snapshot, table.name(), true, BackupManifest.tableFile(folder, tables.size()))));
+                    TableExport.toFile(snapshot, table.name(), ExpiredRows.in(catalog, table.name(), clock).orElse(ExportJson.Expiry.NONE), BackupManifest.tableFile(folder, tables.size()))));
         BackupOutputs.write(client, snapshot.catalog(), snapshot.epoch(), folder);
         JobSpec job = current.job();
         BackupSinks.write(client.map().cluster(), snapshot, job, folder);

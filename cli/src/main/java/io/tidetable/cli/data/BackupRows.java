@@ -10,7 +10,6 @@ import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
-import io.tidetable.wire.TimerDates;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -117,31 +116,15 @@ final class BackupRows implements AutoCloseable {
         return new Schema(table, number, catalog.tables().get(number).fields());
     }
 
-    /** Finds the rows that were gone at that batch time. One that an unfired timer kept past its deadline was not. */
-    private Spool.DeadlineRule expiredBy(long timeMillis, Schema table) {
-        Map<String, Long> dates = TimerDates.of(catalog);
-        Map<String, Long> timers = new LinkedHashMap<>();
-        for (Catalog.Field field : table.fields())
-            Optional.ofNullable(dates.get(table.name() + "." + field.name()))
-                    .ifPresent(since -> timers.put(field.name(), since));
-        return (deadline, bytes, from, to) -> {
-            if (deadline == Deadlines.NEVER || deadline > timeMillis) return false;
-            var row = new Row(table, Arrays.copyOfRange(bytes, from, to));
-            return timers.entrySet().stream()
-                    .noneMatch(timer -> TimerDates.keeps(row.getLong(timer.getKey()), timer.getValue(), deadline));
-        };
-    }
-
     private void read(BackupManifest.Table table, JsonLinesReader.LineFormat format) throws IOException {
         int number = catalog.sourceIndex(Catalog.IMPORT_PREFIX + table.name());
         Catalog.Source source = catalog.sources().get(number);
         // A watched table's file also has rows that had expired, so that their expiry is reported. They must stay
         // expired.
-        long backupMillis = manifest.restoring().batchMillis();
-        boolean hasExpired = backupMillis > 0 && catalog.isWatched(catalog.tableIndex(table.name()));
-        List<Catalog.Field> fields = dated || hasExpired ? Deadlines.insert(source.fields(), 1) : source.fields();
+        Optional<ExportJson.Expiry> expired = ExpiredRows.in(catalog, table.name(), manifest.clock());
+        List<Catalog.Field> fields = dated || expired.isPresent() ? Deadlines.insert(source.fields(), 1) : source.fields();
         Spool spool = new Spool(new Schema(source.name(), number, fields));
-        if (!dated) spool.keepDeadlines(expiredBy(backupMillis, schemaOf(table.name())));
+        if (!dated) expired.ifPresent(rows -> spool.keepDeadlines(rows::hasPassed));
         Spool before = spools.put(table.name(), spool);
         if (before != null) before.close();
         Path file = BackupManifest.tableFile(folder, manifest.tables().indexOf(table));

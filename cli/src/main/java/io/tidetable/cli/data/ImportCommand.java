@@ -29,6 +29,8 @@ public final class ImportCommand extends DataCommand {
         try (Spool spool = new Spool(client.source(Catalog.IMPORT_PREFIX + table))) {
             options.read(file, input -> new JsonLinesReader(lines::add, spool, remarks).read(input));
             remarks.absentFields(spool.absentFields());
+            if (lines.expired() > 0)
+                remark("leaving out " + lines.expired() + " rows that had expired before the backup was taken");
             // Fresh streams, since importing a file again must put its rows back.
             spool.sendRows(client, ProducerOptions.newStreamName("import"), true);
             report(

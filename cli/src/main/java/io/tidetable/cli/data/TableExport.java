@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a snapshot's table as JSON Lines. Each page is formatted, and zipped, on the thread that fetched it. */
 final class TableExport {
@@ -26,11 +27,11 @@ final class TableExport {
 
     /** The file appears only once it is whole and on disk. It is gzipped if its name ends in .gz. Returns the rows written. */
     static long toFile(Snapshot snapshot, String table, Path file) throws IOException {
-        return toFile(snapshot, table, false, file);
+        return toFile(snapshot, table, null, file);
     }
 
-    /** @param deadlines whether the lines say when their rows expire, as in a backup */
-    static long toFile(Snapshot snapshot, String table, boolean deadlines, Path file) throws IOException {
+    /** @param expiry with one, the lines say when their rows expire and whether they have, as in a backup */
+    static long toFile(Snapshot snapshot, String table, ExportJson.@Nullable Expiry expiry, Path file) throws IOException {
         boolean zip = file.toString().endsWith(".gz");
         if (Files.exists(file) && !Files.isRegularFile(file)) throw new IOException(file + " is not a regular file");
         // Only its owner can read a temporary file, and the rows may be personal.
@@ -38,7 +39,7 @@ final class TableExport {
                 Files.createTempFile(file.toAbsolutePath().resolveSibling("."), file.getFileName() + ".", ".partial");
         try (OutputStream out = Files.newOutputStream(partial)) {
             if (zip) out.write(zipped(new byte[0])); // so that an empty table gives valid gzip too
-            long rows = write(snapshot, table, deadlines, out, zip ? TableExport::zipped : UnaryOperator.identity());
+            long rows = write(snapshot, table, expiry, out, zip ? TableExport::zipped : UnaryOperator.identity());
             Durably.replace(file, partial);
             return rows;
         } finally {
@@ -48,7 +49,7 @@ final class TableExport {
 
     static long toStream(Snapshot snapshot, String table, OutputStream out) {
         try {
-            return write(snapshot, table, false, out, UnaryOperator.identity());
+            return write(snapshot, table, null, out, UnaryOperator.identity());
         } catch (TidetableException e) {
             throw new IllegalStateException(
                     "the export of " + table + " is incomplete; run it again: " + e.getMessage(), e);
@@ -56,17 +57,17 @@ final class TableExport {
     }
 
     private static long write(
-            Snapshot snapshot, String table, boolean deadlines, OutputStream out, UnaryOperator<byte[]> finish) {
+            Snapshot snapshot, String table, ExportJson.@Nullable Expiry expiry, OutputStream out, UnaryOperator<byte[]> finish) {
         LongAdder rows = new LongAdder();
         try (Progress progress = Progress.ofRecords(table, Progress.UNKNOWN)) {
             Consumer<RowPage> writer = page -> {
                 JsonText text = new JsonText(4 * page.bytes().length);
-                int count = ExportJson.write(text, page, snapshot.epoch());
+                int count = ExportJson.write(text, page, snapshot.epoch(), expiry != null ? expiry : ExportJson.Expiry.NONE);
                 append(out, finish.apply(text.toBytes()));
                 rows.add(count);
                 progress.add(count);
             };
-            if (deadlines) snapshot.scanWithDeadlines(table, THREADS, writer);
+            if (expiry != null) snapshot.scanWithDeadlines(table, THREADS, writer);
             else snapshot.scan(table, THREADS, writer);
         }
         return rows.sum();

@@ -9,6 +9,7 @@ import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Tidetable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code restore --restart-lifetimes}, of a backup that holds expired rows for the sake of their reports. */
+/** {@code restore --restart-lifetimes} and {@code import}, of a backup that holds expired rows for the sake of their reports. */
 @Timeout(480)
 class RestartLifetimesTest {
     /** So many that the sweeper needs 128 epochs to report all their expiries. */
@@ -71,6 +72,16 @@ class RestartLifetimesTest {
                         .json();
                 mute(client, 2 + EXPIRED, 1);
                 assertThat(rows(client, "mutes")).as("once the timer has fired").isEqualTo(3);
+
+                int mutes = BackupManifest.read(backup).tables().stream()
+                        .map(BackupManifest.Table::name)
+                        .toList()
+                        .indexOf("mutes");
+                Path copy = Files.copy(BackupManifest.tableFile(backup, mutes), folder.resolve("copy.gz"));
+                Run imported = Run.on(second, "import", "mutes", copy);
+                assertThat(imported.json().get("rows").asInt()).isEqualTo(2);
+                assertThat(imported.err()).contains("had expired");
+                assertThat(rows(client, "mutes")).as("after an import").isEqualTo(3);
             }
         }
     }

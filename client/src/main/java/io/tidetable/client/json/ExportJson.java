@@ -10,30 +10,51 @@ import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import tools.jackson.core.JsonToken;
 
 /**
  * The lines of an export: {@code {"key": …, "epoch": …, "row": {…}}}. A key that is not UTF-8 is given as
- * {@code "key_base64"} instead. In a backup, a row that expires also has {@code "expires_ms"}.
+ * {@code "key_base64"} instead. In a backup, a row that expires also has {@code "expires_ms"}, and
+ * {@code "expired": true} if it is there only so that its expiry is reported.
  */
 public final class ExportJson {
     static final String KEY = "key";
     static final String BINARY_KEY = "key_base64";
     private static final String EPOCH = "epoch";
     private static final String EXPIRES = "expires_ms";
+    private static final String EXPIRED = "expired";
     private static final String ROW = "row";
+
+    /** Says whether a row with a deadline had expired. Its packed fields lie between those positions. */
+    public interface Expiry {
+        Expiry NONE = (deadline, bytes, from, to) -> false;
+
+        boolean hasPassed(long deadline, byte[] bytes, int from, int to);
+    }
 
     private final Schema table;
     private final EventJson fields;
+    private final LongAdder expired = new LongAdder();
 
-    /** Reads lines of this table into batches for its import source. Deadlines are read only if the batch has a field for them. */
+    /** Reads lines of this table into batches for its import source. Deadlines, and rows that had expired, are read only if the batch has a field for deadlines. */
     public ExportJson(Schema table, EventJson fields) {
         this.table = table;
         this.fields = fields;
     }
 
+    /** How many lines it has left out, since their rows had expired. */
+    public long expired() {
+        return expired.sum();
+    }
+
     /** Writes a line for each of the page's rows, and returns their number. */
     public static int write(JsonText out, RowPage page, long epoch) {
+        return write(out, page, epoch, Expiry.NONE);
+    }
+
+    /** The same, and marks the rows that had expired. */
+    public static int write(JsonText out, RowPage page, long epoch, Expiry expiry) {
         byte[] bytes = page.bytes();
         Schema given = page.table();
         boolean dated = hasDeadline(given);
@@ -55,6 +76,7 @@ public final class ExportJson {
                 long deadline = Packed.unzigzag(start.varint());
                 if (deadline != Deadlines.NEVER) out.name(EXPIRES).number(deadline);
                 row = start.position();
+                if (expiry.hasPassed(deadline, bytes, row, in.position())) out.name(EXPIRED).raw("true");
             }
             out.name(ROW).row(own, bytes, row, in.position()).raw("}\n");
         }
@@ -95,7 +117,8 @@ public final class ExportJson {
 
     /** As {@link #add}, by Jackson alone. */
     void parse(byte[] json, int from, int to, EventBatch batch) {
-        Json.addEvent(json, from, to, batch, in -> {
+        Json.addEventIf(json, from, to, batch, in -> {
+            boolean gone = false;
             boolean hasKey = false;
             boolean hasRow = false;
             for (String name; (name = in.nextName()) != null; ) {
@@ -117,6 +140,10 @@ public final class ExportJson {
                         hasRow = true;
                     }
                     case EPOCH -> in.skipChildren();
+                    case EXPIRED -> {
+                        if (!token.isBoolean()) throw RefusedException.invalid("'" + name + "' takes true or false");
+                        gone = token == JsonToken.VALUE_TRUE && !hasDeadline(batch.source());
+                    }
                     case EXPIRES -> {
                         if (hasDeadline(batch.source())) JsonValues.read(in, 1, batch);
                         else in.skipChildren();
@@ -126,6 +153,8 @@ public final class ExportJson {
                 }
             }
             if (!hasKey || !hasRow) throw RefusedException.invalid("'" + (hasKey ? ROW : KEY) + "' is missing");
+            if (gone) expired.increment();
+            return !gone;
         });
     }
 }

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -71,16 +72,24 @@ final class Json {
 
     /** Makes one event of one JSON object, whose members the reader takes. A failure leaves the batch as it was. */
     static void addEvent(byte[] json, int from, int to, EventBatch batch, Consumer<JsonParser> reader) {
+        addEventIf(json, from, to, batch, in -> {
+            reader.accept(in);
+            return true;
+        });
+    }
+
+    /** The same, for a reader that says whether the event is wanted. */
+    static void addEventIf(byte[] json, int from, int to, EventBatch batch, Predicate<JsonParser> reader) {
         try (JsonParser in = parser(json, from, to)) {
             if (in.nextToken() == JsonToken.START_ARRAY)
                 throw RefusedException.invalid(
                         "each record must be a JSON object, not a list; jq -c '.[]' gives each its own line");
             expectObject(in.currentToken(), "each record, on a line of its own,");
-            reader.accept(in);
+            boolean wanted = reader.test(in);
             if (in.nextToken() != null)
                 throw RefusedException.invalid(
                         "malformed JSON: more follows the object; lines end with LF or CRLF, not CR alone");
-            batch.endEvent();
+            if (wanted) batch.endEvent();
         } catch (JacksonException e) {
             throw malformed(e);
         } finally {

@@ -1,0 +1,39 @@
+package io.tidetable.cli.data;
+
+import io.tidetable.client.Row;
+import io.tidetable.client.Schema;
+import io.tidetable.client.json.ExportJson;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Deadlines;
+import io.tidetable.wire.TimerDates;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Finds the rows of a backup that were gone at its batch time. One that an unfired timer kept past its deadline was not.
+ *
+ * @param timers the {@link TimerDates} of the table's fields
+ */
+record ExpiredRows(Schema table, Map<String, Long> timers, long timeMillis) implements ExportJson.Expiry {
+    /** Empty if the backup holds no such rows of that table. */
+    static Optional<ExportJson.Expiry> in(Catalog catalog, String name, BackupManifest.Clock clock) {
+        int number = catalog.tableIndex(name);
+        if (clock.batchMillis() == 0 || !catalog.isWatched(number)) return Optional.empty();
+        var table = new Schema(name, number, catalog.tables().get(number).fields());
+        Map<String, Long> dates = TimerDates.of(catalog);
+        Map<String, Long> timers = new LinkedHashMap<>();
+        for (Catalog.Field field : table.fields())
+            Optional.ofNullable(dates.get(name + "." + field.name())).ifPresent(since -> timers.put(field.name(), since));
+        return Optional.of(new ExpiredRows(table, timers, clock.batchMillis()));
+    }
+
+    @Override
+    public boolean hasPassed(long deadline, byte[] bytes, int from, int to) {
+        if (deadline == Deadlines.NEVER || deadline > timeMillis) return false;
+        var row = new Row(table, Arrays.copyOfRange(bytes, from, to));
+        return timers.entrySet().stream()
+                .noneMatch(timer -> TimerDates.keeps(row.getLong(timer.getKey()), timer.getValue(), deadline));
+    }
+}
