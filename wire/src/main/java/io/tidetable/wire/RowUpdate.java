@@ -77,10 +77,14 @@ public record RowUpdate(int table, byte[] key, boolean delete, List<Edit> edits)
 
     /** Whether an encoded update deletes its row on no condition, so that only a flag and an empty list follow its key. */
     public static boolean isPlainDelete(byte[] encoded) {
-        if (encoded.length < Integer.BYTES + 2 || encoded[encoded.length - 2] != 1) return false;
+        return keyEnd(encoded) + 2 == encoded.length && encoded[encoded.length - 2] == 1;
+    }
+
+    /** The position in an encoded update after its table and key. */
+    public static int keyEnd(byte[] encoded) {
         PackedReader in = new PackedReader(encoded, Integer.BYTES, encoded.length);
         int keyBytes = in.length();
-        return in.position() + keyBytes + 2 == encoded.length;
+        return in.position() + keyBytes;
     }
 
     public static long rowHash(int table, byte[] key) {

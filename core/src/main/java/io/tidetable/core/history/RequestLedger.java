@@ -25,20 +25,21 @@ public final class RequestLedger {
     /** @param storedPosition as in {@link LogEntry#unapplied} */
     public record Answer(long bodyHash, long stamp, long storedPosition, long expires) {
         /**
-         * Earlier releases hashed the whole of a delete too, and a retry may cross the upgrade. It may also cross a restore,
-         * which gives the table another number. The id holds the table's name, so trying other numbers cannot match another table.
+         * Earlier releases hashed the table's number and the key too, and a retry may cross the upgrade. It may also cross a
+         * restore, which gives the table another number. The id holds the table's name, so trying other numbers cannot match another table.
          */
         public boolean isFor(byte[] body, int tables) {
-            if (hasBody(body)) return true;
+            if (bodyHash == RequestLedger.bodyHash(body)) return true;
             ByteBuffer renumbered = ByteBuffer.wrap(body.clone());
             // A backup's cluster may have had replaced tables, which this one lacks.
             for (int table = 0; table < 2 * tables; table++)
-                if (hasBody(renumbered.putInt(0, table).array())) return true;
+                if (hasFormerHashOf(renumbered.putInt(0, table).array())) return true;
             return false;
         }
 
-        private boolean hasBody(byte[] body) {
-            return bodyHash == RequestLedger.bodyHash(body) || bodyHash == Partitioning.hash(body, 0, body.length);
+        private boolean hasFormerHashOf(byte[] body) {
+            return bodyHash == Partitioning.hash(body, 0, body.length)
+                    || (RowUpdate.isPlainDelete(body) && bodyHash == Partitioning.hash(body, 0, Integer.BYTES));
         }
 
         public boolean applied() {
@@ -124,11 +125,12 @@ public final class RequestLedger {
     }
 
     /**
-     * A plain delete is known by its table alone. A checkpoint may keep the hash long after an erasure, and one of the key
+     * An update is known by what it does to its row. A checkpoint may keep the hash long after an erasure, and one of the key
      * would confirm a guess of it. Two rows never share a request id, so nothing is lost.
      */
     public static long bodyHash(byte[] body) {
-        return Partitioning.hash(body, 0, RowUpdate.isPlainDelete(body) ? Integer.BYTES : body.length);
+        int from = RowUpdate.keyEnd(body);
+        return Partitioning.hash(body, from, body.length - from);
     }
 
     /** An epoch's updates in the ledger's own form, with its batch time. Any thread may make it, and adding it is quick. */

@@ -1,9 +1,12 @@
 package io.tidetable.core.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.RowUpdate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,12 +27,43 @@ class RequestLedgerTest {
     }
 
     private static LogEntry entry(long id, long stamp) {
-        return new LogEntry(0, id * 7, stamp, id % 3, id, stamp + Limits.REQUEST_ID_EPOCHS, "", new byte[] {(byte) id});
+        return new LogEntry(0, id * 7, stamp, id % 3, id, stamp + Limits.REQUEST_ID_EPOCHS, "", body("k", id));
+    }
+
+    private static byte[] body(String key, long value) {
+        var edit = new RowUpdate.Edit(0, false, new byte[] {(byte) value});
+        return RowUpdate.CODEC.encode(new RowUpdate(1, key.getBytes(UTF_8), false, List.of(edit)));
     }
 
     private static RequestLedger.Answer answerOf(LogEntry entry) {
         return new RequestLedger.Answer(
                 RequestLedger.bodyHash(entry.body()), entry.stamp(), entry.position(), entry.expires());
+    }
+
+    @Test
+    void whatACheckpointKeepsOfAnUpdateDoesNotDependOnItsRowsKey() {
+        assertThat(stored(body("alice", 1))).isEqualTo(stored(body("bob", 1))).isNotEqualTo(stored(body("alice", 2)));
+    }
+
+    private static byte[] stored(byte[] body) {
+        RequestLedger ledger = new RequestLedger(BEAT.toNanos());
+        ledger.add(applied(List.of(new LogEntry(0, 0, 1, 7, 7, 100, "", body))));
+        return ledger.slices().getFirst().encode(0);
+    }
+
+    @Test
+    void aRetryIsKnownByTheHashesOfEarlierReleasesToo() {
+        byte[] edit = body("alice", 1);
+        byte[] delete = RowUpdate.CODEC.encode(new RowUpdate(1, "alice".getBytes(UTF_8), true, List.of()));
+        assertThat(remembered(edit, edit.length).isFor(edit, 2)).isTrue();
+        assertThat(remembered(edit, edit.length).isFor(body("alice", 2), 2)).isFalse();
+        assertThat(remembered(delete, delete.length).isFor(delete, 2)).isTrue();
+        assertThat(remembered(delete, Integer.BYTES).isFor(delete, 2)).isTrue();
+        assertThat(remembered(delete, Integer.BYTES).isFor(edit, 2)).isFalse();
+    }
+
+    private static RequestLedger.Answer remembered(byte[] body, int hashedBytes) {
+        return new RequestLedger.Answer(Partitioning.hash(body, 0, hashedBytes), 1, 0, 100);
     }
 
     @Test
@@ -58,7 +92,7 @@ class RequestLedgerTest {
         for (long epoch = 1; epoch < 8_000; epoch += 1 + random.nextInt(epoch % 500 < 20 ? 300 : 3)) {
             long now = epoch;
             long life = random.nextInt(200) == 0 ? Limits.DATED_KEY_EPOCHS : Limits.REQUEST_ID_EPOCHS;
-            alive.add(new LogEntry(0, epoch, epoch, 7, epoch, epoch + life, "", new byte[] {1}));
+            alive.add(new LogEntry(0, epoch, epoch, 7, epoch, epoch + life, "", body("k", 1)));
             ledger.add(applied(List.of(alive.getLast())));
             expire(ledger, now);
             alive.removeIf(entry -> entry.expires() < now);
@@ -88,7 +122,7 @@ class RequestLedgerTest {
     @Test
     void oneLongLivedKeyKeepsNoOtherIdAlive() {
         RequestLedger ledger = new RequestLedger(BEAT.toNanos());
-        ledger.add(applied(List.of(new LogEntry(0, 0, 1, 7, 7, 100_000, "", new byte[] {1}))));
+        ledger.add(applied(List.of(new LogEntry(0, 0, 1, 7, 7, 100_000, "", body("k", 1)))));
         ledger.add(
                 applied(LongStream.range(0, 10_000).mapToObj(id -> entry(id, 1)).toList()));
         assertThat(ledger.slices()).extracting(RequestLedger.Slice::count).containsExactly(1, 10_000);
