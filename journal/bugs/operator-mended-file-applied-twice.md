@@ -10,10 +10,20 @@ Found by a model testing the operator's tools; the manual admitted it.
 
 Shared bytes were no use for small files, where the header is most of them. A similarity hash takes two days of events with few distinct values for one. The path says nothing after a rotation.
 
-Still applied whole, as the manual says: a file that is edited in both runs, has under eight events, or has only a few lines that repeat, unless it had skipped lines and kept their number.
-No rule can find every edit: a file of which every line was changed is a new file by all that can be seen, and each mark that is shorter [refuses good files](files-unrelated-file-refused-as-edited.md).
-Marks of single lines, chosen by their hashes, would find more edits, and would also refuse every daily list that names the same people.
+That missed a file that is edited in both runs, or has under eight events. So a file also leaves a sketch of its whole content (`SampleMarks`): tags of the 21 lines with the lowest hashes, in the file's order.
+Three of those lines name registers that lead to the sketch. A new file looks up its own lowest lines, and is refused if it has about three quarters of a sketch's tags in their order.
 
-**Test:** `IngestCommandTest.anEditedFileIsRefused…` and `aFileWhoseSkippedLinesAreMended…`. `EditedFilesTest.expectedToFail…` shows what is left.
+| choice | why |
+| --- | --- |
+| The order counts | A daily list names the same people in another order. |
+| Only lines that come once count. Where most repeat, four or sixteen lines count as one. | Files with a few values share all their lines. |
+| Three quarters | By the binomial law, 21 samples find 98% of the files with a tenth of their lines changed, and refuse about 1% of the pairs that share half, in one order. |
+| The runs stay | They find one edit however much the file has grown since. The sketch allows for about four times its length. |
 
-**Cost:** files that rightly share a long run of events with an earlier one need `--apply-whole`.
+In `SampleMarksTest`, none of 2,000 edited files is missed, and none of 2,600 new ones is refused.
+
+**Still open:** a file of one or two events, one with over about a quarter of its lines changed, and a short one of a few lines that repeat. No fix is possible for those: each is, line for line, what another user sends as the next day's file.
+
+**Test:** `IngestCommandTest.anEditedFileIsRefused…`, `EditedFilesTest` and `SampleMarksTest`, whose `expectedToFail…` shows what is left.
+
+**Cost:** files that rightly share most of their lines with an earlier one, in order, need `--apply-whole`. A new file uses up to six more streams, and waits about an epoch more if it meets a mark.

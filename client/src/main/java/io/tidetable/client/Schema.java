@@ -54,6 +54,20 @@ public final class Schema {
         return firstWidth;
     }
 
+    /** As it may have been before a deploy: from those numbers on, no field is required, and none has a lower bound. */
+    public Schema withoutRules(int requiredFrom, int boundsFrom) {
+        List<Catalog.Field> eased = new ArrayList<>();
+        for (Catalog.Field field : fields)
+            eased.add(new Catalog.Field(
+                    field.name(),
+                    field.type(),
+                    field.size(),
+                    field.choices(),
+                    eased.size() < boundsFrom ? field.least() : Long.MIN_VALUE,
+                    eased.size() < requiredFrom && field.required()));
+        return new Schema(name, number, eased, firstWidth);
+    }
+
     /** The field's number, or -1. */
     public int find(String field) {
         return byName.getOrDefault(field, -1);

@@ -11,7 +11,9 @@ import java.io.InputStreamReader;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Packs the rows of a CSV file as events. An empty cell counts as a field left out. */
 final class CsvEvents {
@@ -82,7 +84,8 @@ final class CsvEvents {
         int named = columnNames.fieldsNamedBy(cells);
         if (named == 0) return false;
         if (header.hasSameNames(cells)) return true;
-        if (named < 2 || 2L * named <= Math.min(header.known(), cells.size())) return false;
+        if (named < 2 || 2L * named <= Math.min(header.known(), cells.size()))
+            return isHeaderOfOtherColumns(line, cells);
 
         boolean readsName = false;
         boolean readsMoreThanText = false;
@@ -95,6 +98,34 @@ final class CsvEvents {
         }
         if (isEvent(line, cells)) return readsName && !readsMoreThanText;
         return readsName || cells.stream().noneMatch(cell -> CsvHeader.isValue(cell.text()));
+    }
+
+    /**
+     * For a line that names few fields. If it were skipped as a bad row, the rows under it would be read by the first
+     * header. Those under a narrower one are bad lines anyway.
+     */
+    private boolean isHeaderOfOtherColumns(long line, List<CsvCell> cells) {
+        if (cells.size() < header.fields().length) return false;
+        Optional<String> ownName = IntStream.range(0, header.fields().length)
+                .filter(column -> header.fields()[column] >= 0
+                        && header.fields()[column] == columnNames.fieldOf(cells.get(column).text()))
+                .mapToObj(column -> cells.get(column).text())
+                .findFirst();
+        boolean allWords = cells.stream().allMatch(cell -> cell.isBlank() || mayBeName(cell.text().strip()));
+        if (ownName.isEmpty() && !allWords) return false;
+        if (!isEvent(line, cells)) return true;
+        if (allWords)
+            ownName.ifPresent(name -> remarks.sayOnce(
+                    "own name " + name,
+                    "line " + line + " has '" + name + "' in that very column, as a header does. It is taken as an"
+                            + " event; if it is the header of a joined file, send such files apart."));
+        return false;
+    }
+
+    private static boolean mayBeName(String cell) {
+        return !CsvHeader.isValue(cell)
+                && !NULL_MARKERS.contains(cell)
+                && cell.chars().anyMatch(Character::isLetter);
     }
 
     private void leaveOutTitle(long line, List<CsvCell> cells) {
@@ -132,7 +163,7 @@ final class CsvEvents {
 
     private void add(long line, List<CsvCell> cells) throws IOException {
         try {
-            pack(line, cells, batch);
+            spool.rules().pack(into -> pack(line, cells, into), batch);
             hashes.add(LineHashes.ofCsv(cells), remarks.skipped());
             remarkOnTotal(line, cells);
         } catch (RefusedException e) {

@@ -6,6 +6,7 @@ import io.tidetable.client.json.EventJson;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Partitioning;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -48,8 +49,7 @@ final class EventFile {
         StringBuilder opening = new StringBuilder();
         Fingerprint fingerprint = options.readAndHash(name, file, growing, input -> {
             String start = input.peek(SNIFFED_BYTES);
-            Optional<CsvHeader> header =
-                    startsAsJson(start) ? Optional.empty() : new HeaderSearch(start, names, csv.quotes()).find();
+            Optional<CsvHeader> header = header(start, names);
             opening.append(opening(start, header));
             if (header.isPresent())
                 new CsvEvents(spool, remarks, csv, header.get(), new ColumnNames(names), likeness).read(input);
@@ -60,6 +60,25 @@ final class EventFile {
             remarks.absentFields(spool.absentFields());
         });
         likeness.end(remarks.skipped());
+        return content(fingerprint, opening, likeness);
+    }
+
+    /** Enough to find the file's stream. No line is checked, and its likeness is that of an empty file. */
+    Content identify(String name, String file, Schema source) throws IOException {
+        StringBuilder opening = new StringBuilder();
+        Fingerprint fingerprint = options.readAndHash(name, file, false, input -> {
+            String start = input.peek(SNIFFED_BYTES);
+            opening.append(opening(start, header(start, asNamedInFile(source))));
+            input.text().transferTo(OutputStream.nullOutputStream());
+        });
+        return content(fingerprint, opening, new Likeness());
+    }
+
+    private Optional<CsvHeader> header(String start, Schema names) {
+        return startsAsJson(start) ? Optional.empty() : new HeaderSearch(start, names, csv.quotes()).find();
+    }
+
+    private static Content content(Fingerprint fingerprint, CharSequence opening, Likeness likeness) {
         byte[] text = opening.toString().getBytes(StandardCharsets.UTF_8);
         return new Content(fingerprint, Long.toHexString(Partitioning.hash(text, 0, text.length)), likeness);
     }

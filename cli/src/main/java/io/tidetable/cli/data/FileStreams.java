@@ -51,19 +51,19 @@ record FileStreams(Registers registers, Path file, EventFile.Content content) {
         Fingerprint print = content.fingerprint();
         NavigableMap<Long, String> starts = print.starts();
         var askedLengths = registers.get(named(START, starts.values()));
-        var askedMarks = content.likeness().isEditedCopy(registers);
+        var askedMarks = content.likeness().judge(registers);
         Found own = streamOf(print.whole());
         if (own.committed() > 0 || events == 0) return own;
 
         List<Long> lengths = Futures.await(askedLengths);
         Optional<Found> earlier = byLengths(lengths);
         if (earlier.isPresent()) {
-            content.likeness().leaveMarks(registers);
+            content.likeness().leaveMarks(registers, Futures.await(askedMarks));
             return earlier.get();
         }
 
         // A run leaves its marks after it has its place, so the list, read later, has every file whose marks are seen.
-        boolean edited = Futures.await(askedMarks)
+        boolean edited = Futures.await(askedMarks).edited()
                 || anySet(lengths.subList(starts.headMap(TELLING_START_BYTES).size(), lengths.size()));
         List<Long> places = places();
         Optional<String> hash = listedHash(places);
@@ -75,10 +75,19 @@ record FileStreams(Registers registers, Path file, EventFile.Content content) {
             long winner = Futures.await(registers.set(placeName(free), place(print.bytes(), print.whole())));
             hash = listedHash(List.of(winner));
         }
-        content.likeness().leaveMarks(registers);
+        content.likeness().leaveMarks(registers, Futures.await(askedMarks));
         if (!hash.get().equals(print.whole())) return streamOf(hash.get());
         leaveLengthOfLoneRow(events);
         return own;
+    }
+
+    /** The stream that {@link #find} would give, as things stand. It registers nothing. */
+    Found peek() throws IOException {
+        Fingerprint print = content.fingerprint();
+        Found own = streamOf(print.whole());
+        if (own.committed() > 0) return own;
+        Optional<Found> earlier = byLengths(Futures.await(registers.get(named(START, print.starts().values()))));
+        return earlier.isPresent() ? earlier.get() : listedHash(places()).map(this::streamOf).orElse(own);
     }
 
     /** A lone row may be half written, and the file's opening then changes as it grows. */

@@ -1,14 +1,18 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.client.ConflictException;
 import io.tidetable.client.Futures;
 import io.tidetable.client.ProducerOptions;
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.Tidetable;
 import io.tidetable.client.TidetableException;
 import io.tidetable.wire.Catalog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,20 +57,90 @@ public final class IngestCommand extends DataCommand {
     void run(Tidetable client) throws IOException {
         Schema source = client.source(
                 sourceName != null ? sourceName : onlySource(client.map().catalog()));
-        Remarks remarks = events.remarks(this::remark);
-        try (Spool spool = new Spool(source);
-                Rereadable input = Rereadable.of(file, streamName == null)) {
+        long named = streamName == null ? 0 : Futures.await(client.position(source.name(), streamName));
+        try (Rereadable input = Rereadable.of(file, namedByContent() || named > 0)) {
+            Remarks remarks = events.remarks(this::remark);
+            try {
+                ingest(client, input, new SourceRules(source), remarks, true);
+            } catch (UnfitInputException unfit) {
+                boolean hasBadLine = remarks.skipped() > 0 || (unfit.getCause() instanceof RefusedException refusal && !(refusal instanceof ConflictException));
+                if (!hasBadLine) throw unfit;
+                FileStreams.Found found = namedByContent()
+                        ? peekStream(client, input, source, unfit)
+                        : new FileStreams.Found(Objects.requireNonNullElse(streamName, ""), named, false);
+                if (found.committed() == 0) throw unfit;
+                ingestByFirstThatFits(client, input, otherReadings(client, source, found, remarks.skipsBadLines()));
+            }
+        }
+    }
+
+    private static List<SourceRules> otherReadings(
+            Tidetable client, Schema source, FileStreams.Found found, boolean skipping) {
+        List<SourceRules> readings = new ArrayList<>();
+        if (skipping) {
+            String name = SourceRules.boundaryName(found.stream(), source);
+            long boundary = Futures.await(client.position(source.name(), name));
+            if (boundary > 0 && boundary < found.committed()) readings.addAll(SourceRules.former(source, boundary, true));
+        }
+        readings.addAll(SourceRules.former(source, found.committed(), skipping));
+        // If none fits, what today's rules make of the input is the likeliest to help.
+        if (skipping || readings.isEmpty()) readings.add(new SourceRules(source));
+        return readings;
+    }
+
+    private boolean namedByContent() {
+        return streamName == null && !file.equals(Input.STANDARD);
+    }
+
+    private FileStreams.Found peekStream(Tidetable client, Rereadable input, Schema source, UnfitInputException unfit)
+            throws IOException {
+        try {
+            EventFile.Content content = events.identify(file, input.file(), source.withoutRules(0, 0));
+            return new FileStreams(new Registers(client, source), Path.of(input.file()), content).peek();
+        } catch (UnfitInputException _) {
+            throw unfit;
+        }
+    }
+
+    private void ingestByFirstThatFits(Tidetable client, Rereadable input, List<SourceRules> readings)
+            throws IOException {
+        for (var next = readings.iterator(); ; ) {
+            SourceRules rules = next.next();
+            remark(rules.excused() == 0
+                    ? "reading it again by the running job's rules"
+                    : "reading it again, since its first " + rules.excused()
+                            + " events may have been committed before a deploy raised a bound or added a key");
+            try {
+                ingest(client, input, rules, events.remarks(this::remark), false);
+                return;
+            } catch (UnfitInputException e) {
+                if (!next.hasNext()) throw e;
+            }
+        }
+    }
+
+    /** @param firstReading whether the input may still be read by former rules */
+    private void ingest(Tidetable client, Rereadable input, SourceRules rules, Remarks remarks, boolean firstReading)
+            throws IOException {
+        try (Spool spool = new Spool(rules)) {
             EventFile.Content content =
                     events.read(file, input.file(), streamName != null && !finished, spool, remarks);
             FileStreams.Found found = findStream(client, spool, input, content);
             String stream = found.stream();
             long before = found.committed();
+            if (before < Math.min(rules.excused(), spool.records()))
+                throw new IOException("the file was rewritten while it was being read. Nothing was applied.");
+            if (firstReading && remarks.skipped() > 0 && spool.records() < before)
+                throw new UnfitInputException("lines that were committed may have been skipped", null);
             if (found.grown())
                 remark("this file begins with the whole of one that was sent earlier, so it goes on with that stream."
                         + " To apply all of it again, give --stream a new name");
-            var resumption =
-                    new Resumption(stream, before, streamName != null || found.grown(), remarks.skipsBadLines());
+            var resumption = new Resumption(
+                    stream, before, streamName != null || found.grown(), remarks.skipsBadLines() || rules.excused() > 0);
             long uncompared = assumeSame ? Math.min(before, spool.records()) : resumption.check(client, spool);
+            if (rules.excused() > 0 && remarks.skipsBadLines() && spool.records() > before)
+                Futures.await(new Registers(client, spool.source())
+                        .set(SourceRules.boundaryName(stream, rules.present()), rules.excused()));
             send(client, spool, stream, before);
             summarize(stream, spool.records(), Math.min(before, spool.records()), uncompared, remarks);
         }
@@ -75,7 +149,7 @@ public final class IngestCommand extends DataCommand {
     private FileStreams.Found findStream(Tidetable client, Spool spool, Rereadable input, EventFile.Content content)
             throws IOException {
         Schema source = spool.source();
-        if (streamName == null && !file.equals(Input.STANDARD))
+        if (namedByContent())
             return new FileStreams(new Registers(client, source), Path.of(input.file()), content)
                     .find(spool.records(), applyWhole);
         String stream = streamName != null ? streamName : ProducerOptions.newStreamName("stdin");

@@ -65,6 +65,6 @@ final class InputOptions {
 
     private static IOException unread(String file, String why, Exception cause) {
         String name = file.equals(Input.STANDARD) ? "standard input" : file;
-        return new IOException(DataCommand.printable(name + ": " + why + ". Nothing was sent."), cause);
+        return new UnfitInputException(DataCommand.printable(name + ": " + why + ". Nothing was sent."), cause);
     }
 }

@@ -53,7 +53,7 @@ final class JsonLinesReader {
 
     void read(Input input) throws IOException {
         ArrayDeque<CompletableFuture<Packed>> underWay = new ArrayDeque<>();
-        try (ExecutorService pool = Executors.newFixedThreadPool(THREADS)) {
+        try (ExecutorService pool = Executors.newFixedThreadPool(spool.rules().excused() > 0 ? 1 : THREADS)) {
             byte[] rest = new byte[0];
 
             for (boolean more = true; more; ) {
@@ -89,7 +89,7 @@ final class JsonLinesReader {
         List<BadLine> badLines = new ArrayList<>();
         Lines.Visitor add = (from, to) -> {
             if (batches.getLast().sizeBytes() >= Spool.BATCH_BYTES) batches.add(new EventBatch(spool.source()));
-            format.add(chunk, from, to, batches.getLast());
+            spool.rules().pack(batch -> format.add(chunk, from, to, batch), batches.getLast());
             if (hashes != null) goodLines.add(new GoodLine(LineHashes.ofJson(chunk, from, to), badLines.size()));
         };
         Lines.Refusals refuse = (line, cause) -> badLines.add(new BadLine(line, cause));

@@ -1,6 +1,7 @@
 package io.tidetable.cli.data;
 
 import io.tidetable.client.Futures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -12,11 +13,13 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Likeness implements LineHashes {
     private final RunMarks runs = new RunMarks();
+    private final SampleMarks samples = new SampleMarks();
     private final SkipMarks skips = new SkipMarks();
 
     @Override
     public void add(long hash, long skippedBefore) {
         runs.add(hash);
+        samples.add(hash);
         skips.add(hash, skippedBefore);
     }
 
@@ -25,18 +28,25 @@ final class Likeness implements LineHashes {
         skips.skipUpTo(skipped);
     }
 
-    CompletableFuture<Boolean> isEditedCopy(Registers registers) {
-        return registers
-                .get(runs.sought())
-                .thenCombine(
-                        registers.get(skips.names()),
-                        (shared, samples) -> shared.stream().anyMatch(mark -> mark > 0)
-                                || samples.stream().anyMatch(skips::agreesWith));
+    /** Whether it is an edited copy, by marks of any kind. */
+    CompletableFuture<SampleMarks.Verdict> judge(Registers registers) {
+        var shared = registers.get(runs.sought());
+        var mended = registers.get(skips.names());
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    SampleMarks.Verdict bySample = samples.judge(names -> Futures.await(registers.get(names)));
+                    boolean edited = bySample.edited()
+                            || Futures.await(shared).stream().anyMatch(mark -> mark > 0)
+                            || Futures.await(mended).stream().anyMatch(skips::agreesWith);
+                    return new SampleMarks.Verdict(edited, bySample.marks());
+                },
+                Thread::startVirtualThread);
     }
 
-    void leaveMarks(Registers registers) {
-        List<CompletableFuture<Long>> sent =
-                runs.left().stream().map(mark -> registers.set(mark, 1)).toList();
+    void leaveMarks(Registers registers, SampleMarks.Verdict verdict) {
+        List<CompletableFuture<Long>> sent = new ArrayList<>();
+        runs.left().forEach(mark -> sent.add(registers.set(mark, 1)));
+        verdict.marks().forEach((name, value) -> sent.add(registers.set(name, value)));
         if (skips.hasSkipped()) {
             // Another file of this length may have a line in the same place, and so have taken that name.
             long sample = skips.sample();

@@ -11,7 +11,7 @@ import java.io.IOException;
  * by the count alone would then lose some lines and apply others twice.
  *
  * @param named whether the stream's name is not that of the input's content, as when the user chose it
- * @param skipping whether bad lines are being skipped
+ * @param skipping whether bad lines are being skipped or excused, so that an earlier run may have taken others
  */
 record Resumption(String stream, long committed, boolean named, boolean skipping) {
     private static final String ADVICE = ". Nothing was applied. If an earlier run skipped other lines or had other"
@@ -35,7 +35,7 @@ record Resumption(String stream, long committed, boolean named, boolean skipping
     }
 
     private IOException refusal(String problem, Exception cause) {
-        return new IOException(
+        return new UnfitInputException(
                 DataCommand.printable("stream '" + stream + "' " + problem + " (its next offset is " + committed + "): "
                                 + cause.getMessage())
                         + ADVICE,

@@ -53,6 +53,7 @@ final class Spool implements AutoCloseable {
         boolean keeps(long deadline, byte[] bytes, int from, int to);
     }
 
+    private final SourceRules rules;
     private final Schema source;
     private final FileChannel file;
     private final DataOutputStream out;
@@ -61,7 +62,12 @@ final class Spool implements AutoCloseable {
     private DeadlineRule rule = (_, _, _, _) -> true;
 
     Spool(Schema source) throws IOException {
-        this.source = source;
+        this(new SourceRules(source));
+    }
+
+    Spool(SourceRules rules) throws IOException {
+        this.rules = rules;
+        source = rules.schema();
         file = FileChannel.open(
                 Files.createTempFile("tidetable-", ".spool"),
                 StandardOpenOption.READ,
@@ -72,6 +78,10 @@ final class Spool implements AutoCloseable {
 
     Schema source() {
         return source;
+    }
+
+    SourceRules rules() {
+        return rules;
     }
 
     long records() {

@@ -1,13 +1,14 @@
 package io.tidetable.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which files {@code ingest} takes for edited copies of earlier ones. */
 class EditedFilesTest extends LedgerCluster {
@@ -75,11 +76,24 @@ class EditedFilesTest extends LedgerCluster {
     }
 
     @Test
-    void expectedToFailAFileThatIsEditedInBothOfItsRunsIsRefused() throws IOException {
+    void aFileThatIsEditedInBothOfItsRunsIsRefused() throws IOException {
         run("ingest", file(HEADER + lines(100, n -> n + ",twice,1"))).json();
-        run("ingest", file(HEADER + lines(100, n -> n + ",twice," + (n % 50 == 10 ? 0 : 1))));
-        int sum = row("twice").get("sum").asInt();
-        assertThatThrownBy(() -> assertThat(sum).isEqualTo(100)).isInstanceOf(AssertionError.class);
+        assertThat(run("ingest", file(HEADER + lines(100, n -> n + ",twice," + (n % 50 == 10 ? 0 : 1))))
+                        .error())
+                .contains("--apply-whole");
+        assertThat(row("twice").get("sum").asInt()).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 45})
+    void aShortFileOrOneWithALineThatRepeatsIsKnownToo(int count) throws IOException {
+        String user = "short" + count;
+        String text = HEADER + lines(count, n -> (n == 7 ? 6 : n) + "," + user + ",1");
+        run("ingest", file(text)).json();
+        assertThat(run("ingest", file(text.replace("\n1," + user + ",1", "\n1," + user + ",5")))
+                        .error())
+                .contains("--apply-whole");
+        assertThat(row(user).get("sum").asInt()).isEqualTo(count);
     }
 
     private static String lines(int count, IntFunction<String> line) {

@@ -143,6 +143,11 @@ class EventFileTest {
                 "user,note,old\na,x,\nnote,user,new\ny,b,\n",
                 "user,cents,p,q\na,1,,\nr,s,user,cents\n,,b,2\n",
                 "user,other\na,x\nother,user\ny,b\n",
+                "user,cents\na,1\nuser,age\nb,2\n",
+                "user,cents\na,1\nregion,User\nb,2\n",
+                "user,cents\na,1\nbuyer,cents\nb,2\n",
+                "user,cents,note\na,1,x\nuser,7d_views,city\nb,2,y\n",
+                "user,cents,p,q\na,1,,\nr,s,user,t\nx,2,b,\n",
                 "user,note\na,x\nuser, note\nb, y\n"
             })
     void joinedFilesWithOtherColumnsAreRefusedEvenIfBadLinesAreSkipped(String text) {
@@ -204,6 +209,19 @@ class EventFileTest {
         assertThat(read("user,cents,note\nuser,5,note\n")).containsExactly("[user, 5, note]");
         assertThat(read("id,user,role,kind,cents\n1,a,user,note\n2,b,user,note,5\n", "--skip-bad-lines"))
                 .containsExactly("[b, 5, ]");
+    }
+
+    @Test
+    void aBadRowWithOneValueThatNamesAFieldIsOnlyABadLine() throws IOException {
+        for (String bad : List.of("a,?,user", "a,N/A,user", "4711,many,user", "user"))
+            assertThat(read("user,cents,note\n" + bad + "\nb,5,\n", "--skip-bad-lines"))
+                    .containsExactly("[b, 5, ]");
+    }
+
+    @Test
+    void anEventThatMayBeAHeaderGetsARemark() throws IOException {
+        assertThat(read("user,note\na,x\nuser,city\n")).containsExactly("[a, 0, x]", "[user, 0, city]");
+        assertThat(said).anyMatch(remark -> remark.startsWith("line 3 has 'user'"));
     }
 
     @Test

@@ -8,9 +8,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.EventJson;
 import io.tidetable.client.json.Lines;
 import io.tidetable.gateway.serve.Failure;
-import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -34,7 +32,7 @@ record PostedEvents(
     }
 
     private CompletableFuture<EventBatch> asResend(Tidetable client, Schema source, Throwable refusal) {
-        return packed(() -> all(withoutRules(source)))
+        return packed(() -> all(source.withoutRules(0, 0)))
                 .exceptionallyCompose(_ -> CompletableFuture.failedFuture(refusal))
                 .thenCompose(batch -> client.position(source.name(), place.stream())
                         .thenCompose(next -> packed(() -> {
@@ -70,13 +68,5 @@ record PostedEvents(
                 (line, cause) -> {
                     throw Lines.atLine(line + 1L, cause);
                 });
-    }
-
-    private static Schema withoutRules(Schema source) {
-        List<Catalog.Field> fields = source.fields().stream()
-                .map(field -> new Catalog.Field(
-                        field.name(), field.type(), field.size(), field.choices(), Long.MIN_VALUE, false))
-                .toList();
-        return new Schema(source.name(), source.number(), fields, source.firstWidth());
     }
 }

@@ -1,0 +1,107 @@
+package io.tidetable.cli.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.api.Job;
+import io.tidetable.api.JobBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Files that were sent before a deploy raised a lower bound and added a key. */
+class NewerRulesTest extends LedgerCluster {
+    private static final String CSV = "user,size\ncsv,1\ncsv,2\n";
+    private static final String MIXED = line("mixed", -5) + line("mixed", 1);
+
+    public static final class Sizes implements Job {
+        @Override
+        public void define(JobBuilder job) {
+            boolean strict = job.intParameter("strict", 0) == 1;
+            var events = job.source("sizes");
+            var user = events.key("user");
+            var size = events.integer("size", strict ? 10 : 0);
+            if (strict) events.key("land");
+            var totals = job.table("totals");
+            var sum = totals.integer("sum");
+            events.keyBy(user).fold("sum_sizes", totals, (event, row, _) -> row.add(sum, event.get(size)));
+        }
+    }
+
+    @BeforeAll
+    static void sendAndTighten() throws IOException {
+        run("job", "deploy", LedgerJob.writeJar(Sizes.class, folder.resolve("sizes.jar")))
+                .json();
+        run("ingest", file(CSV)).json();
+        run("ingest", file(old("json"))).json();
+        run("ingest", file(old("named")), "--stream", "named").json();
+        run("ingest", file("?\n" + old("skips")), "--skip-bad-lines").json();
+        run("ingest", file(MIXED), "--skip-bad-lines").json();
+        run("job", "deploy", "--param", "strict=1").json();
+    }
+
+    @Test
+    void aCommittedFileIsKnownAndANewOneMustMeetTheRules() throws IOException {
+        assertThat(run("ingest", file(CSV)).json().get("already_committed").asInt())
+                .isEqualTo(2);
+        assertThat(run("ingest", file(CSV + "csv,30\n")).error()).contains("line 4: field 'land' is missing");
+        assertThat(run("ingest", file("user,size\ncsv,40\n")).error()).contains("no column for field 'land'");
+        assertThat(sum("csv")).isEqualTo(3);
+    }
+
+    @Test
+    void aGrownFileGoesOnAndOnlyItsNewLinesMustMeetThem() throws IOException {
+        assertThat(run("ingest", file(old("json") + fuller("json", 3))).error())
+                .contains("line 3: field 'size' is 10 or more");
+        run("ingest", file(old("json") + fuller("json", 30))).json();
+        run("ingest", file(old("json") + fuller("json", 30) + fuller("json", 400)))
+                .json();
+        assertThat(sum("json")).isEqualTo(433);
+    }
+
+    @Test
+    void theExcusedLinesOfANamedStreamAreStillCompared() throws IOException {
+        String other = line("named", 7) + line("named", 2) + fuller("named", 30);
+        assertThat(run("ingest", file(other), "--stream", "named").error()).contains("holds other events");
+        run("ingest", file(old("named") + fuller("named", 30)), "--stream", "named")
+                .json();
+        assertThat(sum("named")).isEqualTo(33);
+    }
+
+    @Test
+    void committedLinesAreNotCountedAsSkipped() throws IOException {
+        String grown = "?\n" + old("skips") + fuller("skips", 3) + fuller("skips", 30);
+        for (int times = 0; times < 2; times++)
+            assertThat(run("ingest", file(grown), "--skip-bad-lines")
+                            .json()
+                            .get("skipped_lines")
+                            .asInt())
+                    .isEqualTo(2);
+        assertThat(sum("skips")).isEqualTo(33);
+    }
+
+    /** The cluster does not keep the bound that the first run met, so nothing says which of the two lines it took. */
+    @Test
+    void expectedToFailAFileWithALineThatAnEarlierBoundSkippedGoesOn() throws IOException {
+        Run grown = run("ingest", file(MIXED + fuller("mixed", 30)), "--skip-bad-lines");
+        assertThat(sum("mixed")).isIn(1, 31);
+        assertThatThrownBy(grown::json).isInstanceOf(AssertionError.class);
+    }
+
+    private static int sum(String user) {
+        return row(user).get("sum").asInt();
+    }
+
+    private static String old(String user) {
+        return line(user, 1) + line(user, 2);
+    }
+
+    private static String line(String user, int size) {
+        return "{\"user\": \"%s\", \"size\": %d}\n".formatted(user, size);
+    }
+
+    private static String fuller(String user, int size) {
+        return line(user, size).replace("}", ", \"land\": \"DE\"}");
+    }
+}
