@@ -8,8 +8,12 @@ Found by a model testing the record of requests.
 
 **Fix:** a difference in such a sum is answered only after the earlier batches, and is withdrawn if one of them has a conflict of its own. The batch is then judged alone.
 
-Left: if the other caller's altered post could not be compared at all (208), the sum still differs, and the true resend behind it gets a 409 that names "those sent just before them".
-That takes one account, one port, and a resend that starts just where the altered post ended. These are the very requests of one sender who sends a stream again with `curl`, on a new connection for each post, and who must be told that it differs.
-So a sender's id for each HTTP connection would end this case by giving up that one, and no rule can answer both rightly. Nothing is applied wrongly in either.
+That left an altered post that could not be compared at all (208). The sum still differed, and the true resend behind it got 409.
+Those are also the very requests of one sender who uses a new connection for each post, and should be told. A sender's id for each connection would have left that one with 208 alone.
 
-**Test:** `PipelinedBatchesTest`, whose `expectedToFail…` shows what is left. **Cost:** none.
+So the port notes whether a sum spans several connections (`SharedSums`). If such a sum differs, the post gets 503 with the reason, and the port ends the sum with an empty batch. Sent again, the post is judged alone.
+Callers behind a proxy that gives them one connection are one sender to the port, as the manual says.
+
+**Tests:** `PipelinedBatchesTest`, `PostsOfTwoCallersTest`.
+
+**Cost:** a lock and a map entry for each post. A sender that changes connections, and repeats a 503 unread, gets 208 where it could get 409.

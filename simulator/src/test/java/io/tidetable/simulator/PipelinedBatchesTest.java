@@ -2,7 +2,6 @@ package io.tidetable.simulator;
 
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.StreamId;
@@ -123,21 +122,24 @@ class PipelinedBatchesTest extends Script {
                 .containsExactly(new Reply.Checksum(0, 9, Reply.Checksum.ofSkipping(events.getValue())));
     }
 
-    /** To the node, this is one sender whose stream differs somewhere, which it can tell only at the checksum's end. */
+    /** To the node, this is one sender whose stream differs somewhere, until the port says that there are two. */
     @Test
-    void expectedToFailAnAlteredBatchThatCannotBeComparedIsNotHeldAgainstAnotherCallersResend() {
+    void anAlteredBatchThatCannotBeComparedIsNotHeldAgainstAResendBehindAnEmptyBatch() {
         send(0, "s", "a".repeat(OLD), OLD);
         world.timeline.runFor(3 * SECOND);
         restartAll();
         List<Reply> replies = new ArrayList<>();
         Caller shared = connection(replies);
+        Request.Produce resend = batch("s", 20, OLD, "a".repeat(20));
 
-        handle(1, batch("s", 0, 20, "aX" + "a".repeat(18)), shared);
-        handle(1, batch("s", 20, OLD, "a".repeat(20)), shared);
-        within(5, () -> replies.size() == 2);
+        for (var batch :
+                List.of(batch("s", 0, 20, "aX" + "a".repeat(18)), resend, resend, batch("s", 20, 20, ""), resend)) {
+            int answered = replies.size();
+            handle(1, batch, shared);
+            within(5, () -> replies.size() > answered);
+        }
 
-        assertThatThrownBy(() -> assertThat(replies.getLast()).isNotInstanceOf(Reply.Conflict.class))
-                .isInstanceOf(AssertionError.class);
+        assertThat(replies).map(Reply.Conflict.class::isInstance).containsExactly(false, true, true, false, false);
     }
 
     /** Sends a stream from its start over one connection, without waiting for an answer. */

@@ -112,7 +112,8 @@ public sealed interface Request {
      * A {@link Packed} batch of {@code count} events that covers offsets {@code from} up to {@code to} of a stream. Any
      * node takes it. Answered by {@link Reply.Committed}, {@link Reply.Uncompared} or {@link Reply.Conflict}.
      * Batches may be pipelined to one node.
-     * A batch that covers no offsets asks for the stream's position. One that covers more offsets than it has events
+     * A batch that covers no offsets asks for the stream's position, and a later batch that starts at its offset is not
+     * compared together with earlier ones. One that covers more offsets than it has events
      * cannot be trimmed, so an overlap is a conflict.
      *
      * @param queuedMillis for how long its producer has had the batch, which makes reads stale as a backlog does; or {@link #BULK}
@@ -141,6 +142,9 @@ public sealed interface Request {
 
         /** Ends the message of a {@link Refusal#BUSY} that lasts until the source's other streams have caught up. */
         public static final String RUNS_AHEAD = "runs ahead of event time, and must wait for the slower streams";
+
+        /** In the message of a {@link Reply.Conflict} whose difference may lie in the connection's earlier batches. */
+        public static final String WITH_EARLIER = "and those sent just before them ";
 
         public Produce(long id, long cluster, int source, String stream, long from, long to, int count, byte[] events) {
             this(id, cluster, source, stream, from, to, count, events, 0);

@@ -74,7 +74,11 @@ public final class BackupCommand extends DataCommand {
         for (Catalog.Table table : catalog.tables())
             tables.add(new BackupManifest.Table(
                     table.name(),
-                    TableExport.toFile(snapshot, table.name(), ExpiredRows.in(catalog, table.name(), clock).orElse(ExportJson.Expiry.NONE), BackupManifest.tableFile(folder, tables.size()))));
+                    TableExport.toFile(
+                            snapshot,
+                            table.name(),
+                            ExpiredRows.in(catalog, table.name(), clock).orElse(ExportJson.Expiry.NONE),
+                            BackupManifest.tableFile(folder, tables.size()))));
         BackupOutputs.write(client, snapshot.catalog(), snapshot.epoch(), folder);
         JobSpec job = current.job();
         BackupSinks.write(client.map().cluster(), snapshot, job, folder);

@@ -122,7 +122,8 @@ final class BackupRows implements AutoCloseable {
         // A watched table's file also has rows that had expired, so that their expiry is reported. They must stay
         // expired.
         Optional<ExportJson.Expiry> expired = ExpiredRows.in(catalog, table.name(), manifest.clock());
-        List<Catalog.Field> fields = dated || expired.isPresent() ? Deadlines.insert(source.fields(), 1) : source.fields();
+        List<Catalog.Field> fields =
+                dated || expired.isPresent() ? Deadlines.insert(source.fields(), 1) : source.fields();
         Spool spool = new Spool(new Schema(source.name(), number, fields));
         if (!dated) expired.ifPresent(rows -> spool.keepDeadlines(rows::hasPassed));
         Spool before = spools.put(table.name(), spool);

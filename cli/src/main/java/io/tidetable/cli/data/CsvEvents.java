@@ -108,10 +108,12 @@ final class CsvEvents {
         if (cells.size() < header.fields().length) return false;
         Optional<String> ownName = IntStream.range(0, header.fields().length)
                 .filter(column -> header.fields()[column] >= 0
-                        && header.fields()[column] == columnNames.fieldOf(cells.get(column).text()))
+                        && header.fields()[column]
+                                == columnNames.fieldOf(cells.get(column).text()))
                 .mapToObj(column -> cells.get(column).text())
                 .findFirst();
-        boolean allWords = cells.stream().allMatch(cell -> cell.isBlank() || mayBeName(cell.text().strip()));
+        boolean allWords = cells.stream()
+                .allMatch(cell -> cell.isBlank() || mayBeName(cell.text().strip()));
         if (ownName.isEmpty() && !allWords) return false;
         if (!isEvent(line, cells)) return true;
         if (allWords)

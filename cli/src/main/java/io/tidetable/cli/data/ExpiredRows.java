@@ -25,7 +25,8 @@ record ExpiredRows(Schema table, Map<String, Long> timers, long timeMillis) impl
         Map<String, Long> dates = TimerDates.of(catalog);
         Map<String, Long> timers = new LinkedHashMap<>();
         for (Catalog.Field field : table.fields())
-            Optional.ofNullable(dates.get(name + "." + field.name())).ifPresent(since -> timers.put(field.name(), since));
+            Optional.ofNullable(dates.get(name + "." + field.name()))
+                    .ifPresent(since -> timers.put(field.name(), since));
         return Optional.of(new ExpiredRows(table, timers, clock.batchMillis()));
     }
 

@@ -86,8 +86,11 @@ record FileStreams(Registers registers, Path file, EventFile.Content content) {
         Fingerprint print = content.fingerprint();
         Found own = streamOf(print.whole());
         if (own.committed() > 0) return own;
-        Optional<Found> earlier = byLengths(Futures.await(registers.get(named(START, print.starts().values()))));
-        return earlier.isPresent() ? earlier.get() : listedHash(places()).map(this::streamOf).orElse(own);
+        Optional<Found> earlier = byLengths(
+                Futures.await(registers.get(named(START, print.starts().values()))));
+        return earlier.isPresent()
+                ? earlier.get()
+                : listedHash(places()).map(this::streamOf).orElse(own);
     }
 
     /** A lone row may be half written, and the file's opening then changes as it grows. */

@@ -63,7 +63,9 @@ public final class IngestCommand extends DataCommand {
             try {
                 ingest(client, input, new SourceRules(source), remarks, true);
             } catch (UnfitInputException unfit) {
-                boolean hasBadLine = remarks.skipped() > 0 || (unfit.getCause() instanceof RefusedException refusal && !(refusal instanceof ConflictException));
+                boolean hasBadLine = remarks.skipped() > 0
+                        || (unfit.getCause() instanceof RefusedException refusal
+                                && !(refusal instanceof ConflictException));
                 if (!hasBadLine) throw unfit;
                 FileStreams.Found found = namedByContent()
                         ? peekStream(client, input, source, unfit)
@@ -80,7 +82,8 @@ public final class IngestCommand extends DataCommand {
         if (skipping) {
             String name = SourceRules.boundaryName(found.stream(), source);
             long boundary = Futures.await(client.position(source.name(), name));
-            if (boundary > 0 && boundary < found.committed()) readings.addAll(SourceRules.former(source, boundary, true));
+            if (boundary > 0 && boundary < found.committed())
+                readings.addAll(SourceRules.former(source, boundary, true));
         }
         readings.addAll(SourceRules.former(source, found.committed(), skipping));
         // If none fits, what today's rules make of the input is the likeliest to help.
@@ -106,10 +109,11 @@ public final class IngestCommand extends DataCommand {
             throws IOException {
         for (var next = readings.iterator(); ; ) {
             SourceRules rules = next.next();
-            remark(rules.excused() == 0
-                    ? "reading it again by the running job's rules"
-                    : "reading it again, since its first " + rules.excused()
-                            + " events may have been committed before a deploy raised a bound or added a key");
+            remark(
+                    rules.excused() == 0
+                            ? "reading it again by the running job's rules"
+                            : "reading it again, since its first " + rules.excused()
+                                    + " events may have been committed before a deploy raised a bound or added a key");
             try {
                 ingest(client, input, rules, events.remarks(this::remark), false);
                 return;
@@ -136,7 +140,10 @@ public final class IngestCommand extends DataCommand {
                 remark("this file begins with the whole of one that was sent earlier, so it goes on with that stream."
                         + " To apply all of it again, give --stream a new name");
             var resumption = new Resumption(
-                    stream, before, streamName != null || found.grown(), remarks.skipsBadLines() || rules.excused() > 0);
+                    stream,
+                    before,
+                    streamName != null || found.grown(),
+                    remarks.skipsBadLines() || rules.excused() > 0);
             long uncompared = assumeSame ? Math.min(before, spool.records()) : resumption.check(client, spool);
             if (rules.excused() > 0 && remarks.skipsBadLines() && spool.records() > before)
                 Futures.await(new Registers(client, spool.source())

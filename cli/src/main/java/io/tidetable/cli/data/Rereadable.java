@@ -13,8 +13,10 @@ record Rereadable(String file, boolean isCopy) implements AutoCloseable {
     /** @param needed false if it will be read only once */
     static Rereadable of(String file, boolean needed) throws IOException {
         boolean standard = file.equals(Input.STANDARD);
-        if (!needed || !(standard || Files.readAttributes(Path.of(file), BasicFileAttributes.class).isOther()))
-            return new Rereadable(file, false);
+        if (!needed
+                || !(standard
+                        || Files.readAttributes(Path.of(file), BasicFileAttributes.class)
+                                .isOther())) return new Rereadable(file, false);
         Path copy = Files.createTempFile("tidetable-", ".input");
         copy.toFile().deleteOnExit();
         try (InputStream in = standard ? System.in : Files.newInputStream(Path.of(file));

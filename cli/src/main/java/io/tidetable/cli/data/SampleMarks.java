@@ -50,7 +50,8 @@ final class SampleMarks {
     Verdict judge(Function<List<String>, List<Long>> registers) {
         Map<String, Long> anchors = read(registers, samples.stream().flatMap(sample -> anchors(sample).stream()));
         Map<String, Long> sketches = read(
-                registers, anchors.values().stream().filter(number -> number > 0).flatMap(SampleMarks::sketchNames));
+                registers,
+                anchors.values().stream().filter(number -> number > 0).flatMap(SampleMarks::sketchNames));
         boolean edited = false;
         Optional<Map<String, Long>> marks = Optional.empty();
         for (LineSample sample : samples) {

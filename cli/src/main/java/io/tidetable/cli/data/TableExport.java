@@ -31,7 +31,8 @@ final class TableExport {
     }
 
     /** @param expiry with one, the lines say when their rows expire and whether they have, as in a backup */
-    static long toFile(Snapshot snapshot, String table, ExportJson.@Nullable Expiry expiry, Path file) throws IOException {
+    static long toFile(Snapshot snapshot, String table, ExportJson.@Nullable Expiry expiry, Path file)
+            throws IOException {
         boolean zip = file.toString().endsWith(".gz");
         if (Files.exists(file) && !Files.isRegularFile(file)) throw new IOException(file + " is not a regular file");
         // Only its owner can read a temporary file, and the rows may be personal.
@@ -57,12 +58,17 @@ final class TableExport {
     }
 
     private static long write(
-            Snapshot snapshot, String table, ExportJson.@Nullable Expiry expiry, OutputStream out, UnaryOperator<byte[]> finish) {
+            Snapshot snapshot,
+            String table,
+            ExportJson.@Nullable Expiry expiry,
+            OutputStream out,
+            UnaryOperator<byte[]> finish) {
         LongAdder rows = new LongAdder();
         try (Progress progress = Progress.ofRecords(table, Progress.UNKNOWN)) {
             Consumer<RowPage> writer = page -> {
                 JsonText text = new JsonText(4 * page.bytes().length);
-                int count = ExportJson.write(text, page, snapshot.epoch(), expiry != null ? expiry : ExportJson.Expiry.NONE);
+                int count = ExportJson.write(
+                        text, page, snapshot.epoch(), expiry != null ? expiry : ExportJson.Expiry.NONE);
                 append(out, finish.apply(text.toBytes()));
                 rows.add(count);
                 progress.add(count);

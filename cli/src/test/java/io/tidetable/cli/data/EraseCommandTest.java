@@ -189,7 +189,8 @@ class EraseCommandTest extends LedgerCluster {
     }
 
     private static List<Path> filesWith(long hash) throws IOException {
-        return filesWith(new String(ByteBuffer.allocate(Long.BYTES).putLong(hash).array(), ISO_8859_1));
+        return filesWith(
+                new String(ByteBuffer.allocate(Long.BYTES).putLong(hash).array(), ISO_8859_1));
     }
 
     /** The control log and the nodes' own logs are searched too. */

@@ -43,12 +43,17 @@ class ErasureLeftoversTest extends LedgerCluster {
 
     @BeforeAll
     static void eraseAViewerWhoseViewWaits() throws IOException {
-        run("job", "deploy", LedgerJob.writeJar(Views.class, folder.resolve("views.jar"))).json();
+        run("job", "deploy", LedgerJob.writeJar(Views.class, folder.resolve("views.jar")))
+                .json();
         String views = "user,video,at\nalice,cats,1000000\n";
         run("ingest", file(views), "--stream", "views").json();
-        assertThat(run("erase", "totals", "alice", "--no-wait").json().get("kept_in").toString())
+        assertThat(run("erase", "totals", "alice", "--no-wait")
+                        .json()
+                        .get("kept_in")
+                        .toString())
                 .contains("videos:held:play", "output:seen");
-        run("ingest", file(views + "bob,cats,1010000\nbob,cats,1020000\n"), "--stream", "views").json();
+        run("ingest", file(views + "bob,cats,1010000\nbob,cats,1020000\n"), "--stream", "views")
+                .json();
         await().atMost(Duration.ofMinutes(1)).until(() -> !row("bob").isNull());
     }
 
@@ -62,9 +67,12 @@ class ErasureLeftoversTest extends LedgerCluster {
     void expectedToFailAnOutputNoLongerHasTheKey() throws IOException {
         try (Tidetable client = cluster.connect()) {
             OutputCursor oldest = Futures.await(OutputCursor.from("oldest", client.session()));
-            int records = client.readOutput("seen", oldest, 100, Duration.ofSeconds(5)).records().size();
+            int records = client.readOutput("seen", oldest, 100, Duration.ofSeconds(5))
+                    .records()
+                    .size();
             assertThat(records).isBetween(2, 3);
-            assertThatThrownBy(() -> assertThat(records).as("only those of bob").isEqualTo(2)).isInstanceOf(AssertionError.class);
+            assertThatThrownBy(() -> assertThat(records).as("only those of bob").isEqualTo(2))
+                    .isInstanceOf(AssertionError.class);
         }
     }
 }

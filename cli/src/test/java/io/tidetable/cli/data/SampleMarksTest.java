@@ -52,7 +52,8 @@ class SampleMarksTest {
     @Test
     void soAreListsOfTheSamePeopleInAnotherOrder() {
         assertThat(refused(() -> {
-                    List<Long> people = new ArrayList<>(LongStream.range(0, 100).boxed().toList());
+                    List<Long> people =
+                            new ArrayList<>(LongStream.range(0, 100).boxed().toList());
                     Collections.shuffle(people, random);
                     return people;
                 }))

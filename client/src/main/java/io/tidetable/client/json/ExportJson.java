@@ -76,7 +76,8 @@ public final class ExportJson {
                 long deadline = Packed.unzigzag(start.varint());
                 if (deadline != Deadlines.NEVER) out.name(EXPIRES).number(deadline);
                 row = start.position();
-                if (expiry.hasPassed(deadline, bytes, row, in.position())) out.name(EXPIRED).raw("true");
+                if (expiry.hasPassed(deadline, bytes, row, in.position()))
+                    out.name(EXPIRED).raw("true");
             }
             out.name(ROW).row(own, bytes, row, in.position()).raw("}\n");
         }

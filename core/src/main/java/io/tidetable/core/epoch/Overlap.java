@@ -1,6 +1,7 @@
 package io.tidetable.core.epoch;
 
 import io.tidetable.core.state.Span;
+import io.tidetable.wire.Request;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -54,8 +55,7 @@ final class Overlap {
 
     /** What to say of its offsets, if it differs. */
     String difference() {
-        return (withEarlier ? "and those sent just before them " : "")
-                + "differ from the events that were committed there";
+        return (withEarlier ? Request.Produce.WITH_EARLIER : "") + "differ from the events that were committed there";
     }
 
     /** This very batch has been committed, as far as it lies below that offset. */

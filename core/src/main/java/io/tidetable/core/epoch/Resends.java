@@ -29,9 +29,14 @@ final class Resends {
 
     /** Takes a batch with an event at each offset. Returns whether it ends a span that differs from what was sent of it. */
     boolean differs(Request.Produce batch, Caller caller, Sequence sequence, StreamPosition position) {
-        if (batch.from() >= position.next() || batch.count() == 0) return false;
+        if (batch.from() >= position.next()) return false;
         var sender = new Sender(caller, position.stream());
         Run run = runs.get(sender);
+        if (batch.count() == 0) {
+            // A port says so that the next batch may be another caller's.
+            if (run != null && run.to == batch.from()) runs.remove(sender);
+            return false;
+        }
         Map<Long, Span> earlier = run != null && run.to == batch.from() && !run.sequence.conflictsBefore(batch.from())
                 ? run.sums
                 : Map.of();

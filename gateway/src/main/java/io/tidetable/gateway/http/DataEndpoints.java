@@ -22,7 +22,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads, updates and events. */
-record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
+record DataEndpoints(HeavyWork work, PostedBatches posted, SharedSums sums, NodeView node) {
     CompletableFuture<Response> get(Tidetable client, Exchange request, RowKey key) {
         return show(request.openSession(client), key, read -> read.row() == null ? 404 : 200);
     }
@@ -119,7 +119,7 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, NodeView node) {
                                         turn.send(
                                                 events.offset(),
                                                 events.offset() + batch.count(),
-                                                () -> client.send(events.stream(), events.offset(), batch)),
+                                                () -> sums.send(client, request.postOrder(), events, batch)),
                                         new PostedBatches.Batch(
                                                 batch.source().number(),
                                                 events.stream(),
