@@ -12,6 +12,7 @@ The controller gives such a partition to a node that has room, of its trio or no
 **Also considered.** Judging by a checkpoint's size beforehand fails both ways: lineage can be far larger than its rows, or far smaller. Counting the bytes that workers had been given still let a whole wave of loads pass the limit.
 
 **Test.** `HeirsWithoutRoomTest`, for rows, for one small node among others with room, and for an exhausted heap.
+Five real nodes with 1.35 GB of rows were started under limits of 1 GiB. They stopped loading there and answered reads, and epochs went on once two nodes had been added.
 
 **Cost.** While a partition waits, no epoch commits, so deletes cannot free the cluster. Before, it went on if the machines had more memory than the limit said.
 A node can pass the limit by one step of a load for each worker. A partition that fits no node, although one of the mean size would, is tried on one after another.
