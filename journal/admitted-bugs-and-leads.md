@@ -12,7 +12,7 @@ An open row that names no test has none yet.
 | d1, j4 | fixed | At the memory limit the streams that event time waits for still get in, within a bounded reserve: StreamAheadTest, SpareMemoryTest, and one run on real nodes. |
 | d2, j5 | did not repeat | With limits of 1,500 MiB and survivors at 0.95 to 1, no post waited over 1.5 s during the repair; the 8 GB case was not run. Two related stalls are fixed ([heirs-with-little-room](bugs/heirs-with-little-room.md)). |
 | d4 | no fix possible | An undated key can only be recognised by storing every key for ever; see [core-late-retry-applied-twice](bugs/core-late-retry-applied-twice.md). The stated lifetime now holds through aborted epochs (`RequestLedgerTest`). |
-| d6 | fixed | A file with one mended line is refused (IngestCommandTest). One that is edited in both of its marked runs is still applied whole (EditedFilesTest.expectedToFail…). |
+| d6 | fixed | An edited file is refused, also if it is short or edited in several places (EditedFilesTest). One with over about a quarter of its lines changed [cannot be told from a new one](bugs/operator-mended-file-applied-twice.md). |
 | d7, j10 | fixed | A closed connection could pass for a live producer's (`TransportTest`; [the bug](bugs/core-closed-producer-stale-reads.md)). The outside check now judges it. That this was the cause in the earlier runs is inferred. |
 | d9, j9 | open | The producers of a lost node are now waited for (`LostProducersTest`), and pipelined posts share an epoch (`PipelinedPostsTest`). Still unmarked: a producer silent for over 5 s, posts to a passed-over node, and bugs/core-interleaved-posts-lag. |
 | d11, j31 | fixed | An add that may pass 64 bits waits for its verdict, and gets 412 or UNMET (`OverflowTest` in the simulator). Still open if the running epoch's events move the field by 2^62 or more: bugs/core-overflow-beside-an-event. |
@@ -28,7 +28,7 @@ An open row that names no test has none yet.
 | d24, j42 | open | Repeated: 35% of reads were stale beside exports, 21% beside new nodes and 69% in a drain, against none in the control (bugs/planned-work-makes-reads-stale). No fix was attempted. |
 | d29, j25, j26 | fixed in part | A machine's uptime measures the stop: MeasuredStopTest, UptimeStopwatchTest. After a restart of all machines a long stop and wrong clocks look the same. Outputs have a clock of their own, so they cause no lag (`OutputsThroughAStopTest`). |
 | d30, j38 (the rest) | no fix possible | No erasure can reach a retired node's disk, an earlier backup or disk copy, Kafka, or a key that the job has encoded; refusing later input would need a list that holds the erased keys. |
-| d30 (outputs, waiting records under another key, request hashes) | open | Not attempted. `erase` names the outputs and the tables, and docs/erasure.md says when to erase again. |
+| d30 (outputs, waiting records under another key, request hashes) | fixed in part | The hash of an update's body no longer holds the key. No fix is possible for outputs, or for ids under a caller's own key. Waiting records are open; [erase-leaves-traces](bugs/erase-leaves-traces.md) weighs five ways. |
 | d37 | no fix possible | Until its lease ends a node cannot tell a cut from a delay, and a write that has left it may have arrived, so it must end as unknown. A plain Redis reply has no place for an epoch; such reads are refused when stale, and `_epoch` and `TT.GET` name it. |
 | d39, j17 | did not repeat | `backup` and `job deploy` succeeded in 2 to 7 s in five tries each with a node paused or cut off, and a backup in 16 s with an owner paused mid-scan. A backup still gives up after five lost snapshots, a fifth listing epoch still ends a cursor, and a resend still holds its letters in memory; those were not worked on. |
 | d41, j45 | no fix possible | Only the brokers know whether the last transaction committed, so a sink that moves in an outage has no exact count, and shows NaN as M4 says. OutputChecks now forces that move, and checks that status names the sink and that backlog_seconds grows. |
@@ -122,12 +122,14 @@ An open row that names no test has none yet.
 | an HTTP erasure answers 503 after deleting | did not repeat | By reading: Eraser turns every refusal after its first delete into an unknown outcome, which is 504. |
 | concurrent scans share a cursor | fixed | ScanUnderChangeTest.scansOfOneTableInOneSnapshotDoNotDisturbEachOther failed before. |
 | /healthz at the connection limit | fixed | LimitsTest.pastTheLimitOnConnectionsComesARefusal failed before. |
+| a newer bound or key refuses a file | fixed in part | `NewerRulesTest`. A file that had a line skipped for the former bound is [still refused](bugs/files-newer-rule-refuses-file.md). |
+| a field that the release added | upgrade step | On real processes, a resend of events from before that deploy gets 409 in the release and after the upgrade. The release kept no former widths, so the changelog has the step. |
+| a closure covers the resend's stream | fixed | `ResendAfterClosureTest` ([files-closure-ends-resends](bugs/files-closure-ends-resends.md)). |
+| a joined header with an unknown column | fixed | `EventFileTest` ([files-joined-header-skipped](bugs/files-joined-header-skipped.md)). |
+| `import` revives expired rows | fixed | `RestartLifetimesTest` ([files-import-revives-expired-rows](bugs/files-import-revives-expired-rows.md)). |
+| a true resend behind another caller's uncompared post | fixed | `PostsOfTwoCallersTest` ([history-true-resend-gets-409](bugs/history-true-resend-gets-409.md)). |
 
 These were seen once or read in the code, and have not been tried:
 
-- After a deploy raises a bound or adds a key, `ingest` refuses a file that is already committed, and a grown one cannot go on.
-- `close-streams` of a prefix that covers the resend's stream makes `dead-letters resend` fail for good.
-- With `--skip-bad-lines`, a joined header with an unknown column is skipped, and its rows go under the first header.
-- `import` of a backup's file revives expired rows whose expiry had not been reported.
 - `StoredFormatTest` does not pin the newest mark in lineage.
 - Simulator seed 555 found an erased key in lineage, on a commit before purges waited for a whole epoch. It passes since, but was not traced.
