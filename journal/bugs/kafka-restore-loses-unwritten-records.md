@@ -13,9 +13,12 @@ A sink that had outlived its output made the last step of a restore fail, by rea
 
 **Rejected on paper:** to load the records as the new output's own, since followers would get them a second time. To write them from the `restore` command, which would need Kafka to be up, and would write to a live topic from a mere trial.
 
-**Left:** backups of the fifth release and before have neither the records' numbers nor the cluster's id, and `restore` says that their records stay in the folder. So do those of an output whose sink was not named at the backup.
+Backups of the fifth release and before have neither the records' numbers nor the cluster's id, only a file of the records as JSON. A restore makes a log of that file (`OutputFileRows`), under an id that it derives from the backup's.
+No cursor fits it, so `oldest` writes all of those records, also the ones that the first sink had written. With a real broker and a backup by that release, all 100 unwritten records arrived, and the other 50 came twice.
+
+**Left:** the records of an output whose sink was not named at the backup stay in the folder. In such an earlier backup, so do those of an output that the job had dropped, and `restore` says so.
 [Repeats](kafka-restore-repeats-records.md) are another matter.
 
-**Tests:** `RestoredSinkChecks`, `SinkPumpTest`.
+**Tests:** `RestoredSinkChecks`, `SinkPumpTest`, `OutputFileRowsTest`.
 
 **Cost:** a backup has such an output twice. For the output's time after a restore, it takes up to twice its memory. If the brokers have lost the old cursor, `oldest` writes all of the backup's records again, and status says so first.

@@ -15,13 +15,17 @@ import java.time.Duration;
 import java.util.zip.GZIPOutputStream;
 
 /**
- * A backup's copy of each output's records, so that none is lost that no reader or sink had yet. A restore does not load them,
- * since their epochs would mean nothing to the new cluster's followers. For sinks, see {@link BackupSinks}.
+ * A backup's copy of each output's records, so that none is lost that no reader or sink had yet. The new cluster's
+ * followers do not get them, since their epochs would mean nothing there. For sinks, see {@link BackupSinks}.
  */
 final class BackupOutputs {
     static final String FILE_PREFIX = "output-";
 
     private BackupOutputs() {}
+
+    static Path file(Path dir, String output) {
+        return dir.resolve(FILE_PREFIX + output + ".jsonl.gz");
+    }
 
     /** Writes the records that are still kept, up to and including that epoch. */
     static void write(Tidetable client, Catalog catalog, long epoch, Path dir) throws IOException {
@@ -32,7 +36,7 @@ final class BackupOutputs {
                 try (var out = new GZIPOutputStream(Files.newOutputStream(partial), 1 << 16)) {
                     copy(client, output, epoch, out);
                 }
-                Durably.replace(dir.resolve(FILE_PREFIX + output + ".jsonl.gz"), partial);
+                Durably.replace(file(dir, output), partial);
             } finally {
                 Files.deleteIfExists(partial);
             }

@@ -1,5 +1,7 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.wire.Partitioning;
+import java.util.function.Consumer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Schema;
@@ -35,7 +37,7 @@ import tools.jackson.databind.json.JsonMapper;
  * What a Kafka sink may not have written yet. Only the brokers know how far it got, and they may be down, so a backup has
  * the whole log of each output that has a sink. A restore loads it as that of a {@link Predecessor}.
  */
-record BackupSinks(Path dir, List<Sink> sinks) {
+record BackupSinks(List<Sink> sinks, LogRows rows) {
     private static final String FILE = "sinks.json";
     private static final int FORMAT = 1;
     private static final int SCAN_THREADS = 4;
@@ -53,22 +55,31 @@ record BackupSinks(Path dir, List<Sink> sinks) {
         }
     }
 
+    /** Gives the keys and rows of a sink's log. */
+    interface LogRows {
+        void forEach(Sink sink, BiConsumer<byte[], byte[]> keyAndRow) throws IOException;
+    }
+
     private record Saved(int format, List<Sink> sinks) {}
 
     static void write(long cluster, Snapshot snapshot, JobSpec job, Path dir) throws IOException {
-        Catalog catalog = snapshot.catalog();
+        List<Sink> sinks = named(job, snapshot.catalog(), cluster, snapshot.epoch());
+        for (Sink sink : sinks) copy(snapshot, sink, dir);
+        if (!sinks.isEmpty())
+            BackupManifest.writeDurably(
+                    dir.resolve(FILE), JsonMapper.shared().writeValueAsBytes(new Saved(FORMAT, sinks)));
+    }
+
+    private static List<Sink> named(JobSpec job, Catalog catalog, long cluster, long epoch) {
         List<Sink> sinks = new ArrayList<>();
         for (String output : Outputs.names(catalog)) {
             for (JobSpec.Parameter parameter : job.parameters()) {
                 if (!parameter.name().equals(RestoreCommand.SINK_PARAMETERS + output + ".topic")) continue;
                 Catalog.Table log = catalog.tables().get(catalog.tableIndex(Outputs.PREFIX + output));
-                sinks.add(new Sink(output, log, new Predecessor(cluster, 0, snapshot.epoch(), parameter.value())));
-                copy(snapshot, sinks.getLast(), dir);
+                sinks.add(new Sink(output, log, new Predecessor(cluster, 0, epoch, parameter.value())));
             }
         }
-        if (!sinks.isEmpty())
-            BackupManifest.writeDurably(
-                    dir.resolve(FILE), JsonMapper.shared().writeValueAsBytes(new Saved(FORMAT, sinks)));
+        return sinks;
     }
 
     private static void copy(Snapshot snapshot, Sink sink, Path dir) throws IOException {
@@ -99,11 +110,24 @@ record BackupSinks(Path dir, List<Sink> sinks) {
     /** The manifest has checked these files, if it lists them. Backups of the fifth release and before have none. */
     static BackupSinks read(Path dir) throws IOException {
         Path file = dir.resolve(FILE);
-        if (!Files.exists(file)) return new BackupSinks(dir, List.of());
+        LogRows rows = (sink, keyAndRow) -> forEachRow(sink, dir, keyAndRow);
+        if (!Files.exists(file)) return new BackupSinks(List.of(), rows);
         var json = JsonMapper.shared().readTree(file);
         if (json.path("format").asInt(0) != FORMAT)
             throw new IOException(file + " has a format that this version cannot read");
-        return new BackupSinks(dir, JsonMapper.shared().treeToValue(json, Saved.class).sinks);
+        return new BackupSinks(JsonMapper.shared().treeToValue(json, Saved.class).sinks, rows);
+    }
+
+    /**
+     * For such a backup, once its job is deployed. It does not name its cluster, so an id is made from its own, and the brokers
+     * have a cursor under that only if the backup has been restored before.
+     */
+    static BackupSinks ofOutputFiles(Path dir, BackupManifest manifest, JobSpec job, Tidetable client, Consumer<String> remark) {
+        byte[] id = manifest.id().getBytes(StandardCharsets.UTF_8);
+        long cluster = Partitioning.hash(id, 0, id.length) >>> 1 | 1;
+        return new BackupSinks(
+                named(job, client.map().catalog(), cluster, manifest.epoch()),
+                (sink, keyAndRow) -> OutputFileRows.read(BackupOutputs.file(dir, sink.output), client.source(sink.log.name()), keyAndRow, remark));
     }
 
     /** The job need not declare those logs, since a sink may outlive its output. */
@@ -135,7 +159,7 @@ record BackupSinks(Path dir, List<Sink> sinks) {
     private void load(Sink sink, long deadline, Lane lane) throws IOException {
         List<Predecessor> predecessors = new ArrayList<>();
         Map<Long, Long> oldestEpochs = new HashMap<>();
-        forEachRow(sink, (key, row) -> {
+        rows.forEach(sink, (key, row) -> {
             String name = new String(key, StandardCharsets.US_ASCII);
             if (name.equals(Predecessor.LIST_KEY)) {
                 predecessors.addAll(Predecessor.list(row));
@@ -155,7 +179,7 @@ record BackupSinks(Path dir, List<Sink> sinks) {
         add(lane, Predecessor.LIST_KEY, Deadlines.NEVER, Predecessor.row(predecessors));
     }
 
-    private void forEachRow(Sink sink, BiConsumer<byte[], byte[]> keyAndRow) throws IOException {
+    private static void forEachRow(Sink sink, Path dir, BiConsumer<byte[], byte[]> keyAndRow) throws IOException {
         var log = new Schema(sink.log.name(), 0, sink.log.fields());
         try (var in = new DataInputStream(new GZIPInputStream(Files.newInputStream(sink.file(dir)), 1 << 16))) {
             for (int length; (length = in.readInt()) != END; )
