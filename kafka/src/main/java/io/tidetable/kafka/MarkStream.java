@@ -38,7 +38,7 @@ final class MarkStream {
 
     /** Any thread. */
     void want(long offset) {
-        wanted.set(offset);
+        wanted.accumulateAndGet(offset, Math::max);
     }
 
     /** Sends the newest number, unless one is on its way. Does not block. */
