@@ -1,7 +1,5 @@
 package io.tidetable.cli.data;
 
-import io.tidetable.wire.Partitioning;
-import java.util.function.Consumer;
 import io.tidetable.client.ProducerOptions;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Schema;
@@ -13,6 +11,7 @@ import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Packed;
+import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Predecessor;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -27,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -122,12 +122,14 @@ record BackupSinks(List<Sink> sinks, LogRows rows) {
      * For such a backup, once its job is deployed. It does not name its cluster, so an id is made from its own, and the brokers
      * have a cursor under that only if the backup has been restored before.
      */
-    static BackupSinks ofOutputFiles(Path dir, BackupManifest manifest, JobSpec job, Tidetable client, Consumer<String> remark) {
+    static BackupSinks ofOutputFiles(
+            Path dir, BackupManifest manifest, JobSpec job, Tidetable client, Consumer<String> remark) {
         byte[] id = manifest.id().getBytes(StandardCharsets.UTF_8);
         long cluster = Partitioning.hash(id, 0, id.length) >>> 1 | 1;
         return new BackupSinks(
                 named(job, client.map().catalog(), cluster, manifest.epoch()),
-                (sink, keyAndRow) -> OutputFileRows.read(BackupOutputs.file(dir, sink.output), client.source(sink.log.name()), keyAndRow, remark));
+                (sink, keyAndRow) -> OutputFileRows.read(
+                        BackupOutputs.file(dir, sink.output), client.source(sink.log.name()), keyAndRow, remark));
     }
 
     /** The job need not declare those logs, since a sink may outlive its output. */

@@ -31,7 +31,8 @@ final class OutputFileRows {
     private static final int CHUNK_BYTES = 16 << 10;
 
     private final EventJson json = EventJson.ignoringUnknown(_ -> {});
-    private final List<Shard> shards = IntStream.range(0, Outputs.SHARDS).mapToObj(Shard::new).toList();
+    private final List<Shard> shards =
+            IntStream.range(0, Outputs.SHARDS).mapToObj(Shard::new).toList();
     private final EventBatch packed;
     private final BiConsumer<byte[], byte[]> keyAndRow;
 
@@ -45,12 +46,15 @@ final class OutputFileRows {
         var rows = new OutputFileRows(output, keyAndRow);
         long unread = 0;
         // That charset keeps the bytes as they are.
-        try (var in = new BufferedReader(new InputStreamReader(new GZIPInputStream(Files.newInputStream(file)), StandardCharsets.ISO_8859_1))) {
-            for (String line; (line = in.readLine()) != null; ) if (!line.startsWith("{\"missed\":") && !rows.add(line)) unread++;
+        try (var in = new BufferedReader(
+                new InputStreamReader(new GZIPInputStream(Files.newInputStream(file)), StandardCharsets.ISO_8859_1))) {
+            for (String line; (line = in.readLine()) != null; )
+                if (!line.startsWith("{\"missed\":") && !rows.add(line)) unread++;
         } catch (IOException e) {
             remark.accept(file + " cannot be read to its end, so its later records will not reach Kafka: " + e);
         }
-        if (unread > 0) remark.accept(unread + " lines of " + file + " are no records of that output, and will not reach Kafka");
+        if (unread > 0)
+            remark.accept(unread + " lines of " + file + " are no records of that output, and will not reach Kafka");
         rows.shards.forEach(Shard::end);
     }
 
@@ -63,7 +67,8 @@ final class OutputFileRows {
         } catch (RefusedException _) {
             return false;
         }
-        var one = new Reply.OutputBatch(Long.parseLong(start.group(1)), Long.parseLong(start.group(2)), packed.toBytes());
+        var one =
+                new Reply.OutputBatch(Long.parseLong(start.group(1)), Long.parseLong(start.group(2)), packed.toBytes());
         shards.get(OutputRecord.of(packed.source(), one).getFirst().shard()).add(one);
         return true;
     }
@@ -95,7 +100,8 @@ final class OutputFileRows {
 
         private void endChunk() {
             if (count == 0) return;
-            var chunk = new Outputs.Chunk(head.number(), epoch, timeMillis, head.first(), head.previousEpoch(), records.toByteArray());
+            var chunk = new Outputs.Chunk(
+                    head.number(), epoch, timeMillis, head.first(), head.previousEpoch(), records.toByteArray());
             keyAndRow.accept(Outputs.chunkKey(number, head.number()), chunk.toRow());
             head = new Outputs.Chunk(head.number() + 1, 0, 0, head.first() + count, epoch, new byte[0]);
             records.reset();

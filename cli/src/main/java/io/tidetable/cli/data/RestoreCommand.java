@@ -78,8 +78,9 @@ public final class RestoreCommand extends DataCommand {
         remark("the job writes to Kafka. A sink whose topic has had records waits, since this cluster will make again"
                 + " what the first one made after the backup. See status for how to go on");
         if (sinks.sinks().isEmpty())
-            remark("an earlier release wrote this backup, and its job no longer has the sink's output, so records that the sink had"
-                    + " yet to write will not reach Kafka. They are in the backup's files output-NAME.jsonl.gz");
+            remark(
+                    "an earlier release wrote this backup, and its job no longer has the sink's output, so records that the sink had"
+                            + " yet to write will not reach Kafka. They are in the backup's files output-NAME.jsonl.gz");
         for (BackupSinks.Sink sink : sinks.sinks())
             remark("records of '%s' that its sink had yet to write are kept for %d s from now"
                     .formatted(sink.output(), sink.kept().toSeconds()));

@@ -29,14 +29,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OutputFileRowsTest {
-    private static final Schema OUTPUT = new Schema("output:out", 0, List.of(
-            new Catalog.Field("key", FieldType.STRING, 64, List.of(), Long.MIN_VALUE, true),
-            new Catalog.Field("n", FieldType.INTEGER, 0, List.of(), Long.MIN_VALUE, false)));
+    private static final Schema OUTPUT = new Schema(
+            "output:out",
+            0,
+            List.of(
+                    new Catalog.Field("key", FieldType.STRING, 64, List.of(), Long.MIN_VALUE, true),
+                    new Catalog.Field("n", FieldType.INTEGER, 0, List.of(), Long.MIN_VALUE, false)));
 
     @Test
     void aSinkFindsEachRecordOfTheFileInItsShardAndInOrder(@TempDir Path folder) throws IOException {
         List<OutputRecord> made = IntStream.range(0, 30_000)
-                .mapToObj(n -> new OutputRecord(5 + n / 20_000, 1700 + n / 20_000, Row.of(OUTPUT, List.of("zoë" + n % 7, (long) n))))
+                .mapToObj(n -> new OutputRecord(
+                        5 + n / 20_000, 1700 + n / 20_000, Row.of(OUTPUT, List.of("zoë" + n % 7, (long) n))))
                 .toList();
         var gap = new OutputPage.Missed(1, 4, OptionalLong.empty());
         Path file = folder.resolve("output-out.jsonl.gz");
@@ -51,11 +55,18 @@ class OutputFileRowsTest {
 
         assertThat(remarks).singleElement().asString().startsWith("1 lines");
         IntStream.range(0, Outputs.SHARDS).forEach(shard -> {
-            OutputShard.Slice slice = new OutputShard(key -> rows.get(new String(key, UTF_8)), shard, new CommittedEpoch(6, 0))
+            OutputShard.Slice slice = new OutputShard(
+                            key -> rows.get(new String(key, UTF_8)), shard, new CommittedEpoch(6, 0))
                     .read(1, 0, Integer.MAX_VALUE, Integer.MAX_VALUE);
             assertThat(slice.lostThrough()).isZero();
-            assertThat(slice.batches().stream().flatMap(batch -> OutputRecord.of(OUTPUT, batch).stream()).map(String::valueOf).toList())
-                    .isEqualTo(made.stream().filter(record -> record.shard() == shard).map(String::valueOf).toList());
+            assertThat(slice.batches().stream()
+                            .flatMap(batch -> OutputRecord.of(OUTPUT, batch).stream())
+                            .map(String::valueOf)
+                            .toList())
+                    .isEqualTo(made.stream()
+                            .filter(record -> record.shard() == shard)
+                            .map(String::valueOf)
+                            .toList());
         });
     }
 }
