@@ -1,9 +1,11 @@
-# In two simulator seeds, a row differs from the model's (open)
+# In some simulator seeds, a row differed from the model's (the model was wrong)
 
-Found by a model running the simulator. It has been neither traced nor tried on real processes.
+Found by a model running the simulator.
 
-**Shows:** on aeac93b4, `simulator/simulate replay 2082` and `3162` fail `P3Whole`. One field of `t2` at epoch 20, and of `t3` at epoch 22, is not the model's. The other seeds from 0 to 3,999 passed. A change to the code may move the seeds.
+**Showed:** on aeac93b4, seeds 2082 and 3162 failed `P3Whole`, as did about one seed in 1,500 after them. The chain of a target differed, and every such run had lost three or more disks.
 
-**Cause:** not known. Both seeds empty three or more disks at once, which is past the promise of P1, but must still give no wrong answer. The reads were made before the last disks were lost, and some writes never get an answer in such a run. So the fault may be in the model, which has lately learnt of stored batches, or in the product.
+**Cause:** a combining fold runs once for each key and epoch, and each piece of a stored batch is an epoch. The model learnt from the receipts in a scan which piece had applied an event. A cluster that has lost data refuses the scan, so the model took the whole batch for one epoch. In seed 4523 two transfers a and b gave 31a + b, as two epochs must, and the model expected a + b.
 
-**Test:** none is expected to fail for it yet.
+**Fix:** `AppliedPieces` takes each event's piece from the control log. That is stricter than before, since the epoch in a receipt is now checked and no longer believed.
+
+**Test:** the twelve seeds of this kind pass on the unchanged protocol with the new model; 2082 has the same trace hash as before.

@@ -4,6 +4,7 @@ import static io.tidetable.simulator.time.Timeline.MILLI;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 
 import io.tidetable.simulator.check.Announced;
+import io.tidetable.simulator.check.AppliedPieces;
 import io.tidetable.simulator.check.Epochs;
 import io.tidetable.simulator.check.Invariant;
 import io.tidetable.simulator.check.OnTime;
@@ -52,6 +53,7 @@ final class Trial implements AutoCloseable {
     final Epochs epochs;
     final Clients clients;
     final Operator operator;
+    private final AppliedPieces pieces;
     private final List<Invariant> invariants = new ArrayList<>();
     private final @Nullable Announced announced;
     private long noise;
@@ -73,6 +75,8 @@ final class Trial implements AutoCloseable {
                 new R14Kept(world, epochs));
         if (extra == Extra.TIMERS) invariants.add(new OnTime(epochs, world.trace));
         world.watch(epochs);
+        pieces = new AppliedPieces(epochs.state());
+        world.watch(pieces);
         invariants.forEach(world::watch);
         clients = new Clients(world, invariants);
         operator = new Operator(clients);
@@ -112,7 +116,7 @@ final class Trial implements AutoCloseable {
     /** Safety, over the whole history. */
     void judge() {
         History history = clients.history;
-        Model model = new Model(history, epochs.storedBatches());
+        Model model = new Model(history, epochs.storedBatches(), pieces.epochs());
         for (Invariant invariant : invariants) invariant.atEnd(history, model);
         long judged = history.reads.stream()
                 .filter(read -> model.certain(read.key(), read.epoch()))

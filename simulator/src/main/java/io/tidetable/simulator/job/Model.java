@@ -26,10 +26,15 @@ public final class Model {
     private final Map<Long, Long> jobVersionOfEpoch = new HashMap<>();
     private final List<Write.Update> misjudged = new ArrayList<>();
     private final NavigableMap<Long, Long> storedBatches;
+    private final Map<Write.Event.Place, Long> pieces;
     private final boolean deploys;
 
-    /** @param storedBatches for each epoch that has stored a batch, the last one that has applied a piece of it */
-    public Model(History history, NavigableMap<Long, Long> storedBatches) {
+    /**
+     * @param storedBatches for each epoch that has stored a batch, the last one that has applied a piece of it
+     * @param pieces for each event of such a batch, the epoch that has applied it
+     */
+    public Model(History history, NavigableMap<Long, Long> storedBatches, Map<Write.Event.Place, Long> pieces) {
+        this.pieces = pieces;
         this.storedBatches = storedBatches;
         deploys = history.deployedAt.size() + history.maybeDeployed.size() > 1;
         history.scans.forEach(scan -> scan.rows().forEach((key, row) -> {
@@ -59,8 +64,7 @@ public final class Model {
         Map.Entry<Long, Long> run = storedBatches.floorEntry(epoch);
         if (run == null || epoch > run.getValue()) return epoch;
         if (!(write instanceof Write.Event event)) return epoch > run.getKey() ? run.getValue() + 1 : epoch;
-        long[] receipt = receipts.get(event.receipt());
-        return receipt == null ? epoch : Math.clamp(receipt[Ledger.EPOCH], run.getKey(), run.getValue());
+        return Math.clamp(pieces.getOrDefault(event.place, epoch), run.getKey(), run.getValue());
     }
 
     /** The conditional updates whose senders were told another verdict than the model reaches. */
