@@ -5,7 +5,6 @@ import io.tidetable.core.port.Program;
 import io.tidetable.core.port.Routing;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.state.ClusterState;
-import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.StoredBatch;
 import java.util.Arrays;
 import java.util.List;
@@ -15,7 +14,8 @@ final class PieceTask implements Program.Room {
     private static final int STEPS = 64;
 
     private final Program.Piece piece;
-    private final CommittedEpoch committed;
+    private final long epoch;
+    private final long timeMillis;
     private final Routing routing;
     private final long mostBytes;
     private long madeBytes;
@@ -31,14 +31,24 @@ final class PieceTask implements Program.Room {
                 portion.events(),
                 portion.events() == batch.left(),
                 portion.givenUp());
-        committed = state.recent(1).getFirst();
+        // An accepted replay puts the head above the committed epoch, and rows loaded from its checkpoint have no earlier one.
+        epoch = Math.max(state.committed(), state.head(StoredBatch.PARTITION));
+        timeMillis = state.recent(1).getFirst().timeMillis();
         routing = state.layout().routing();
         mostBytes = open.allowance().mostBytes();
     }
 
-    /** On a worker. Returns a block for each owner, which must not be used if {@link #madeBytes} is over the epoch's limit. */
+    /**
+     * On a worker. Returns a block for each owner, which must not be used if {@link #madeBytes} is over the epoch's limit.
+     * Returns none if later epochs have committed and the batch's rows are freed, so the epoch has been aborted.
+     */
     List<byte[]> run(Program program, Rows rows) {
-        List<byte[]> blocks = program.route(piece, rows, committed.epoch(), committed.timeMillis(), routing, this);
+        List<byte[]> blocks;
+        try {
+            blocks = program.route(piece, rows, epoch, timeMillis, routing, this);
+        } catch (Rows.GoneException overtaken) {
+            return List.of();
+        }
         madeBytes = Math.max(
                 madeBytes, blocks.stream().mapToLong(block -> block.length).sum());
         return blocks;
