@@ -23,19 +23,34 @@ class RetiredAliveTest extends Script {
         List<Server> trio = state.placement(partition(ACCOUNT)).whole().stream()
                 .map(world::serverAt)
                 .toList();
-        Server cutOff = world.servers.reversed().stream()
-                .filter(server -> !trio.contains(server) && !server.equals(leader()))
-                .findFirst()
-                .orElseThrow();
-        for (Server other : world.servers) if (!other.equals(cutOff)) world.network.cut(other, cutOff);
-        world.timeline.runFor(2 * SECOND);
-        for (Server holder : trio)
-            assertThat(answer(cutOff, new Request.Retire(0, holder.name))).isInstanceOf(Reply.Done.class);
-        for (Server other : world.servers) world.network.mend(other, cutOff);
+        retireThroughACutOffNode(trio);
 
         within(120, () -> state.retired().size() == trio.size());
         world.timeline.runFor(5 * SECOND);
         assertThat(trio).noneMatch(holder -> state.member(holder.name) != null || state.needsCopyOn(holder.name));
         assertThat(((Reply.Row) read(ACCOUNT, state.wholeEpoch())).row()).isEqualTo(before.row());
+    }
+
+    @Test
+    void statusSaysSoIfTooFewNodesAreLeftToDrainThem() {
+        work();
+        quieten();
+        retireThroughACutOffNode(world.servers.stream().filter(server -> !server.equals(leader())).limit(6).toList());
+        world.timeline.runFor(30 * SECOND);
+
+        assertThat(status().healthy()).isFalse();
+        assertThat(status().problems()).anyMatch(problem -> problem.contains("cannot finish draining"));
+    }
+
+    private void retireThroughACutOffNode(List<Server> retired) {
+        Server cutOff = world.servers.reversed().stream()
+                .filter(server -> !retired.contains(server) && !server.equals(leader()))
+                .findFirst()
+                .orElseThrow();
+        for (Server other : world.servers) if (!other.equals(cutOff)) world.network.cut(other, cutOff);
+        world.timeline.runFor(2 * SECOND);
+        for (Server holder : retired)
+            assertThat(answer(cutOff, new Request.Retire(0, holder.name))).isInstanceOf(Reply.Done.class);
+        for (Server other : world.servers) world.network.mend(other, cutOff);
     }
 }

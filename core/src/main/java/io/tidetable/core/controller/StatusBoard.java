@@ -59,6 +59,7 @@ public final class StatusBoard {
         if (state.members().size() < Planner.LEAST_NODES)
             problems.add("only %d nodes are up, and the promises need %d"
                     .formatted(state.members().size(), Planner.LEAST_NODES));
+        stuckDrains(state).ifPresent(problems::add);
         // The control log looks at its voters only once a second, and a repair of little data can be quicker.
         List<String> lostVoters = controlLog.voters().stream()
                 .filter(name -> state.member(name) == null)
@@ -103,6 +104,18 @@ public final class StatusBoard {
                 List.copyOf(tally.timings),
                 tally.hotKeys,
                 tally.counters());
+    }
+
+    /** A drain that would leave too few nodes is refused, but a retirement is not, and other nodes may fail meanwhile. */
+    private static Optional<String> stuckDrains(ClusterState state) {
+        if (state.members().stream().filter(member -> !member.draining()).count() >= Trio.SIZE) return Optional.empty();
+        List<String> stuck = state.members().stream()
+                .filter(member -> member.draining() && state.needsCopyOn(member.name()))
+                .map(Member::name)
+                .toList();
+        if (stuck.isEmpty()) return Optional.empty();
+        return Optional.of(
+                stuck + " cannot finish draining, since three copies need three nodes that are not draining; add nodes");
     }
 
     /** What a node can say when it reaches no controller. */
