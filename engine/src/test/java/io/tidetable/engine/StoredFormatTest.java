@@ -8,6 +8,7 @@ import io.tidetable.engine.run.ReleasedLineage;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -56,6 +57,21 @@ class StoredFormatTest {
                 assertThat(rebuilt.program.replay(entry.epoch(), Rig.time(entry.epoch()), task, released(entry)))
                         .isEqualTo(entry.outcome().digests());
             }
+        }
+    }
+
+    /** Where rows expire, an epoch's updates meet the rows that were live at its parent's batch time. */
+    @Test
+    void theBatchTimeOfUpdatesIsStoredBehindItsMark() {
+        try (Rig rig = new Rig(new ScriptedJob(Rig.time(4)), 1, 1)) {
+            long parent = rig.update("items", "a").commit();
+            rig.update("items", "a").commit();
+
+            assertThat(rig.lineage.getLast().outcome().inputs().getFirst())
+                    .startsWith(ByteBuffer.allocate(10)
+                            .put(new byte[] {(byte) 0x83, 0})
+                            .putLong(Rig.time(parent))
+                            .array());
         }
     }
 
