@@ -26,6 +26,7 @@ public final class ControlGroup {
     private long electionAt;
     private boolean commitDue;
     private long stalledUntil;
+    private long newsDelayNanos;
 
     ControlGroup(World world) {
         this.world = world;
@@ -60,6 +61,11 @@ public final class ControlGroup {
         leader.lead(snapshot());
     }
 
+    /** From now on a deposed leader believes for that much longer that it leads. */
+    public void delayNewsOfDeposition(long nanos) {
+        newsDelayNanos = nanos;
+    }
+
     /** The old leader hears of it later, maybe after the next one has started. */
     public void depose() {
         ControlMember deposed = leader;
@@ -69,7 +75,7 @@ public final class ControlGroup {
         for (int kept = world.dice.between(0, proposals.size()); kept > 0; kept--) apply(proposals.remove());
         strand();
         electionAt = world.now() + world.dice.spread(MILLI, 300 * MILLI);
-        world.timeline.after(world.dice.spread(MILLI, 2000 * MILLI), () -> {
+        world.timeline.after(newsDelayNanos + world.dice.spread(MILLI, 2000 * MILLI), () -> {
             if (!leads(deposed)) deposed.follow();
         });
     }

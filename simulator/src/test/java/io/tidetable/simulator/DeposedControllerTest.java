@@ -1,0 +1,56 @@
+package io.tidetable.simulator;
+
+import static io.tidetable.simulator.time.Timeline.MILLI;
+import static io.tidetable.simulator.time.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidetable.simulator.job.Extra;
+import io.tidetable.simulator.job.Ledger;
+import io.tidetable.simulator.world.Server;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A controller that was cut off may not know yet that it is deposed when the heartbeats of that time reach it. */
+class DeposedControllerTest extends SmallEpochs {
+    DeposedControllerTest() {
+        super(Extra.NONE);
+    }
+
+    @Test
+    void expectedToFailOldHeartbeatsDoNotLetItVouchForARow() {
+        serve();
+        Server deposed = leader();
+        Ledger.Key key = IntStream.range(0, 100)
+                .mapToObj(i -> new Ledger.Key(Ledger.ACCOUNTS, "k" + i))
+                .filter(one -> owner(partition(one)).equals(deposed))
+                .findFirst()
+                .orElseThrow();
+        List<Server> others = world.servers.stream().filter(server -> !server.equals(deposed)).toList();
+        world.control.delayNewsOfDeposition(10 * SECOND);
+        for (Server other : others) {
+            world.network.cut(other, deposed);
+            world.network.cut(deposed, other);
+        }
+        within(5, () -> !owner(partition(key)).equals(deposed) && state.layout().settled());
+        List<Reply> update = addOne(key, 1);
+        within(5, () -> !update.isEmpty());
+        long stamp = ((Reply.Saved) update.getFirst()).stamp();
+
+        for (Server other : others) if (!other.equals(leader())) world.network.mend(other, deposed);
+        var read = new Request.ReadOwn(new Request.Read(0, 0, key.table(), key.bytes(), 0, false, 100), "");
+        List<Reply> replies = new ArrayList<>();
+        for (int i = 0; i < 50; i++) {
+            world.timeline.runFor(10 * MILLI);
+            replies.add(answer(deposed, read));
+        }
+
+        assertThatThrownBy(() ->
+                        assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && row.epoch() < stamp))
+                .isInstanceOf(AssertionError.class);
+    }
+}
