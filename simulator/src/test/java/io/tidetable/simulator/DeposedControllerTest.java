@@ -30,7 +30,8 @@ class DeposedControllerTest extends SmallEpochs {
                 .filter(one -> owner(partition(one)).equals(deposed))
                 .findFirst()
                 .orElseThrow();
-        List<Server> others = world.servers.stream().filter(server -> !server.equals(deposed)).toList();
+        List<Server> others =
+                world.servers.stream().filter(server -> !server.equals(deposed)).toList();
         world.control.delayNewsOfDeposition(10 * SECOND);
         for (Server other : others) {
             world.network.cut(other, deposed);

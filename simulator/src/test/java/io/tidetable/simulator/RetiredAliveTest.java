@@ -35,7 +35,10 @@ class RetiredAliveTest extends Script {
     void statusSaysSoIfTooFewNodesAreLeftToDrainThem() {
         work();
         quieten();
-        retireThroughACutOffNode(world.servers.stream().filter(server -> !server.equals(leader())).limit(6).toList());
+        retireThroughACutOffNode(world.servers.stream()
+                .filter(server -> !server.equals(leader()))
+                .limit(6)
+                .toList());
         world.timeline.runFor(30 * SECOND);
 
         assertThat(status().healthy()).isFalse();

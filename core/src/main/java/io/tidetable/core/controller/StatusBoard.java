@@ -114,8 +114,8 @@ public final class StatusBoard {
                 .map(Member::name)
                 .toList();
         if (stuck.isEmpty()) return Optional.empty();
-        return Optional.of(
-                stuck + " cannot finish draining, since three copies need three nodes that are not draining; add nodes");
+        return Optional.of(stuck
+                + " cannot finish draining, since three copies need three nodes that are not draining; add nodes");
     }
 
     /** What a node can say when it reaches no controller. */

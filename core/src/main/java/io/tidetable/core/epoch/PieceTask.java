@@ -31,7 +31,8 @@ final class PieceTask implements Program.Room {
                 portion.events(),
                 portion.events() == batch.left(),
                 portion.givenUp());
-        // An accepted replay puts the head above the committed epoch, and rows loaded from its checkpoint have no earlier one.
+        // An accepted replay puts the head above the committed epoch, and rows loaded from its checkpoint have no
+        // earlier one.
         epoch = Math.max(state.committed(), state.head(StoredBatch.PARTITION));
         timeMillis = state.recent(1).getFirst().timeMillis();
         routing = state.layout().routing();
