@@ -34,7 +34,7 @@ An open row that names no test has none yet.
 | d41, j45 | no fix possible | Only the brokers know whether the last transaction committed, so a sink that moves in an outage has no exact count, and shows NaN as M4 says. OutputChecks now forces that move, and checks that status names the sink and that backlog_seconds grows. |
 | j8 | did not repeat | In timetables A and B on one machine, `bench` found no old read that was not marked stale. No fleet was run. |
 | j11 | fixed | Once every node has answered, a sync waits for each of two commits by itself (`SyncTest`). Under the original overload `erase`, `get --sync` and `TT.GET` all worked. |
-| j12 | open | Repeated faults were not tried again, and no test shows it. |
+| j12 | open | Tried in the simulator only, with seven nodes, no standbys, slow disks and little state. With a kill every 2 to 8 s for a minute, commits never stopped for over 1.2 s. With one every second they stopped for 28 s, and resumed a second after the last. Large state was not tried, and no test shows it. |
 | j13 | open | A healthy node was passed over in one of two runs far above capacity (bugs/overload-passes-over-healthy-nodes). No fix was attempted. |
 | j14 | partly fixed | Loads, pieces and an epoch's new rows stop at the limit (HeirsWithoutRoomTest, PiecesAtTheLimitTest, RowsOfOneEpochTest). A node can pass it by one step of those, as by one event that is tried with 256 MiB. One update or timer has no bound (LimitsOfPiecesTest). |
 | j15 | fixed | Updates stop before request ids fill the heap (request-ids-fill-the-heap.md), and so do loads (HeirsWithoutRoomTest.oneWhoseHeapIsExhaustedLoadsNothing). Not tried on real processes. |
@@ -122,6 +122,12 @@ An open row that names no test has none yet.
 | an HTTP erasure answers 503 after deleting | did not repeat | By reading: Eraser turns every refusal after its first delete into an unknown outcome, which is 504. |
 | concurrent scans share a cursor | fixed | ScanUnderChangeTest.scansOfOneTableInOneSnapshotDoNotDisturbEachOther failed before. |
 | /healthz at the connection limit | fixed | LimitsTest.pastTheLimitOnConnectionsComesARefusal failed before. |
+| the newest mark in lineage | fixed | StoredFormatTest.theBatchTimeOfUpdatesIsStoredBehindItsMark pins it. |
+| seed 555 found an erased key in lineage | did not repeat | The old run was not traced. A purge could then name a partial epoch, which StoredBatchTest now forbids. On 5a0222aa, 10,000 seeds with 2,547 erasures and 12,795 stored batches found no erased key. |
+| a row differs in seeds 2082 and 3162 | fixed | [The model was wrong](bugs/simulator-row-differs-past-three-disks.md). |
+| a piece is read after its rows are freed | fixed | [It failed the node](bugs/piece-read-after-its-rows-are-freed.md) (OvertakenPieceTest). |
+| retired nodes drain for ever | fixed | [Status now says so](bugs/retired-nodes-drain-for-ever-while-healthy.md) (RetiredAliveTest). |
+| a deposed controller trusts old heartbeats | open | [Seen in the simulator](bugs/deposed-controller-trusts-old-heartbeats.md) (DeposedControllerTest). |
 | a newer bound or key refuses a file | fixed in part | `NewerRulesTest`. A file that had a line skipped for the former bound is [still refused](bugs/files-newer-rule-refuses-file.md). |
 | a field that the release added | upgrade step | On real processes, a resend of events from before that deploy gets 409 in the release and after the upgrade. The release kept no former widths, so the changelog has the step. |
 | a closure covers the resend's stream | fixed | `ResendAfterClosureTest` ([files-closure-ends-resends](bugs/files-closure-ends-resends.md)). |
@@ -131,5 +137,4 @@ An open row that names no test has none yet.
 
 These were seen once or read in the code, and have not been tried:
 
-- `StoredFormatTest` does not pin the newest mark in lineage.
-- Simulator seed 555 found an erased key in lineage, on a commit before purges waited for a whole epoch. It passes since, but was not traced.
+- On 5a0222aa, simulator seed 95373 never levels its disks. By reading, its event clock waits for input after an outage, and so ticks and writes lineage in every idle epoch, while `Settled.disks` demands a checkpoint of the head.
