@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  * a switch loses nothing. A frame's head is
  *
  * <pre>
- * generation:8 | index in the generation:4 | records in the base:4
+ * generation:8 | index in the generation:4 | records in the base:4 | records synced before its group:4
  * </pre>
+ *
+ * The last number tells damage from a write that a crash has torn. Frames of the first five releases end before it.
  *
  * Used by one thread at a time, but for {@link #verify}.
  */
@@ -26,6 +28,7 @@ final class JournalFiles {
     static final int OVERSIZE = 4;
 
     private static final long MOST_LEAP = (1 << 24) - 1;
+    private static final int HEAD_BYTES = 20;
 
     /** The part of a file that a recovery would need. */
     private record Synced(int turn, long generation, int records, long end) {}
@@ -42,6 +45,11 @@ final class JournalFiles {
     /** At opening: the newest generation that has a frame beyond a missing one. */
     private long holedGeneration = -1;
 
+    /** At opening: the newest generation that has such a frame from after the missing one's sync, and its file. */
+    private long damagedGeneration = -1;
+
+    private int damagedTurn;
+
     private int current = 1;
     private long generation;
     private int nextIndex;
@@ -54,7 +62,10 @@ final class JournalFiles {
         this.folder = folder;
     }
 
-    /** The records of the newest generation that counts, up to the first hole. */
+    /**
+     * The records of the newest generation that counts, up to the first hole. If a synced record is missing there are none, as
+     * on an empty disk: the rest would pass for a whole log that is shorter.
+     */
     List<byte[]> open() throws IOException {
         List<Frame> best = List.of();
         for (int turn = 0; turn < files.length; turn++) {
@@ -70,8 +81,13 @@ final class JournalFiles {
                 current = turn;
             }
         }
-        if (holedGeneration >= (best.isEmpty() ? 0 : generationOf(best.getFirst())))
+        long newest = best.isEmpty() ? 0 : generationOf(best.getFirst());
+        if (holedGeneration >= newest)
             folder.damage().foundAtOpening(DamageLog.Kind.JOURNAL, "some records in the journal cannot be read");
+        if (damagedGeneration >= newest) {
+            best = List.of();
+            current = damagedTurn; // The proof stays until a later generation counts.
+        }
         // The last process may have begun a generation of which no frame is whole.
         // Under the same number, this one's torn writes could complete those frames.
         generation += leap;
@@ -99,7 +115,7 @@ final class JournalFiles {
                 boolean fits =
                         run.isEmpty() ? frame.offset() == 0 : generationOf(frame) == generationOf(run.getFirst());
                 if (fits && ByteBuffer.wrap(frame.head()).getInt(8) == run.size()) run.add(frame);
-                else holedGeneration = Math.max(holedGeneration, generationOf(frame));
+                else beyondHole(frame, turn, fits ? run.size() : 0);
                 readable.set(true);
             });
         }
@@ -107,6 +123,18 @@ final class JournalFiles {
         boolean counts = !run.isEmpty()
                 && run.size() >= ByteBuffer.wrap(run.getFirst().head()).getInt(12);
         return counts ? run : List.of();
+    }
+
+    /** @param intact how many records of the frame's generation come before the hole */
+    private void beyondHole(Frame frame, int turn, int intact) {
+        holedGeneration = Math.max(holedGeneration, generationOf(frame));
+        int syncedBefore = frame.head().length < HEAD_BYTES
+                ? 0
+                : ByteBuffer.wrap(frame.head()).getInt(16);
+        if (syncedBefore > intact && generationOf(frame) > damagedGeneration) {
+            damagedGeneration = generationOf(frame);
+            damagedTurn = turn;
+        }
     }
 
     private void setAside(int turn) throws IOException {
@@ -166,9 +194,14 @@ final class JournalFiles {
     /** Returns once the records are synced. */
     void write(List<byte[]> records) throws IOException {
         try (var writer = new FrameWriter(folder.buffers(), file(current), marker(current), end)) {
-            var head = ByteBuffer.allocate(16);
+            var head = ByteBuffer.allocate(HEAD_BYTES);
+            int syncedBefore = nextIndex;
             for (byte[] record : records) {
-                head.clear().putLong(generation).putInt(nextIndex++).putInt(baseRecords);
+                head.clear()
+                        .putLong(generation)
+                        .putInt(nextIndex++)
+                        .putInt(baseRecords)
+                        .putInt(syncedBefore);
                 writer.write(head.array(), List.of(record));
             }
             end = writer.endGroup();

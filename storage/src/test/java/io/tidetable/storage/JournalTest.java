@@ -1,5 +1,7 @@
 package io.tidetable.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.port.Journal;
@@ -86,6 +88,44 @@ class JournalTest {
 
         List<Integer> recovered = History.decode(rig.storage.journal().recover());
         assertThat(recovered).isEqualTo(history.ids.subList(0, recovered.size()));
+    }
+
+    /** Syncs ten records one by one, behind a snapshot, and opens the journal again with a bit of one of them flipped. */
+    private static Rig withFlippedRecord(int flipped) throws IOException {
+        var rig = new Rig(3);
+        Journal journal = rig.storage.journal();
+        journal.append("superseded".getBytes(US_ASCII), () -> {});
+        rig.settle();
+        for (int i = 0; i < 10; i++) {
+            byte[] record = ("record " + i).getBytes(US_ASCII);
+            if (i == 0) journal.snapshot(record);
+            else journal.append(record, () -> {});
+            rig.settle();
+        }
+        rig.reopenAfter(files -> files.values().forEach(file -> {
+            int at = new String(file, ISO_8859_1).indexOf("record " + flipped);
+            if (at >= 0) file[at] ^= 1;
+        }));
+        return rig;
+    }
+
+    @Test
+    void aJournalThatLacksASyncedRecordDoesNotPassForAShorterOne() throws IOException {
+        for (int flipped = 0; flipped < 9; flipped++) {
+            Rig rig = withFlippedRecord(flipped);
+            assertThat(rig.storage.journal().recover()).isEmpty();
+            assertThat(rig.damage.count()).isPositive();
+
+            rig.storage.journal().append(new byte[] {1}, () -> {});
+            rig.reopenAfter(files -> {});
+            assertThat(rig.storage.journal().recover()).containsExactly(new byte[] {1});
+        }
+    }
+
+    /** The right answer is no records, but a write that a power cut tore looks the same. */
+    @Test
+    void expectedToFailNorDoesOneThatLacksItsLastSyncedRecord() throws IOException {
+        assertThat(withFlippedRecord(9).storage.journal().recover()).hasSize(9);
     }
 
     @Test

@@ -4,7 +4,10 @@ import java.util.List;
 
 /** The update log's file: records that are synced in groups. A failed write or sync restarts the incarnation. */
 public interface Journal {
-    /** What was on disk at opening: the last intact snapshot, then the intact records after it, with no hole. Call once. */
+    /**
+     * What was on disk at opening: the last intact snapshot, then the intact records after it, with no hole. It is empty if a
+     * synced record is known to be missing. Call once.
+     */
     List<byte[]> recover();
 
     /** Callbacks come in the order of the appends. */
