@@ -1,4 +1,4 @@
-# A deposed controller takes old heartbeats for a majority (open)
+# A deposed controller took old heartbeats for a majority
 
 Found by a model running the simulator. It has not been tried on real processes.
 
@@ -8,10 +8,16 @@ Found by a model running the simulator. It has not been tried on real processes.
 
 It needs a leader that still believes in its lead after an election elsewhere and the new controller's wait of 700 ms. The simulator's control log allows two seconds. Ratis should step down sooner, but nothing here makes sure of it.
 
+**Fix:** once the controller has not heard a majority for 400 ms, which is less than voters wait before an election, later heartbeats renew no lease until the control log has committed a record that it proposed afterwards (`ProvenLead`). It proposes an empty one if it has nothing to decide.
+
+**Cost:** after such a silence, or a pause of the controller, leases resume one commit of the control log later.
+
+**Not covered:** an election that does not wait, as after a handover or a refused connection, while a majority's heartbeats are held up for less than 400 ms and the news of the election for longer. No seed has shown that.
+
 **Considered, and not built:**
 
 - Dating a heartbeat by its sender's clock. A machine whose monotonic clock has stood still would then look silent long afterwards, and a `Join` has no time at all.
 - Resigning after a second without a majority. An overloaded controller would cause elections.
-- The sound fix is a round trip: a heartbeat repeats the time of the controller's last message, and only that time counts. That changes a message and the path of every lease.
+- A round trip: a heartbeat repeats the time of the controller's last message, and only that time counts. That would shorten every lease by a heartbeat's interval and delay.
 
-**Test:** `DeposedControllerTest.expectedToFailOldHeartbeatsDoNotLetItVouchForARow`.
+**Test:** `DeposedControllerTest.oldHeartbeatsDoNotLetItVouchForARow`, which showed the stale row before.

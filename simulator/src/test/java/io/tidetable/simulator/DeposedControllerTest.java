@@ -22,7 +22,7 @@ class DeposedControllerTest extends SmallEpochs {
     }
 
     @Test
-    void expectedToFailOldHeartbeatsDoNotLetItVouchForARow() {
+    void oldHeartbeatsDoNotLetItVouchForARow() {
         serve();
         Server deposed = leader();
         Ledger.Key key = IntStream.range(0, 100)
@@ -50,8 +50,6 @@ class DeposedControllerTest extends SmallEpochs {
             replies.add(answer(deposed, read));
         }
 
-        assertThatThrownBy(() ->
-                        assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && row.epoch() < stamp))
-                .isInstanceOf(AssertionError.class);
+        assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && row.epoch() < stamp);
     }
 }

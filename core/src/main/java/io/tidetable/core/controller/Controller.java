@@ -32,6 +32,7 @@ final class Controller {
     private final LeaderContext context;
     private final ClusterState state;
     private final OwnPauses pauses;
+    private final ProvenLead lead;
     private final Roster roster;
     private final Freshness freshness;
     private final Leases leases;
@@ -62,7 +63,8 @@ final class Controller {
         var detector = new Detector(state, context.tuning());
         roster = new Roster(context, detector);
         freshness = new Freshness(context);
-        leases = new Leases(context, roster, freshness, pauses);
+        lead = new ProvenLead(context.now());
+        leases = new Leases(context, roster, freshness, pauses, lead);
         leavers = new Leavers(state, leases);
         sidelines = new Sidelines(context, roster, detector);
         admissions = new Admissions(context, roster, sidelines);
@@ -130,6 +132,7 @@ final class Controller {
         state.members().forEach(member -> context.send(member.peer(), decided));
         // Following a failover's record takes this node a tenth of a second, which the others can spend on the same.
         context.ports().links().flush();
+        lead.committed(proposedNanos);
         if (!installed) leases.tookOver();
         leavers.follow();
         roster.follow();
@@ -244,7 +247,8 @@ final class Controller {
             decisions.addAll(0, checkpoints);
             checkpoints.clear();
         }
-        if (decisions.isEmpty()) {
+        // A record without decisions is enough to prove the lead.
+        if (decisions.isEmpty() && !lead.inDoubt()) {
             barrier.advance();
             return;
         }

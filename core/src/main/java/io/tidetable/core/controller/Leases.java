@@ -26,6 +26,7 @@ final class Leases {
     private final Roster roster;
     private final Freshness freshness;
     private final OwnPauses pauses;
+    private final ProvenLead lead;
     private final Map<String, Long> signOfLife = new HashMap<>();
     private final Set<Peer> owed = new LinkedHashSet<>();
     private final Map<Peer, Long> vouchingUntilNanos = new HashMap<>();
@@ -37,11 +38,12 @@ final class Leases {
 
     private long firstGeneration;
 
-    Leases(LeaderContext context, Roster roster, Freshness freshness, OwnPauses pauses) {
+    Leases(LeaderContext context, Roster roster, Freshness freshness, OwnPauses pauses, ProvenLead lead) {
         this.context = context;
         this.roster = roster;
         this.freshness = freshness;
         this.pauses = pauses;
+        this.lead = lead;
     }
 
     /** Call once the control log has this controller's takeover. */
@@ -94,6 +96,11 @@ final class Leases {
 
     /** Call for each sign of life from a node, whether it is a member or not. */
     void alive(String node) {
+        note(node);
+        lead.majorityHeard(majorityArrivedNanos());
+    }
+
+    private void note(String node) {
         signOfLife.merge(node, pauses.earliestArrival(context.now()), Math::max);
     }
 
@@ -140,8 +147,14 @@ final class Leases {
 
     /** A controller that is itself cut off must not keep its side's leases alive. */
     private long majorityHeardNanos() {
+        long arrived = majorityArrivedNanos();
+        lead.majorityHeard(arrived);
+        return Math.min(arrived, lead.trustedNanos());
+    }
+
+    private long majorityArrivedNanos() {
         long now = context.now();
-        alive(context.self().name());
+        note(context.self().name());
         long[] heard = context.ports().controlLog().voters().stream()
                 .distinct()
                 .mapToLong(name -> signOfLife.getOrDefault(name, Lease.never(now)))
