@@ -127,7 +127,7 @@ An open row that names no test has none yet.
 | a row differs in seeds 2082 and 3162 | fixed | [The model was wrong](bugs/simulator-row-differs-past-three-disks.md). |
 | a piece is read after its rows are freed | fixed | [It failed the node](bugs/piece-read-after-its-rows-are-freed.md) (OvertakenPieceTest). |
 | retired nodes drain for ever | fixed | [Status now says so](bugs/retired-nodes-drain-for-ever-while-healthy.md) (RetiredAliveTest). |
-| a deposed controller trusts old heartbeats | open | [Seen in the simulator](bugs/deposed-controller-trusts-old-heartbeats.md) (DeposedControllerTest). |
+| a deposed controller trusts old heartbeats | fixed | [It proves its lead after a silence](bugs/deposed-controller-trusts-old-heartbeats.md) (DeposedControllerTest). |
 | a newer bound or key refuses a file | fixed in part | `NewerRulesTest`. A file that had a line skipped for the former bound is [still refused](bugs/files-newer-rule-refuses-file.md). |
 | a field that the release added | upgrade step | On real processes, a resend of events from before that deploy gets 409 in the release and after the upgrade. The release kept no former widths, so the changelog has the step. |
 | a closure covers the resend's stream | fixed | `ResendAfterClosureTest` ([files-closure-ends-resends](bugs/files-closure-ends-resends.md)). |
