@@ -34,7 +34,7 @@ An open row that names no test has none yet.
 | d41, j45 | no fix possible | Only the brokers know whether the last transaction committed, so a sink that moves in an outage has no exact count, and shows NaN as M4 says. OutputChecks now forces that move, and checks that status names the sink and that backlog_seconds grows. |
 | j8 | did not repeat | In timetables A and B on one machine, `bench` found no old read that was not marked stale. No fleet was run. |
 | j11 | fixed | Once every node has answered, a sync waits for each of two commits by itself (`SyncTest`). Under the original overload `erase`, `get --sync` and `TT.GET` all worked. |
-| j12 | open | Tried in the simulator only, with seven nodes, no standbys, slow disks and little state. With a kill every 2 to 8 s for a minute, commits never stopped for over 1.2 s. With one every second they stopped for 28 s, and resumed a second after the last. Large state was not tried, and no test shows it. |
+| j12 | open | Tried in the simulator only, with seven nodes, no standbys, slow disks and little state. With a kill every 2 to 8 s for a minute, commits never stopped for over 1.2 s. With one every second they stopped for 28 s, and resumed a second after the last. An epoch needs an owner for every partition, so a fix means commits for each partition by itself, against B4. Large state was not tried. RepeatedFaultsTest.expectedToFailTheOtherPartitionsCommitMeanwhile shows it. |
 | j13 | open | A healthy node was passed over in one of two runs far above capacity (bugs/overload-passes-over-healthy-nodes). No fix was attempted. |
 | j14 | partly fixed | Loads, pieces and an epoch's new rows stop at the limit (HeirsWithoutRoomTest, PiecesAtTheLimitTest, RowsOfOneEpochTest). A node can pass it by one step of those, as by one event that is tried with 256 MiB. One update or timer has no bound (LimitsOfPiecesTest). |
 | j15 | fixed | Updates stop before request ids fill the heap (request-ids-fill-the-heap.md), and so do loads (HeirsWithoutRoomTest.oneWhoseHeapIsExhaustedLoadsNothing). Not tried on real processes. |

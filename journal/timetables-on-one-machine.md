@@ -19,3 +19,5 @@ The whole run is in PID, mount and network namespaces of its own, so nothing out
 | B | 9f658cd1 | 35 s | passed |
 | A | cf923f90 | 31 s | **Failed** `books` and `expiry`. The check took a backup's expired, unreported rows for live ones. It [was mended](review-of-changed-tests.md), and finds nothing in that run's data. |
 | D | aeac93b4 | 46 s, after a power cut of all | passed |
+| A | 5a0222aa | 37 s | passed |
+| C | 5a0222aa | 79 s | **Failed** `bench`, which gives up after 120 s without a commit of its events. The memory drill, which stops all events on purpose, began 10 s before the pause of three voters, and took 55 s more after it to delete its rows one by one. Every other check that had something to judge held. It has not been run again. |
