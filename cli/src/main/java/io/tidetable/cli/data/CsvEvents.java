@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -24,6 +25,12 @@ final class CsvEvents {
     private static final Set<String> NULL_MARKERS =
             Set.of(POSTGRES_NULL, "NULL", "null", "NA", "N/A", "n/a", "#N/A", "None", "<NA>", "NaN", "nan", "-");
     private static final List<String> TOTALS = List.of("total", "totals", "total:", "grand total", "subtotal", "sum");
+
+    /** A cell of that column whose text is the name of that field. */
+    private record Mention(int column, int field) {}
+
+    /** What rows that are plainly no headers have had as values. */
+    private final Set<Mention> usualMentions = new HashSet<>();
 
     private final Spool spool;
     private final Remarks remarks;
@@ -114,7 +121,16 @@ final class CsvEvents {
                 .findFirst();
         boolean allWords = cells.stream()
                 .allMatch(cell -> cell.isBlank() || mayBeName(cell.text().strip()));
-        if (ownName.isEmpty() && !allWords) return false;
+        List<Mention> mentions = IntStream.range(0, header.fields().length)
+                .mapToObj(column -> new Mention(
+                        column, columnNames.fieldOf(cells.get(column).text())))
+                .filter(mention -> mention.field >= 0)
+                .toList();
+        if (ownName.isEmpty() && !allWords) {
+            usualMentions.addAll(mentions);
+            return false;
+        }
+        if (ownName.isEmpty() && !mentions.isEmpty() && usualMentions.containsAll(mentions)) return false;
         if (!isEvent(line, cells)) return true;
         if (allWords)
             ownName.ifPresent(name -> remarks.sayOnce(

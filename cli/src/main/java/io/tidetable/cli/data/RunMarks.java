@@ -67,10 +67,10 @@ final class RunMarks {
                 .toList();
     }
 
-    /** The marks that an earlier version of this file would have left. */
+    /** The marks that an earlier version of this file would have left, or one of up to twice its length. */
     List<String> sought() {
         List<String> sought = new ArrayList<>();
-        for (long length : LENGTHS.headSet(count / 2 + 1, true)) {
+        for (long length : LENGTHS.headSet(count, true)) {
             mark(0, length, 0).ifPresent(sought::add);
             for (int shift = -1; shift <= 1; shift++)
                 mark(length, length, shift).ifPresent(sought::add);

@@ -46,6 +46,23 @@ class EditedFilesTest extends LedgerCluster {
         assertThat(row("parts").get("sum").asInt()).isEqualTo(2 * 98 + 1 + 2);
     }
 
+    @Test
+    void anOlderCopyThatWasNeverSentIsRefused() throws IOException {
+        IntFunction<String> line = n -> n + ",older," + n;
+        run("ingest", file(HEADER + lines(2000, line))).json();
+        for (int count : new int[] {1000, 1400, 1600})
+            assertThat(run("ingest", file(HEADER + lines(count, line))).error()).contains("--apply-whole");
+        assertThat(row("older").get("sum").asInt()).isEqualTo(1999 * 1000);
+    }
+
+    @Test
+    void expectedToFailSoIsOneOfUnderHalfTheLength() throws IOException {
+        IntFunction<String> line = n -> n + ",oldest," + 1;
+        for (int count : new int[] {2000, 600})
+            run("ingest", file(HEADER + lines(count, line))).json();
+        assertThat(row("oldest").get("sum").asInt()).as("2,000 would be right").isEqualTo(2600);
+    }
+
     /** Parts differ only in one line, far from their start. */
     private static String part(int number, String badAmount) {
         return HEADER + lines(100, n -> ",parts," + (n == 9 || n == 70 ? badAmount : n == 90 ? 1 + number : 1));

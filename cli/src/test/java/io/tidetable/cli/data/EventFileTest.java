@@ -219,6 +219,12 @@ class EventFileTest {
     }
 
     @Test
+    void soIsOneOfWordsIfEarlierRowsHadThatValueThere() throws IOException {
+        assertThat(read("user,cents,note\na,1,user\nann,unknown,user\nb,5,\n", "--skip-bad-lines"))
+                .containsExactly("[a, 1, user]", "[b, 5, ]");
+    }
+
+    @Test
     void anEventThatMayBeAHeaderGetsARemark() throws IOException {
         assertThat(read("user,note\na,x\nuser,city\n")).containsExactly("[a, 0, x]", "[user, 0, city]");
         assertThat(said).anyMatch(remark -> remark.startsWith("line 3 has 'user'"));
