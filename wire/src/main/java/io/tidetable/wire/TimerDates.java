@@ -104,11 +104,12 @@ public final class TimerDates {
     }
 
     /**
-     * A deploy's catalog as it takes effect.
+     * A deploy's catalog as it takes effect, with its {@link WatchDates} too.
      *
      * @param timeMillis the batch time of the last epoch that committed before it
      */
-    public static Catalog dated(Catalog catalog, long timeMillis) {
+    public static Catalog dated(Catalog undated, long timeMillis) {
+        Catalog catalog = WatchDates.dated(undated, timeMillis);
         if (!areIn(catalog)) return catalog;
         Map<String, Long> dates = of(catalog);
         dates.replaceAll((name, date) -> date == UNDATED ? timeMillis : date);

@@ -10,6 +10,7 @@ import io.tidetable.api.FloatsField;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.StringField;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.WatchDates;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -126,6 +127,7 @@ final class DeclaredChanges extends DeclaredFlow implements Changes {
                 catalog.tableIndex(change.table.name),
                 round - 1,
                 planner.stageId(expiryStage),
+                WatchDates.since(catalog, change.table.name),
                 planner.shape(change),
                 change.copies.keySet().stream()
                         .map(copy -> new Watch.Copy(copy.positionIn(row), copy.after))

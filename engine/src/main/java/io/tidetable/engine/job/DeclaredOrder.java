@@ -2,6 +2,7 @@ package io.tidetable.engine.job;
 
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.WatchDates;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ public final class DeclaredOrder {
         Stream<String> fields = Stream.concat(
                 before.places.keySet().stream().filter(entry -> entry.startsWith(FIELD)), fieldEntries(job));
         Catalog catalog = SourceFields.deploy(job, ChangeLetters.deploy(job, Catalogs.extend(job, previous)), previous);
+        if (previous != null) catalog = WatchDates.deploy(catalog, previous);
         var order = new Catalog.Source(
                 SOURCE,
                 Stream.concat(stageEntries(job).stream(), fields.distinct())

@@ -2,6 +2,7 @@ package io.tidetable.engine.job;
 
 import io.tidetable.engine.tuple.Shape;
 import io.tidetable.wire.UnnamedChanges;
+import io.tidetable.wire.WatchDates;
 import java.util.List;
 
 /**
@@ -9,6 +10,7 @@ import java.util.List;
  *
  * @param lastRound the last round that writes the table. Its changes are sent on at the end of that one.
  * @param expiryStage the stage that removes an expired row, given its key
+ * @param sinceMillis as {@link WatchDates#since}
  * @param change the row's key, the cause, whether the row existed, whether it exists, and then the copies
  * @param letterSource see {@link ChangeLetters}
  */
@@ -16,6 +18,7 @@ public record Watch(
         int table,
         int lastRound,
         int expiryStage,
+        long sinceMillis,
         Shape change,
         List<Copy> copies,
         List<Step> then,

@@ -61,7 +61,7 @@ final class ChangeFeed {
         this.keyLength = keyLength;
         row.open(probe, key, keyLength);
         before.take(row);
-        hasExpired = row.showExpired();
+        hasExpired = row.showExpired(watch.sinceMillis());
         if (!hasExpired) return;
         expired.take(row);
         row.open(probe, key, keyLength);

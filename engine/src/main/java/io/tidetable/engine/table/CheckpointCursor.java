@@ -2,6 +2,7 @@ package io.tidetable.engine.table;
 
 import io.tidetable.core.port.Rows;
 import io.tidetable.engine.memory.Buffer;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -26,6 +27,7 @@ final class CheckpointCursor implements Rows.Cursor {
     private final long since;
     private final long epoch;
     private final TableWalk walk;
+    private final List<SweepRules.Rule> rules;
     private int table;
     private boolean done;
 
@@ -34,6 +36,7 @@ final class CheckpointCursor implements Rows.Cursor {
         this.since = since;
         this.epoch = epoch;
         this.walk = new TableWalk(since == 0 ? -1 : since, epoch);
+        this.rules = partition.sweepRules.asOf(epoch);
     }
 
     @Override
@@ -62,7 +65,7 @@ final class CheckpointCursor implements Rows.Cursor {
         Buffer out = scratch.out;
         int form = Version.form(row);
         boolean deleted = Version.isTombstone(form);
-        if (since == 0 && deleted) return;
+        if (since == 0 && (deleted || (table < rules.size() && rules.get(table).removes(row, form)))) return;
         if (out.size() == 0) out.addVarint(FORMAT);
         int kind = deleted ? DELETED : (form & Version.MARKED) != 0 ? EXPIRING : LASTING;
         out.addVarint((long) table * KINDS + kind);

@@ -6,6 +6,7 @@ import io.tidetable.engine.memory.Gate;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Partitioning;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
@@ -26,6 +27,7 @@ public final class Partition implements Rows {
 
     private final int number;
     final Gate gate = new Gate(this::freeAll);
+    final SweepRules sweepRules = new SweepRules();
     private volatile VersionedTable[] tables = NO_TABLES;
 
     /** Theirs, so that a point read need not fetch the table. */
@@ -192,18 +194,18 @@ public final class Partition implements Rows {
         tidied = false;
         preparedEpoch = epoch;
         long floor = Math.min(retention.floor(), epoch - 1);
+        List<SweepRules.Rule> rules = new ArrayList<>(tables.length);
         for (int number = 0; number < tables.length; number++) {
+            var rule = new SweepRules.Rule(
+                    epoch, store.sweepMillis(number, timeMillis), watched.test(number), unfired.apply(number));
+            rules.add(rule);
             VersionedTable table = tables[number];
             if (table == null) continue;
             table.heap.shrink();
             table.sweeper.step(
-                    epoch,
-                    store.sweepMillis(number, timeMillis),
-                    floor,
-                    wanted.checkpointed,
-                    watched.test(number),
-                    unfired.apply(number));
+                    epoch, rule.timeMillis(), floor, wanted.checkpointed, rule.leavesExpired(), rule.unfired());
         }
+        sweepRules.add(epoch, rules, retention.oldest());
     }
 
     /** For the writer. */
@@ -245,6 +247,7 @@ public final class Partition implements Rows {
     @Override
     public void abort(long epoch) {
         write(() -> {
+            sweepRules.abort(epoch);
             for (VersionedTable table : tables) if (table != null) table.abort(epoch);
         });
     }

@@ -143,11 +143,12 @@ public class RowDraft {
         return Memory.read(key, keyLength);
     }
 
-    /** Shows the row although it has expired, if it has not been swept away. The draft must then be opened again. */
-    public final boolean showExpired() {
+    /** Shows the row although it has expired, if it did so after that time and has not been swept away. The draft must then be opened again. */
+    public final boolean showExpired(long afterMillis) {
         if (exists || head == 0) return false;
         long newest = heap.address(head);
-        if (!Version.isTombstone(Version.form(newest))) show(newest, heap.capacity(head), Version.form(newest));
+        int form = Version.form(newest);
+        if (Version.isUnexpired(newest, form, afterMillis)) show(newest, heap.capacity(head), form);
         return exists;
     }
 

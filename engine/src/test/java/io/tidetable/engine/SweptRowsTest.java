@@ -1,0 +1,120 @@
+package io.tidetable.engine;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.api.Changes;
+import io.tidetable.api.IntegerField;
+import io.tidetable.api.Job;
+import io.tidetable.api.Table;
+import io.tidetable.wire.RowUpdate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sweeping is not in lineage, so a recovery brings back rows that expired long ago. */
+class SweptRowsTest {
+    private static final RowUpdate.Edit ONE_MORE = new RowUpdate.Edit(0, true, Packing.pack(1L));
+
+    /** Sessions last 10 s. If they are watched, each expiry is counted. */
+    private static Job sessions(boolean watched) {
+        return job -> {
+            Table sessions = job.table("sessions").expireAfter(Duration.ofSeconds(10));
+            sessions.integer("seen");
+            Table ended = job.table("ended");
+            IntegerField times = ended.integer("times");
+            if (!watched) return;
+            Changes changes = sessions.changes();
+            changes.filter(change -> !change.get(changes.exists()))
+                    .keyBy(changes.key())
+                    .fold("count", ended, (_, row, _) -> row.add(times, 1));
+        };
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyRowsThatExpireAfterTheDeployAreReported(boolean recovers) {
+        try (Rig rig = new Rig(sessions(false), 1, 1)) {
+            open(rig, "old", "returns");
+            run(rig, 14);
+            open(rig, "live");
+            rig.deploy(sessions(true));
+            if (recovers) rig.recoverAll();
+            rig.update("sessions", "returns", ONE_MORE).commit();
+            // A later deploy keeps the date, although both rows have expired unreported by then.
+            rig.opened += 20;
+            open(rig, "last");
+            rig.deploy(sessions(true));
+            run(rig, 3);
+
+            Map<String, List<Object>> once = Map.of("live", List.of(1L), "returns", List.of(1L));
+            assertThat(rig.scan("ended", rig.committed)).isEqualTo(once);
+            rig.recoverAll();
+            run(rig, 2);
+            assertThat(rig.scan("ended", rig.committed)).isEqualTo(once);
+        }
+    }
+
+    @Test
+    void aWatchThatIsBroughtBackCountsFromThen() {
+        try (Rig rig = new Rig(sessions(false), 1, 1)) {
+            rig.deploy(sessions(true));
+            open(rig, "old");
+            rig.deploy(sessions(false));
+            run(rig, 14);
+            rig.deploy(sessions(true));
+            rig.recoverAll();
+            run(rig, 3);
+            assertThat(rig.scan("ended", rig.committed)).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBaseHasExpiredRowsOnlyIfTheyAreStillToBeReported(boolean watched) {
+        try (Rig rig = new Rig(sessions(watched), 1, 1)) {
+            open(rig, IntStream.range(0, 2000).mapToObj(i -> "gone" + i).toArray(String[]::new));
+            long early = rig.committed;
+            rig.opened += 20;
+            open(rig, "live");
+            assertThat(base(rig, early).split("gone")).hasSize(2001);
+            rig.recoverAll();
+            rig.commit();
+
+            String base = base(rig, rig.committed);
+            assertThat(base.contains("live")).isTrue();
+            if (watched) assertThat(base.split("gone")).hasSize(2001); // Each key is in one of the two tables.
+            else assertThat(base.split("gone").length).isOne();
+        }
+    }
+
+    @Test
+    void anAbortedEpochTakesNoRowFromABase() {
+        try (Rig rig = new Rig(sessions(false), 1, 1)) {
+            open(rig, "live");
+            rig.opened += 20;
+            rig.abortAfter(1);
+            assertThat(base(rig, rig.opened)).contains("live");
+        }
+    }
+
+    private static void open(Rig rig, String... users) {
+        for (String user : users) rig.send("import:sessions", Packing.pack(user, 1L));
+        rig.commit();
+    }
+
+    private static void run(Rig rig, int epochs) {
+        for (int epoch = 0; epoch < epochs; epoch++) rig.commit();
+    }
+
+    private static String base(Rig rig, long epoch) {
+        return Rig.drain(rig.rows[0].checkpoint(0, epoch), 1 << 20).stream()
+                .map(chunk -> new String(chunk, ISO_8859_1))
+                .collect(Collectors.joining());
+    }
+}
