@@ -6,6 +6,7 @@ import io.tidetable.core.port.Rows;
 import io.tidetable.core.port.Workers;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.StreamPosition;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
@@ -46,6 +47,10 @@ public final class Scans {
     private static final class Scan {
         final CommittedEpoch epoch;
         final List<StreamPosition> streams;
+
+        /** As it was at the pin, so that a later deploy does not change what the snapshot has. */
+        final Catalog catalog;
+
         final Map<CursorId, Position> cursors = new HashMap<>();
         /** By partition, the rows that this node has served at that epoch. */
         final @Nullable Rows[] rows;
@@ -57,6 +62,7 @@ public final class Scans {
         Scan(CommittedEpoch epoch, List<StreamPosition> streams, View view) {
             this.epoch = epoch;
             this.streams = streams;
+            catalog = view.catalog();
             rows = new Rows[view.served().length];
             adopt(view);
         }
@@ -212,7 +218,7 @@ public final class Scans {
         int bytes = context.tuning().chunkBytes();
         // An expired row of a watched table stays until its expiry is reported. A backup needs it, or that report is
         // lost.
-        boolean withExpired = deadlines && reads.view().catalog().isWatched(request.table());
+        boolean withExpired = deadlines && request.table() < scan.catalog.tables().size() && scan.catalog.isWatched(request.table());
         long liveAtMillis = withExpired ? Long.MIN_VALUE : scan.epoch.timeMillis();
         Supplier<Page> next = () -> {
             Rows.Cursor cursor = request.page() == 0 || position == null
