@@ -7,6 +7,7 @@ import io.tidetable.api.Changes;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
 import io.tidetable.api.Table;
+import io.tidetable.wire.Catalog;
 import io.tidetable.wire.RowUpdate;
 import java.time.Duration;
 import java.util.List;
@@ -71,6 +72,21 @@ class SweptRowsTest {
             rig.recoverAll();
             run(rig, 3);
             assertThat(rig.scan("ended", rig.committed)).isEmpty();
+        }
+    }
+
+    /** Such a catalog does not say when the watch began. The table should stay empty. */
+    @Test
+    void expectedToFailAWatchThatAnEarlierReleaseAddedReportsNoOldRow() {
+        try (Rig rig = new Rig(sessions(false), 1, 1)) {
+            open(rig, "old");
+            run(rig, 14);
+            rig.deploy(sessions(true));
+            rig.catalog = rig.catalog.with(new Catalog.Source("declared:watches", List.of(), false));
+            rig.deploy(sessions(true));
+            rig.recoverAll();
+            run(rig, 3);
+            assertThat(rig.scan("ended", rig.committed)).containsOnlyKeys("old");
         }
     }
 

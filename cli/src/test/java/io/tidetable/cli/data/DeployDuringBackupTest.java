@@ -44,7 +44,8 @@ class DeployDuringBackupTest {
         try (var cluster = LocalCluster.start(folder.resolve("cluster"), options);
                 Tidetable client = Tidetable.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(2)))) {
             var batch = new EventBatch(client.source("import:sessions"));
-            for (int user = 0; user < SESSIONS; user++) batch.setString(0, "u" + user).endEvent();
+            for (int user = 0; user < SESSIONS; user++)
+                batch.setString(0, "u" + user).endEvent();
             Futures.await(client.send("loader", 0, batch));
             while (client.withSnapshot(DeployDuringBackupTest::liveRows) > 0) Thread.sleep(200);
 

@@ -218,7 +218,8 @@ public final class Scans {
         int bytes = context.tuning().chunkBytes();
         // An expired row of a watched table stays until its expiry is reported. A backup needs it, or that report is
         // lost.
-        boolean withExpired = deadlines && request.table() < scan.catalog.tables().size() && scan.catalog.isWatched(request.table());
+        boolean withExpired =
+                deadlines && request.table() < scan.catalog.tables().size() && scan.catalog.isWatched(request.table());
         long liveAtMillis = withExpired ? Long.MIN_VALUE : scan.epoch.timeMillis();
         Supplier<Page> next = () -> {
             Rows.Cursor cursor = request.page() == 0 || position == null
