@@ -173,3 +173,23 @@ A second reviewer read those two excuses, the changes from `cf923f90` to `aeac93
 | `RegroupTest` | As strict: it waits until a retirement is saved, keeps every assertion, and gains six tests. | |
 | The simulator's `Model` | Right. Within a stored batch's epochs it takes an event's epoch from the product's own receipt, so it is looser only there. | |
 | The simulator's `Eraser` | Right, and as strict: a purge counts only if no delete was added after it was asked for. | |
+
+Another reviewer read the changes from `5a0222aa` to `ca18ada9`, and the last one to `BrokerSurveyTest` before them. None was wrongly eased. No Java test was run.
+No mutant and no check in `faults/` changed.
+
+| change | verdict | what is left |
+| --- | --- | --- |
+| The simulator's `Model` takes a stored event's epoch from the control log | Stricter: the receipt that it used to believe is now checked. | Which events a piece holds is the log's word. |
+| `Epochs` keeps the first epoch of each batch time | As strict. Whole epochs can now share a time, and `OnTime` still demands the first one exactly. | |
+| `Settled.drained` accepts "cannot finish draining" | As strict: the line is new, and such states passed before. | It does not count the nodes itself, so a false alarm would pass. |
+| `HeirsWithoutRoomTest` in place of an expected failure in `FullNodeTest` | Looser, but right. A node may pass its limit by one step of a load, here 7%. It also demands reads and recovery. | |
+| `PiecesAtTheLimitTest` in place of one in `VersionsInPiecesTest` | Stricter: it bounds the bytes, and demands that the batch ends whole. | |
+| `PipelinedBatchesTest`, `PostsOfTwoCallersTest` and the 503 in `guarantees.md` | Looser, but right. The true resend may be turned back once, and gets no conflict. One connection still gets its 409. | A sender that spreads a stream over connections gets that 503, where it could get a 409. |
+| `BatchClockTest` allows no lag after a measured stop | Right: the old test demanded the bug. `OutputsThroughAStopTest` demands that the records survive. | |
+| `BrokerSurveyTest` | As strict. `4deead27` only added tests, and `6c44072f` formatted them. The expected failure is a plain test of both answers of the controller. | Brokers that refuse the question for lack of rights are believed. |
+| `LogCheckTest` | As strict. The case that now passes has a newer record. | The old case, without one, is still expected to fail. |
+| `DeadLetterTest` | As strict in what it asserts. | It calls `nameChanges` and finds the letter's source itself, so it does not test that a deploy and `resend` do. |
+| `StaticFieldsTest`, `EditedFilesTest`, `DeposedControllerTest`, `RestartLifetimesTest` | Stricter. | |
+| `KafkaSourceTest` and `EventTimeTest` were split | As strict: every assertion is kept. | |
+| `RequestLedgerTest`, `ClusterStateTest`, `ManifestTest`, `UptimeStopwatchTest`, `SinkPumpTest`, `PushedBackPartitionTest`, `RetiredAliveTest`, `SmallEpochs` | As strict: only inputs, signatures and helpers changed. | |
+| `bugs/replaced/edges-second-rewind-does-nothing` | As strict. It demands the same count, at every message, and that a refused rewind reads nothing again. Run on `2a61588c`, it showed the bug at the sixth. | It is run by hand. |
