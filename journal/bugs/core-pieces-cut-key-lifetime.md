@@ -12,3 +12,5 @@ By reading, any jump of batch time, such as `accept-clock`, does the same if epo
 **Fix:** none was tried. Keys need a clock that never runs faster than real time. It must survive checkpoints, replay and restores, and still let the hashes of erased keys expire.
 
 **Test:** [bugs/core-pieces-cut-key-lifetime](../../bugs/core-pieces-cut-key-lifetime) is expected to fail.
+
+**An idea, not built:** date an id by the first later batch time that its ledger sees, and not by its own epoch's. A checkpoint in between would have to keep it undated, and a quiet partition would keep its ids longer.
