@@ -8,11 +8,13 @@
 
 **Fix.** Four parts.
 
-- A node that is within two rounds of `memory-limit` itself says so in its answer to a tick (`PieceRoom`). No piece opens then, and `status` names the node.
+- A node that is within two rounds, and a sixteenth of its rows, of `memory-limit` itself says so in its answer to a tick (`PieceRoom`). No piece opens then, and `status` names the node.
   Pieces that have added no rows since the run began, or since a deploy, go on all the same. So deletes can still free a node, and a job that makes less can finish the batch.
 - That near the limit, an epoch's new rows count as a round does. It overflows and is aborted, and its batch ends up in pieces.
 - A repair no longer waits for the run's end, or new nodes could be given nothing. It writes a base of a partial epoch, and the next checkpoint is a base too.
 - A load keeps the last whole epoch while it replays partial ones, so reads go on after a failover or a restart.
+
+The sixteenth is for pages and indexes, which grow in steps: without it, a simulated node passed its limit by 1%.
 
 **Also considered.** Waiting where input stops would freeze a cluster whose batch is a little too large, and with it the deletes. Dead letters of the rest would apply a part of a post.
 Taking the batch back would be best, since it has not been acknowledged, but heads, streams and every copy would have to go back with it.

@@ -14,6 +14,9 @@ final class PieceRoom {
     /** A piece may bring a full round, and make rows of all of it. */
     private static final int ROUNDS_OF_MARGIN = 2;
 
+    /** Memory comes in pages and indexes that grow with their tables, so even a small piece can add this part of the rows' size. */
+    private static final int STEP_DIVISOR = 16;
+
     /** Rows that grow by less than this part of a round have only got new versions, or a new page. */
     private static final int GROWTH_DIVISOR = 4;
 
@@ -38,14 +41,18 @@ final class PieceRoom {
                 !state.arrears().any() || (job >= 0 && job != state.job().number());
         leastRowBytes = startsOver ? rowBytes : Math.min(leastRowBytes, rowBytes);
         job = state.job().number();
-        return nearTheLimit(context)
+        return nearTheLimit(context, rowBytes / STEP_DIVISOR)
                 && rowBytes - leastRowBytes > context.tuning().shuffleBytes() / GROWTH_DIVISOR;
     }
 
     /** Whether one more epoch's rows could take the process past its memory limit. */
     static boolean nearTheLimit(Context context) {
+        return nearTheLimit(context, 0);
+    }
+
+    private static boolean nearTheLimit(Context context, long stepBytes) {
         return context.memoryFull()
                 && context.host().memoryLeftBytes()
-                        < ROUNDS_OF_MARGIN * context.tuning().shuffleBytes();
+                        < ROUNDS_OF_MARGIN * context.tuning().shuffleBytes() + stepBytes;
     }
 }

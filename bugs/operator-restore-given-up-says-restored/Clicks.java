@@ -1,0 +1,12 @@
+import io.tidetable.api.*;
+
+public final class Clicks implements Job {
+    @Override
+    public void define(JobBuilder job) {
+        Source clicks = job.source("clicks");
+        StringField page = clicks.key("page");
+        Table pages = job.table("pages");
+        IntegerField count = pages.integer("clicks");
+        clicks.keyBy(page).fold("count", pages, (click, row, context) -> row.add(count, 1));
+    }
+}
