@@ -7,8 +7,13 @@ import io.tidetable.gateway.access.Accounts;
 import io.tidetable.gateway.access.Right;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -85,5 +90,50 @@ class CurrentAnswersTest {
 
         assertThat(TestGateway.talk(gateway.respPort(), login + "READONLY\r\nHGET viewers:a _stale\r\n"))
                 .contains("-UNAVAILABLE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "AUTH reader secret\r\n"})
+    void afterReadOnlyANodeThatWasPassedOverReadsFromTheOwnerThatReplacedIt(String login) throws IOException {
+        try (FakeNode successor = new FakeNode();
+                Socket socket = TestGateway.open(gateway.respPort())) {
+            gateway.node.interceptor = request -> request instanceof Request.GetMap ? map(request, successor, 0) : null;
+            successor.interceptor = gateway.node.interceptor;
+            var replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
+            socket.getOutputStream().write((login + "READONLY\r\nEXISTS viewers:a\r\n").getBytes(StandardCharsets.UTF_8));
+            assertThat(replies.lines().filter(line -> !line.equals("+OK")).findFirst()).contains(":0");
+
+            cutOffFrom(successor);
+            successor.interceptor = request -> request instanceof Request.GetMap ? map(request, successor, 1) : null;
+            socket.getOutputStream().write("HGET viewers:a _stale\r\n".getBytes(StandardCharsets.UTF_8));
+            socket.shutdownOutput();
+
+            assertThat(replies.lines()).containsExactly("$5", "false");
+        }
+    }
+
+    @Test
+    void afterReadOnlyANodeGivesStaleRowsIfTheOthersHaveNoQuorumEither() throws IOException {
+        try (FakeNode other = new FakeNode()) {
+            cutOffFrom(other);
+            other.interceptor = gateway.node.interceptor;
+
+            assertThat(TestGateway.talk(gateway.respPort(), "READONLY\r\nHGET viewers:a _stale\r\n"))
+                    .endsWith("true\r\n");
+        }
+    }
+
+    /** The port's node has lost its lease, and its last map names itself as the owner. */
+    private void cutOffFrom(FakeNode other) {
+        gateway.node.interceptor =
+                request -> request instanceof Request.GetMap ? new Reply.LastMap(map(request, other, 0)) : null;
+        gateway.node.stale = true;
+        gateway.node.cutOff = true;
+    }
+
+    private Reply.ClusterMap map(Request request, FakeNode other, int owner) {
+        var nodes = List.of(new Reply.Endpoint("n0", gateway.node.address()), new Reply.Endpoint("n1", other.address()));
+        return new Reply.ClusterMap(
+                request.id(), FakeNode.CLUSTER, 1 + owner, 1, 500, nodes, List.of(owner), FakeNode.CATALOG);
     }
 }

@@ -23,7 +23,7 @@ record ReadCommands(Connection connection, HeavyWork work) {
                     caughtUp(takesStale),
                     open -> work.holding(
                             query.keys().size(),
-                            held -> new RowFetch(open.session(), seat, query.keys(), held, read -> {
+                            held -> new RowFetch(open, seat, query.keys(), held, read -> {
                                         if (read.stale() && !takesStale)
                                             throw tooOld(read).wrapped();
                                         // The caller's next read may come through another node, which knows nothing of

@@ -14,13 +14,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Gets one command's rows. An owner that is cut off may be far behind what the pool has read through other nodes, so its
- * rows are taken only after READONLY, and only while this node has no quorum either: there are then no others to be had.
+ * rows are taken only after READONLY, and only while no node that this one reaches has a quorum: there are then no others
+ * to be had.
  */
 record RowFetch(
-        Session session,
+        SharedSessions.Open open,
         SharedSessions.Seat seat,
         List<RowKey> keys,
         HeldRows held,
@@ -28,16 +30,20 @@ record RowFetch(
 
     CompletableFuture<Answer> start(boolean takesStale, boolean readOnly) {
         if (!readOnly) return fromCurrentOwners(takesStale);
-        if (seat.isCutOff()) return fromAnyOwners();
-        // The quorum may have gone while the read was under way.
-        return fromCurrentOwners(true)
-                .exceptionallyCompose(failure -> isUnavailable(failure) && seat.isCutOff()
-                        ? fromAnyOwners()
-                        : CompletableFuture.failedFuture(failure));
+        // The quorum may also go while the read is under way.
+        return fromAnyOwnersOr(() -> fromCurrentOwners(true)
+                .exceptionallyCompose(failure -> isUnavailable(failure)
+                        ? fromAnyOwnersOr(() -> CompletableFuture.failedFuture(failure))
+                        : CompletableFuture.failedFuture(failure)));
+    }
+
+    private CompletableFuture<Answer> fromAnyOwnersOr(Supplier<CompletableFuture<Answer>> withQuorum) {
+        return seat.quorumSeemsLost(open).thenCompose(lost -> lost ? fromAnyOwners() : withQuorum.get());
     }
 
     /** An owner that is cut off refuses the reads of an account's own updates, so an account that has none repeats a stale read in that way. */
     private CompletableFuture<Answer> fromCurrentOwners(boolean takesStale) {
+        Session session = open.session();
         Account account = seat.login().account();
         if (!takesStale || account.may(Right.UPDATE)) return fetch(session, answer);
         return fetch(
@@ -46,6 +52,7 @@ record RowFetch(
     }
 
     private CompletableFuture<Answer> fromAnyOwners() {
+        Session session = open.session();
         Account account = seat.login().account();
         return fetch(account.may(Right.UPDATE) ? session.seeingUpdatesOrStale(account.name()) : session, answer);
     }

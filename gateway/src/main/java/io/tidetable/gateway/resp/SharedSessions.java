@@ -38,10 +38,12 @@ final class SharedSessions {
     }
 
     private final Clients clients;
+    private final QuorumWatch quorum;
     private final Map<Name, Shared> byName = new HashMap<>();
 
     SharedSessions(Clients clients) {
         this.clients = clients;
+        quorum = new QuorumWatch(clients);
     }
 
     synchronized Seat join(Login login, String clientName, EventLoop loop) {
@@ -99,8 +101,9 @@ final class SharedSessions {
             return login;
         }
 
-        boolean isCutOff() {
-            return clients.isCutOff();
+        /** Any thread. */
+        CompletableFuture<Boolean> quorumSeemsLost(Open open) {
+            return quorum.seemsLost(open.client());
         }
 
         CompletableFuture<Open> forUpdates() {
