@@ -18,6 +18,9 @@ public record Listing(long epoch, List<Entry> rows, long cursor) {
 
     public static final int MOST_ROWS = 1000;
 
+    /** A page ends before the row whose {@link Row#sizeBytes size} would take it past this, so that one HTTP reply can hold it. */
+    public static final int PAGE_BYTES = 6 << 20;
+
     public record Entry(byte[] key, Row row) {}
 
     /**

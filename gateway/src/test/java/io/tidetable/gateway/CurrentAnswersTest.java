@@ -100,8 +100,10 @@ class CurrentAnswersTest {
             gateway.node.interceptor = request -> request instanceof Request.GetMap ? map(request, successor, 0) : null;
             successor.interceptor = gateway.node.interceptor;
             var replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
-            socket.getOutputStream().write((login + "READONLY\r\nEXISTS viewers:a\r\n").getBytes(StandardCharsets.UTF_8));
-            assertThat(replies.lines().filter(line -> !line.equals("+OK")).findFirst()).contains(":0");
+            socket.getOutputStream()
+                    .write((login + "READONLY\r\nEXISTS viewers:a\r\n").getBytes(StandardCharsets.UTF_8));
+            assertThat(replies.lines().filter(line -> !line.equals("+OK")).findFirst())
+                    .contains(":0");
 
             cutOffFrom(successor);
             successor.interceptor = request -> request instanceof Request.GetMap ? map(request, successor, 1) : null;
@@ -132,7 +134,8 @@ class CurrentAnswersTest {
     }
 
     private Reply.ClusterMap map(Request request, FakeNode other, int owner) {
-        var nodes = List.of(new Reply.Endpoint("n0", gateway.node.address()), new Reply.Endpoint("n1", other.address()));
+        var nodes =
+                List.of(new Reply.Endpoint("n0", gateway.node.address()), new Reply.Endpoint("n1", other.address()));
         return new Reply.ClusterMap(
                 request.id(), FakeNode.CLUSTER, 1 + owner, 1, 500, nodes, List.of(owner), FakeNode.CATALOG);
     }

@@ -39,9 +39,6 @@ final class Lister {
 
     private static final int MOST_AHEAD = 64;
 
-    /** A page ends before the row that would take it past this, which keeps it within what one HTTP reply may hold. */
-    private static final int PAGE_BYTES = 6 << 20;
-
     private final Dispatcher dispatcher;
     private final Schema table;
     private final Predicate<Listing.Entry> keep;
@@ -167,8 +164,8 @@ final class Lister {
     /** Counts the rows in, and returns how many of the first the page has bytes for. An empty page takes any one. */
     private int withinBytes(List<Listing.Entry> found) {
         for (int i = 0; i < found.size(); i++) {
-            bytes += found.get(i).row().packed().length;
-            if (bytes > PAGE_BYTES && rows.size() + i > 0) return i;
+            bytes += found.get(i).row().sizeBytes();
+            if (bytes > Listing.PAGE_BYTES && rows.size() + i > 0) return i;
         }
         return found.size();
     }

@@ -1,6 +1,9 @@
 package io.tidetable.gateway.http;
 
+import io.tidetable.client.Listing;
 import io.tidetable.client.OutputCursor;
+import io.tidetable.client.OutputPage;
+import io.tidetable.client.OutputRecord;
 import io.tidetable.client.Row;
 import io.tidetable.client.Session;
 import io.tidetable.client.Tidetable;
@@ -53,7 +56,7 @@ final class OutputEndpoint {
         return read.cursor()
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> OutputCursor.from(read.from(), session))
-                .thenCompose(cursor -> client.readOutputAsync(read.output(), cursor, read.limit(), read.longestWait()))
+                .thenCompose(cursor -> page(client, read, cursor, read.limit()))
                 .thenCompose(page -> {
                     if (!page.records().isEmpty())
                         session.advanceTo(page.records().getLast().epoch());
@@ -61,5 +64,27 @@ final class OutputEndpoint {
                     page.records().forEach(record -> rows.add(record.fields()));
                     return work.format(rows, () -> Response.json(200, out -> OutputJson.page(out, page)));
                 });
+    }
+
+    /** A page that is too large for a reply is read again with a lower limit, since its cursor must follow its last record. */
+    private static CompletableFuture<OutputPage> page(
+            Tidetable client, Route.ReadOutput read, OutputCursor cursor, int limit) {
+        return client.readOutputAsync(read.output(), cursor, limit, read.longestWait())
+                .thenCompose(page -> {
+                    int fitting = fitting(page.records());
+                    return fitting == page.records().size()
+                            ? CompletableFuture.completedFuture(page)
+                            : page(client, read, cursor, fitting);
+                });
+    }
+
+    /** How many of the first records fit into a page of a listing's size. An empty page takes any one. */
+    private static int fitting(List<OutputRecord> records) {
+        long bytes = 0;
+        for (int i = 0; i < records.size(); i++) {
+            bytes += records.get(i).fields().sizeBytes();
+            if (bytes > Listing.PAGE_BYTES && i > 0) return i;
+        }
+        return records.size();
     }
 }

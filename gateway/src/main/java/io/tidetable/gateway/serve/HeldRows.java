@@ -1,8 +1,6 @@
 package io.tidetable.gateway.serve;
 
 import io.tidetable.client.Row;
-import io.tidetable.wire.Catalog;
-import io.tidetable.wire.FieldType;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one read, from their arrival until its reply is made. They count against the limits as each arrives. Any thread. */
@@ -25,7 +23,7 @@ public final class HeldRows {
     public synchronized void add(@Nullable Row row, int place) {
         if (row == null) return;
         bytes -= sizes[place];
-        sizes[place] = sizeOf(row);
+        sizes[place] = row.sizeBytes();
         bytes += sizes[place];
         if (bytes > GatewayLimits.ROWS_BYTES && sizes.length > 1)
             throw Failure.Kind.TOO_LARGE.because(
@@ -43,13 +41,5 @@ public final class HeldRows {
     synchronized void release() {
         if (charged > 0) largeReplies.giveBack(charged);
         charged = 0;
-    }
-
-    /** A vector that was never written is stored as one byte, but is sent in full. */
-    private static long sizeOf(Row row) {
-        long vectors = 0;
-        for (Catalog.Field field : row.schema().fields())
-            if (field.type() == FieldType.FLOATS) vectors += (long) field.size() * Float.BYTES;
-        return Math.max(vectors, row.packed().length);
     }
 }
