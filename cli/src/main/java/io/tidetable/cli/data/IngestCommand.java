@@ -144,13 +144,31 @@ public final class IngestCommand extends DataCommand {
                     before,
                     streamName != null || found.grown(),
                     remarks.skipsBadLines() || rules.excused() > 0);
-            long uncompared = assumeSame ? Math.min(before, spool.records()) : resumption.check(client, spool);
+            boolean unclear = before > 0
+                    && (remarks.skipped() > 0 || rules.excused() > 0)
+                    && assumeSame
+                    && rulesDecideOffsets(input, rules.present(), before);
+            long uncompared = assumeSame && !unclear
+                    ? Math.min(before, spool.records())
+                    : resumption.check(client, spool, unclear ? Resumption.UNCLEAR_OFFSET : Resumption.ADVICE);
             if (rules.excused() > 0 && remarks.skipsBadLines() && spool.records() > before)
                 Futures.await(new Registers(client, spool.source())
                         .set(SourceRules.boundaryName(stream, rules.present()), rules.excused()));
             send(client, spool, stream, before);
             summarize(stream, spool.records(), Math.min(before, spool.records()), uncompared, remarks);
         }
+    }
+
+    /**
+     * Whether a line among the stream's events breaks only a key or a bound. An earlier run may have taken it or skipped it, as
+     * the job was then. So even a user who knows that the lines are the same cannot say at which one the stream goes on.
+     */
+    private boolean rulesDecideOffsets(Rereadable input, Schema source, long committed) throws IOException {
+        SourceRules loosest = SourceRules.loosest(source, committed);
+        try (Spool spool = new Spool(loosest)) {
+            events.read(file, input.file(), streamName != null && !finished, spool, new Remarks(_ -> {}, true));
+        }
+        return loosest.excuseNeeded();
     }
 
     private FileStreams.Found findStream(Tidetable client, Spool spool, Rereadable input, EventFile.Content content)

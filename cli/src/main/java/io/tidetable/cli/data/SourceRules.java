@@ -1,6 +1,7 @@
 package io.tidetable.cli.data;
 
 import io.tidetable.client.EventBatch;
+import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.FieldType;
@@ -19,6 +20,7 @@ final class SourceRules {
     private final long excused;
     private final EventBatch trial;
     private long packed;
+    private boolean excuseNeeded;
 
     /** Excuses none. */
     SourceRules(Schema source) {
@@ -29,6 +31,11 @@ final class SourceRules {
         this.former = former;
         this.excused = excused;
         trial = new EventBatch(source);
+    }
+
+    /** Excuses the first events from every key and bound. */
+    static SourceRules loosest(Schema source, long excused) {
+        return new SourceRules(source, source.withoutRules(0, 0), excused);
     }
 
     /**
@@ -86,11 +93,25 @@ final class SourceRules {
 
     /** If any event is excused, call it from one thread, in the input's order. */
     void pack(Consumer<EventBatch> event, EventBatch into) {
-        if (excused > 0 && packed >= excused) {
-            trial.clear();
-            event.accept(trial);
-        }
+        if (excused > 0 && packed >= excused) judge(event);
         event.accept(into);
+        if (packed < excused && !excuseNeeded) {
+            try {
+                judge(event);
+            } catch (RefusedException _) {
+                excuseNeeded = true;
+            }
+        }
         if (excused > 0) packed++;
+    }
+
+    /** Whether one of the excused events that have been packed breaks the present rules. */
+    boolean excuseNeeded() {
+        return excuseNeeded;
+    }
+
+    private void judge(Consumer<EventBatch> event) {
+        trial.clear();
+        event.accept(trial);
     }
 }

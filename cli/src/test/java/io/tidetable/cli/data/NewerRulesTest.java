@@ -37,6 +37,9 @@ class NewerRulesTest extends LedgerCluster {
         run("ingest", file(old("named")), "--stream", "named").json();
         run("ingest", file("?\n" + old("skips")), "--skip-bad-lines").json();
         run("ingest", file(MIXED), "--skip-bad-lines").json();
+        run("ingest", file(old("vouched")), "--stream", "vouched").json();
+        run("ingest", file(line("unclear", -5) + line("unclear", 1)), "--stream", "unclear", "--skip-bad-lines")
+                .json();
         run("job", "deploy", "--param", "strict=1").json();
     }
 
@@ -78,6 +81,23 @@ class NewerRulesTest extends LedgerCluster {
                             .asInt())
                     .isEqualTo(2);
         assertThat(sum("skips")).isEqualTo(33);
+    }
+
+    @Test
+    void vouchingForLinesThatANewerRuleSkipsLosesNoNewOnes() throws IOException {
+        String grown = old("vouched") + fuller("vouched", 10) + fuller("vouched", 200) + fuller("vouched", 3000);
+        run("ingest", file(grown), "--stream", "vouched", "--skip-bad-lines", "--assume-same")
+                .json();
+        assertThat(sum("vouched")).isEqualTo(3213);
+    }
+
+    @Test
+    void vouchingIsRefusedWhereNoReadingShowsWhichLinesWereTaken() throws IOException {
+        String grown = line("unclear", -5) + line("unclear", 1) + fuller("unclear", 10) + fuller("unclear", 200);
+        assertThat(run("ingest", file(grown), "--stream", "unclear", "--skip-bad-lines", "--assume-same")
+                        .error())
+                .contains("cannot tell where to go on");
+        assertThat(sum("unclear")).isOne();
     }
 
     /** The cluster does not keep the bound that the first run met, so nothing says which of the two lines it took. */
