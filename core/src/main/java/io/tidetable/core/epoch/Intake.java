@@ -91,6 +91,7 @@ public final class Intake {
             return;
         }
         sequence.to = request.to();
+        if (resends.beganNarrower(request, caller, position)) submission.overlap.streamBeganNarrower();
         stream.compare(submission, position);
         if (submission.dense() && !submission.differs() && resends.differs(request, caller, sequence, position))
             submission.overlap.differsWithEarlierBatches();

@@ -19,6 +19,7 @@ final class Overlap {
 
     private boolean differs;
     private boolean withEarlier;
+    private boolean beganNarrower;
     private Optional<Span> uncompared = Optional.empty();
 
     /** @param dense whether each offset has an event. A batch that skips offsets cannot be compared. */
@@ -34,11 +35,22 @@ final class Overlap {
         for (Span span : committed) {
             boolean covered = span.from() >= batch.from() && span.to() <= batch.to();
             if (differs || !covered || span.to() <= checkedTo || !span.checked()) continue;
-            if (batch.span(span.from(), span.to()).equals(span)) agreeing.merge(span.from(), span.to(), Math::max);
-            else differs = true;
+            if (batch.span(span.from(), span.to()).equals(span) || Narrowing.explains(batch, span))
+                agreeing.merge(span.from(), span.to(), Math::max);
+            else differs = !mayMixWidths(span);
             while (!agreeing.isEmpty() && agreeing.firstKey() <= checkedTo)
                 checkedTo = Math.max(checkedTo, agreeing.pollFirstEntry().getValue());
         }
+    }
+
+    /** The stream's first event is its sender's, and was packed before a field was added. */
+    void streamBeganNarrower() {
+        beganNarrower = true;
+    }
+
+    /** Whether a span may have events from before and after a field was added. If so, another checksum proves nothing. */
+    boolean mayMixWidths(Span span) {
+        return beganNarrower && span.from() == 0 && span.to() > 1;
     }
 
     /** A span that ends in this batch differs, in it or in its sender's batches before it. */

@@ -4,12 +4,13 @@ import io.tidetable.core.port.Caller;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
-import io.tidetable.wire.Packed;
 import io.tidetable.wire.Request;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.IntStream;
 
 /**
  * P2: compares the consecutive batches of one connection with checksums that none of them covers alone, such as that of a
@@ -20,12 +21,31 @@ final class Resends {
 
     private record Sender(Caller caller, StreamId stream) {}
 
-    /** @param sums for each committed span that reaches past {@code to}, by its start, the checksum of what was sent of it */
-    private record Run(Sequence sequence, long to, Map<Long, Span> sums) {}
+    /**
+     * @param sums for each committed span that reaches past {@code to}, by its start, the checksum of what was sent of it,
+     *     and then that of each {@link Narrowing}, by its zeros
+     */
+    private record Run(Sequence sequence, long to, Map<Long, List<Span>> sums) {}
 
     private final SequencedMap<Sender, Run> runs = new LinkedHashMap<>();
 
     private final SequencedMap<Sender, Sequence> sequences = new LinkedHashMap<>();
+
+    /** For each sender whose first event agreed only by a {@link Narrowing}, the span that showed it. */
+    private final SequencedMap<Sender, Span> narrowerStarts = new LinkedHashMap<>();
+
+    /** Whether the stream began with the event that this sender last sent for offset 0, but before a field was added. */
+    boolean beganNarrower(Request.Produce batch, Caller caller, StreamPosition position) {
+        var sender = new Sender(caller, position.stream());
+        if (batch.from() == 0 && batch.count() > 0) {
+            narrowerStarts.remove(sender);
+            var events = new Events(0, batch.to(), batch.events());
+            for (Span span : position.spans())
+                if (span.from() == 0 && span.to() == 1 && Narrowing.explains(events, span))
+                    keep(narrowerStarts, sender, span);
+        }
+        return narrowerStarts.containsKey(sender);
+    }
 
     /** Takes a batch with an event at each offset. Returns whether it ends a span that differs from what was sent of it. */
     boolean differs(Request.Produce batch, Caller caller, Sequence sequence, StreamPosition position) {
@@ -37,20 +57,21 @@ final class Resends {
             if (run != null && run.to == batch.from()) runs.remove(sender);
             return false;
         }
-        Map<Long, Span> earlier = run != null && run.to == batch.from() && !run.sequence.conflictsBefore(batch.from())
-                ? run.sums
-                : Map.of();
+        Map<Long, List<Span>> earlier =
+                run != null && run.to == batch.from() && !run.sequence.conflictsBefore(batch.from())
+                        ? run.sums
+                        : Map.of();
         var events = new Events(batch.from(), batch.to(), batch.events());
-        Map<Long, Span> sums = new HashMap<>();
+        Map<Long, List<Span>> sums = new HashMap<>();
         for (Span span : position.spans()) {
             if (!span.checked() || span.to() <= batch.from() || span.from() >= batch.to()) continue;
-            Span start = earlier.get(span.from());
+            if (span.from() == 0 && narrowerStarts.containsKey(sender)) continue;
+            List<Span> start = earlier.get(span.from());
             if (span.to() <= batch.to()) {
                 // The run stays as it was, so the same batch gets the same answer if it is sent again.
-                if (start != null && !extend(start, events, span.to()).equals(span)) return true;
+                if (start != null && !extend(start, events, span.to()).contains(span)) return true;
             } else if (start != null) sums.computeIfAbsent(span.from(), _ -> extend(start, events, batch.to()));
-            else if (span.from() >= batch.from())
-                sums.computeIfAbsent(span.from(), from -> events.span(from, batch.to()));
+            else if (span.from() >= batch.from()) sums.computeIfAbsent(span.from(), from -> begin(events, from));
         }
         if (sums.isEmpty()) runs.remove(sender);
         else keep(runs, sender, new Run(sequence, batch.to(), sums));
@@ -72,11 +93,25 @@ final class Resends {
     void review() {
         runs.keySet().removeIf(sender -> sender.caller.gone());
         sequences.keySet().removeIf(sender -> sender.caller.gone());
+        narrowerStarts.keySet().removeIf(sender -> sender.caller.gone());
     }
 
-    private static Span extend(Span start, Events events, long to) {
-        return start.followedBy(
-                events.span(events.from(), to), Packed.skipRecords(events.packed(), 0, to - events.from()));
+    /** A span from offset 0 is summed only if its first event needed no narrowing. */
+    private static List<Span> begin(Events events, long from) {
+        var narrowing = new Narrowing(events, from, events.to());
+        return IntStream.rangeClosed(0, from == 0 ? 0 : narrowing.spareZeros())
+                .mapToObj(zeros -> narrowing.without(zeros).span(from, events.to()))
+                .toList();
+    }
+
+    private static List<Span> extend(List<Span> start, Events events, long to) {
+        var narrowing = new Narrowing(events, events.from(), to);
+        return IntStream.rangeClosed(0, start.size() == 1 ? 0 : Math.min(start.size() - 1, narrowing.spareZeros()))
+                .mapToObj(zeros -> {
+                    Events narrow = narrowing.without(zeros);
+                    return start.get(zeros).followedBy(narrow.span(events.from(), to), narrow.packed().length);
+                })
+                .toList();
     }
 
     private static <T> void keep(SequencedMap<Sender, T> map, Sender sender, T value) {

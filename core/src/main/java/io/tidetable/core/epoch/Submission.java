@@ -128,9 +128,10 @@ final class Submission {
     /** What its sender may be able to compare, though this node cannot. */
     private List<Reply.Checksum> evidence(StreamPosition position) {
         Span whole = position.whole();
+        boolean decisive = whole.checked() && !overlap.mayMixWidths(whole);
         Stream<Span> skipping = position.spans().stream()
                 .filter(span -> span.from() < to() && span.to() > from() && !(dense() && span.checked()));
-        return Stream.concat(Stream.of(whole.checked() ? whole : new Span(0, 0, 0)), skipping)
+        return Stream.concat(Stream.of(decisive ? whole : new Span(0, 0, 0)), skipping)
                 .map(Span::toWire)
                 .toList();
     }
