@@ -26,8 +26,17 @@ final class RestoredSources {
         for (Catalog.Source old : backedUp) {
             Catalog.Source now = byRole.get(role(old.name()));
             if (now != null && packAlike(old.fields(), now.fields())) takerOfLetters.put(old.name(), now.name());
-            else if (!old.live() && catalog.sourceIndex(old.name()) >= 0) takerOfLetters.put(old.name(), old.name());
+            else if (isKept(old, catalog)) takerOfLetters.put(old.name(), old.name());
         }
+    }
+
+    /**
+     * Whether the cluster still knows how that source's records are packed. The job need not read it: a resend then finds
+     * the stage's present source, as for a look-up in event time, whose source an earlier release named otherwise.
+     */
+    private static boolean isKept(Catalog.Source old, Catalog catalog) {
+        int own = catalog.sourceIndex(old.name());
+        return own >= 0 && (!old.live() || packAlike(old.fields(), catalog.sources().get(own).fields()));
     }
 
     /** A name that holds in any cluster: that of a retry source lacks the number that changed inputs gave it. */

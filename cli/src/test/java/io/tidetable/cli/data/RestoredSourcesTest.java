@@ -35,7 +35,21 @@ class RestoredSourcesTest {
         assertThat(sourceOfLetter("backup:events")).isEqualTo("backup:events");
     }
 
+    @Test
+    void aLetterKeepsASourceThatTheSameJobNoLongerReads() {
+        Catalog.Source old = source("retry:price", "item");
+        var retired = new Catalog.Source(old.name(), old.fields(), false);
+        var restored = new RestoredSources(
+                List.of(old), new Catalog(1, List.of(), List.of(retired, source("retry:held:price", "item"))));
+
+        assertThat(sourceOfLetter(restored, "retry:price")).isEqualTo("retry:price");
+    }
+
     private String sourceOfLetter(String source) {
+        return sourceOfLetter(sources, source);
+    }
+
+    private static String sourceOfLetter(RestoredSources sources, String source) {
         byte[] line = "{\"key\": \"0-1-0\", \"row\": {\"source\": \"%s\"}}"
                 .formatted(source)
                 .getBytes(UTF_8);
