@@ -75,6 +75,25 @@ class WidenedResendsTest extends Script {
         assertThat(send(0, WIDE, "abcdefg", "hijXlmn", "opqrst")).anyMatch(WidenedResendsTest::differs);
     }
 
+    /** Shows an open bug: only so many widths are tried. */
+    @Test
+    void expectedToFailAResendThatGainedOver32BytesIsSaidToDiffer() {
+        send(0, NARROW, "abc");
+
+        assertThat(send(0, 32, "abc")).singleElement().isInstanceOf(Reply.Committed.class);
+        assertThat(send(0, 33, "abc")).anyMatch(WidenedResendsTest::differs);
+    }
+
+    /** Shows an open bug: a producer that has changed nodes compares this checksum itself, and finds that it differs. */
+    @Test
+    void expectedToFailANewConnectionIsGivenTheChecksumOfAStreamThatBeganNarrower() {
+        send(0, NARROW, TWENTY);
+        restartAll();
+
+        var reply = (Reply.Uncompared) send(7, WIDE, "hijklmn").getFirst();
+        assertThat(reply.whole()).contains(state.stream(stream()).whole().toWire());
+    }
+
     private static boolean differs(Reply reply) {
         return reply instanceof Reply.Conflict conflict && conflict.differs();
     }
