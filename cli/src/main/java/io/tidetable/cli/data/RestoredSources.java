@@ -36,7 +36,9 @@ final class RestoredSources {
      */
     private static boolean isKept(Catalog.Source old, Catalog catalog) {
         int own = catalog.sourceIndex(old.name());
-        return own >= 0 && (!old.live() || packAlike(old.fields(), catalog.sources().get(own).fields()));
+        return own >= 0
+                && (!old.live()
+                        || packAlike(old.fields(), catalog.sources().get(own).fields()));
     }
 
     /** A name that holds in any cluster: that of a retry source lacks the number that changed inputs gave it. */
