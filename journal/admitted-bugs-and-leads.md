@@ -132,7 +132,8 @@ An open row that names no test has none yet.
 | a deposed controller trusts old heartbeats | fixed | [It proves its lead after a silence](bugs/deposed-controller-trusts-old-heartbeats.md) (DeposedControllerTest). |
 | a newer bound or key refuses a file | fixed in part | `NewerRulesTest`. A file that had a line skipped for the former bound is [still refused](bugs/files-newer-rule-refuses-file.md). |
 | `--assume-same` drops good lines | fixed | `NewerRulesTest` ([ingest-two-deploys-drop-good-lines](bugs/ingest-two-deploys-drop-good-lines.md)). |
-| a field that the release added | upgrade step | On real processes, a resend of events from before that deploy gets 409 in the release and after the upgrade. The release kept no former widths, so the changelog has the step. |
+| a field that the release added | fixed in part | `WidenedResendsTest` and `faults/upgrade` ([operator-resend-across-upgrade-gets-409](bugs/operator-resend-across-upgrade-gets-409.md)). Three rare kinds of resend are still said to differ. |
+| an old backup strands a look-up's letters | fixed | `RestoredSourcesTest` and `faults/upgrade` ([operator-old-backup-strands-lookup-letters](bugs/operator-old-backup-strands-lookup-letters.md)). |
 | a closure covers the resend's stream | fixed | `ResendAfterClosureTest` ([files-closure-ends-resends](bugs/files-closure-ends-resends.md)). |
 | a joined header with an unknown column | fixed | `EventFileTest` ([files-joined-header-skipped](bugs/files-joined-header-skipped.md)). |
 | `import` revives expired rows | fixed | `RestartLifetimesTest` ([files-import-revives-expired-rows](bugs/files-import-revives-expired-rows.md)). |
