@@ -121,6 +121,8 @@ An open row that names no test has none yet.
 | a burst behind a refused record | fixed | It showed in SinkPumpTest ([kafka-burst-behind-refused-record](bugs/kafka-burst-behind-refused-record.md)). |
 | a second restore into a renamed topic | fixed | It showed with a real broker ([kafka-second-restore-into-new-topic](bugs/kafka-second-restore-into-new-topic.md)). |
 | `READONLY` without a quorum | fixed | After READONLY a port without a quorum gives stale rows again (CurrentAnswersTest; seen with three of five processes gone). |
+| a `READONLY` pool goes back | fixed in part | A port without a lease asks the other nodes first (`CurrentAnswersTest`). One that reaches none [cannot tell](bugs/core-readonly-pool-goes-back.md). |
+| a wide page gets 413 | fixed | `WidePagesTest` ([ingest-wide-page-gets-413](bugs/ingest-wide-page-gets-413.md)). |
 | an HTTP erasure answers 503 after deleting | did not repeat | By reading: Eraser turns every refusal after its first delete into an unknown outcome, which is 504. |
 | concurrent scans share a cursor | fixed | ScanUnderChangeTest.scansOfOneTableInOneSnapshotDoNotDisturbEachOther failed before. |
 | /healthz at the connection limit | fixed | LimitsTest.pastTheLimitOnConnectionsComesARefusal failed before. |
