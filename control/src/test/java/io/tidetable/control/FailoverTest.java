@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.control.net.Kind;
 import io.tidetable.control.seats.Report;
+import io.tidetable.control.seats.Seat;
 import io.tidetable.control.seats.View;
 import io.tidetable.core.port.ControlLog;
 import java.io.IOException;
@@ -165,6 +166,24 @@ final class FailoverTest {
             cluster.start(0, 1, 2, 3, 4, 5, 6);
             cluster.commit("after the restart");
             cluster.awaitSeated(2, 3, 4, 5, 6);
+        }
+    }
+
+    /** The newcomer finds no seed that could name the leader, and has only its invitation to go by. */
+    @Test
+    void aNewNodeKeepsItsSeatThoughTheSeedsHaveGone() throws IOException {
+        try (TestCluster cluster = TestCluster.formed(root, 11)) {
+            cluster.kill(10);
+            cluster.wipe(10);
+            cluster.candidates(5, 6, 7, 8, 9);
+            cluster.awaitSeated(5, 6, 7, 8, 9);
+            cluster.kill(0, 1, 2, 3, 4, 5);
+
+            cluster.start(10);
+            Seat offered = cluster.report(10).self();
+            cluster.candidates(6, 7, 8, 9, 10);
+            cluster.awaitSeated(6, 7, 8, 9, 10);
+            assertThat(cluster.report(10).self()).isEqualTo(offered);
         }
     }
 

@@ -33,6 +33,9 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +69,7 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
     private final SegmentNames segments;
     private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
     private final Map<RaftPeerId, Long> answeredNanos = new ConcurrentHashMap<>();
+    private final Map<RaftPeerId, Runnable> progressChecks = new ConcurrentHashMap<>();
     private volatile @Nullable RaftServer server;
     private volatile @Nullable Long ledNanos;
     private volatile Runnable onSeats = () -> {};
@@ -267,9 +271,23 @@ final class RaftLinks implements RaftServerRpc, ServerFactory {
         return new Type();
     }
 
-    /** The dialer drops a connection that fails. */
     @Override
-    public void handleException(RaftPeerId peer, Exception e, boolean reconnect) {}
+    public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+        progressChecks.put(follower.getId(), () -> {
+            // For a seat that is being filled, this only has the leader look at how far it has come.
+            if (leader.isFollowerBootstrapping(follower)) leader.onFollowerSuccessAppendEntries(follower);
+        });
+        return ServerFactory.super.newLogAppender(division, leader, follower);
+    }
+
+    /**
+     * By itself, Ratis notices that a new seat has fallen silent only while nothing commits. Its change of seats would never
+     * end, and no other could begin. The connection needs no care, since the dialer drops one that fails.
+     */
+    @Override
+    public void handleException(RaftPeerId peer, Exception e, boolean reconnect) {
+        progressChecks.getOrDefault(peer, () -> {}).run();
+    }
 
     @Override
     public void start() {

@@ -234,7 +234,11 @@ public final class SeatKeeper {
             if (standing.applied().roster().has(tenure.self().id()))
                 shelf.drop(held -> held.supersededBy(standing.applied()));
             if (standing.led()) contacts.keepOnly(standing.roster());
-            else contacts.add(standing.roster().all());
+            else {
+                contacts.add(standing.roster().all());
+                // A seat that has yet to be filled knows the others only from its invitation.
+                contacts.add(known.roster().all());
+            }
             return standing;
         }
         return SeatHost.Standing.NONE;

@@ -7,6 +7,7 @@ import io.tidetable.control.net.Kind;
 import io.tidetable.control.seats.Roster;
 import io.tidetable.control.seats.Seat;
 import io.tidetable.control.seats.View;
+import io.tidetable.core.port.ControlLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,8 +16,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -41,6 +46,8 @@ class NewLeaderTest {
     private final Map<Seat, Long> nextIndexes = new ConcurrentHashMap<>();
 
     private final List<AppendEntriesRequestProto> acknowledged = new CopyOnWriteArrayList<>();
+    private final Executor proposals = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
+    private final AtomicInteger invitations = new AtomicInteger();
     private final PlayedGroup group;
     private volatile Collection<Seat> following = List.of();
 
@@ -70,6 +77,39 @@ class NewLeaderTest {
 
         following = List.of(LEADER, NEWCOMER, RIVAL);
         soon().until(() -> group.voter.standing().applied().roster().equals(Roster.of(CHANGING.seats())));
+    }
+
+    @Test
+    void aChangeWhoseNewSeatHasGoneIsGivenUpWhileRecordsCommit() throws IOException {
+        assertThat(group.append(2, FOUNDERS)).isEqualTo(AppendResult.SUCCESS);
+        group.leadership.listen(new Proposer(), proposals);
+        following = FOUNDERS.seats();
+        soon().until(() -> group.voter.standing().applied().at().index() > BASE.getIndex());
+
+        group.voter.reconfigure(CHANGING.seats());
+        soon().until(() -> !group.voter.standing().changing());
+        assertThat(invitations).hasPositiveValue();
+        assertThat(group.voter.standing().roster()).isEqualTo(FOUNDERS);
+
+        following = SEATS;
+        group.voter.reconfigure(CHANGING.seats());
+        soon().until(() -> group.voter.standing().applied().roster().equals(Roster.of(CHANGING.seats())));
+    }
+
+    /** Commits one record after another, as the controller does with epochs. */
+    private final class Proposer implements ControlLog.Listener {
+        @Override
+        public void leading(byte[] snapshot) {
+            committed(snapshot);
+        }
+
+        @Override
+        public void committed(byte[] record) {
+            group.leadership.propose(new byte[] {'x'});
+        }
+
+        @Override
+        public void following() {}
     }
 
     /** A power cut can leave this log, between a new leader's two writes of its first entry. */
@@ -117,6 +157,7 @@ class NewLeaderTest {
                 .filter(seat -> seat.address().equals(address))
                 .findAny()
                 .orElseThrow();
+        if (peer.equals(NEWCOMER)) invitations.incrementAndGet();
         if (kind == Kind.VOTE && !following.isEmpty())
             return vote(RequestVoteRequestProto.parseFrom(body)).toByteArray();
         if (!following.contains(peer)) throw new IOException(address + " is silent");

@@ -43,6 +43,7 @@ final class PlayedGroup {
     private static final View GROUP = new View(7, Position.base(1), FOUNDERS);
 
     final Voter voter;
+    final Leadership leadership = new Leadership();
 
     /** The files that a power cut would leave in the folder of segments. */
     final Set<Path> syncedNames = ConcurrentHashMap.newKeySet();
@@ -52,7 +53,7 @@ final class PlayedGroup {
     PlayedGroup(Path folder, Dialer peers) throws IOException {
         this.folder = folder;
         var shared = new RatisHost.Shared(
-                Lines::new, new Leadership(), peers, () -> {}, synced -> syncedNames.addAll(CheckedFile.list(synced)));
+                Lines::new, leadership, peers, () -> {}, synced -> syncedNames.addAll(CheckedFile.list(synced)));
         voter = new Voter(SELF, GROUP, Optional.of(new byte[0]), folder, shared);
     }
 
