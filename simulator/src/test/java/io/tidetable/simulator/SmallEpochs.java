@@ -1,6 +1,7 @@
 package io.tidetable.simulator;
 
 import io.tidetable.core.Tuning;
+import io.tidetable.core.port.Lane;
 import io.tidetable.simulator.job.Extra;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Setup;
@@ -8,6 +9,7 @@ import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.RowUpdate;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.List;
 
 /** A cluster whose rounds may hold so little that ordinary events and updates pass the limit. */
@@ -23,7 +25,14 @@ abstract class SmallEpochs extends Script {
     }
 
     SmallEpochs(Extra extra, Setup setup, int epochBytes) {
-        super(Mode.FAULTS, extra, withSmallEpochs(setup, epochBytes));
+        super(
+                Mode.FAULTS,
+                extra,
+                withSmallEpochs(setup, epochBytes, setup.tuning().keyLifetime()));
+    }
+
+    SmallEpochs(Extra extra, Duration keyLifetime) {
+        super(Mode.FAULTS, extra, withSmallEpochs(setup(5, 5, 2, false), EPOCH_BYTES, keyLifetime));
     }
 
     List<Reply> addOne(int id) {
@@ -43,6 +52,10 @@ abstract class SmallEpochs extends Script {
         return new Request.Produce(0, 0, move(0).source(), stream, 0, events, events, packed.toByteArray());
     }
 
+    void delayShuffles(long nanos) {
+        world.servers.forEach(server -> server.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = nanos);
+    }
+
     long countNow() {
         var read = new Request.Read(0, 0, ACCOUNT.table(), ACCOUNT.bytes(), state.committed(), false, 5000);
         return count((Reply.Row) answer(owner(partition(ACCOUNT)), read));
@@ -52,7 +65,7 @@ abstract class SmallEpochs extends Script {
         return Ledger.row(row.row(), 0, row.row().length)[Ledger.COUNT];
     }
 
-    private static Setup withSmallEpochs(Setup usual, int epochBytes) {
+    private static Setup withSmallEpochs(Setup usual, int epochBytes, Duration keyLifetime) {
         Tuning was = usual.tuning();
         var tuning = new Tuning(
                 was.suspectAfter(),
@@ -63,7 +76,7 @@ abstract class SmallEpochs extends Script {
                 epochBytes,
                 was.backlogBytes(),
                 was.pendingUpdateBytes(),
-                was.keyLifetime(),
+                keyLifetime,
                 was.readableEpochs(),
                 was.replayDebt(),
                 was.checkpointAge(),

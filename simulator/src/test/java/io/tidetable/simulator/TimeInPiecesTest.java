@@ -3,7 +3,6 @@ package io.tidetable.simulator;
 import static io.tidetable.simulator.time.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidetable.core.port.Lane;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.simulator.job.Announcements;
 import io.tidetable.simulator.job.Extra;
@@ -58,9 +57,5 @@ class TimeInPiecesTest extends SmallEpochs {
         delayShuffles(SECOND / 5);
         within(200, () -> !state.arrears().any());
         delayShuffles(0);
-    }
-
-    private void delayShuffles(long nanos) {
-        world.servers.forEach(server -> server.handicaps.laneDelayNanos[Lane.EPOCH.ordinal()] = nanos);
     }
 }

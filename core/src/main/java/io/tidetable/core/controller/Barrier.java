@@ -87,6 +87,11 @@ final class Barrier {
     private long tick;
     private long dueNanos;
     private long tickNanos;
+
+    /** When the beat of the last tick ends, and that of the last epoch by which request ids aged. */
+    private long beatEndNanos;
+
+    private long countedEndNanos;
     private long openNanos;
     private long preparedNanos;
 
@@ -111,6 +116,7 @@ final class Barrier {
         manifest = Manifest.of(Map.of(), state, false);
         tick = context.ports().host().randomLong();
         dueNanos = context.now();
+        countedEndNanos = dueNanos;
     }
 
     /** Call only while no proposal is in flight, so that an epoch opens on the state that it will commit to. */
@@ -128,8 +134,9 @@ final class Barrier {
         justEnded = false;
         tickNanos = now;
         // Keeps the beat, but does not make up for missed ticks.
-        long beatNanos = context.tuning().beatNanos(state.intervalNanos());
+        long beatNanos = beatNanos();
         dueNanos = (now - dueNanos < beatNanos / LATE_TICK_DIVISOR ? dueNanos : now) + beatNanos;
+        beatEndNanos = dueNanos;
         reports.ticked(now);
         early = false;
         tasks.ticked();
@@ -296,10 +303,23 @@ final class Barrier {
         prepared.values().forEach(report -> report.touched().forEach(partition -> touched.set(partition.partition())));
         var commit = new Decision.Commit(epoch, touched.toByteArray(), manifest.consumed());
         List<Decision> decisions = new ArrayList<>(allowances.deferral(prepared.values()));
+        discount(!decisions.isEmpty()).ifPresent(decisions::add);
         if (resumes && state.committed() > 0 && beginningRestore().isEmpty())
             decisions.add(new Decision.Resume(epoch.timeMillis()));
         decisions.add(commit);
         return List.copyOf(decisions);
+    }
+
+    /** R7: request ids age only by epochs that can be read, and by one in a beat at most. */
+    private Optional<Decision> discount(boolean partial) {
+        boolean counts = !partial && beatEndNanos - countedEndNanos >= beatNanos();
+        if (counts) countedEndNanos = beatEndNanos;
+        long through = counts ? epoch.epoch() - 1 : epoch.epoch();
+        return through > state.committed() ? Optional.of(new Decision.Discount(through)) : Optional.empty();
+    }
+
+    private long beatNanos() {
+        return context.tuning().beatNanos(state.intervalNanos());
     }
 
     /** Updates meet the rows that were live in the epoch before theirs. So a piece that leaves some behind must not move batch time. */

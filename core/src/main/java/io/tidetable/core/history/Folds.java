@@ -153,7 +153,8 @@ final class Folds {
 
     private void start(List<Step> steps, Workers.Urgency urgency) {
         if (steps.isEmpty()) return;
-        var replay = new Replay(state.job().catalog(), programs.all(), state.wholeEpoch(), context.host());
+        var replay = new Replay(
+                state.job().catalog(), programs.all(), state.wholeEpoch(), state.uncounted(), context.host());
         for (List<Step> batch : Batches.of(steps, Step::bytes, context.tuning().chunkBytes() / TASK_DIVISOR))
             context.workers().run(urgency, () -> take(batch, replay), results -> ended(batch, results));
         steps.clear();

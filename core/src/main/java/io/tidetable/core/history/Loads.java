@@ -139,7 +139,8 @@ final class Loads {
                 keeper,
                 memory,
                 replica,
-                new Replay(state.job().catalog(), programs.all(), state.wholeEpoch(), context.host()),
+                new Replay(
+                        state.job().catalog(), programs.all(), state.wholeEpoch(), state.uncounted(), context.host()),
                 width(replica));
         if (running++ == 0) report.began(context.now());
         heldBytes += load.heldBytes();

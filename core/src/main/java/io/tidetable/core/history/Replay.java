@@ -4,6 +4,7 @@ import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.port.Host;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.Program;
+import io.tidetable.core.state.UncountedEpochs;
 import io.tidetable.wire.Catalog;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.stream.Collectors;
  * @param programs by job version
  * @param wholeEpoch the newest readable one. Clients know no later one, so request ids do not age past it.
  */
-record Replay(Catalog catalog, Map<Integer, Program> programs, long wholeEpoch, Host host) {
+record Replay(Catalog catalog, Map<Integer, Program> programs, long wholeEpoch, UncountedEpochs uncounted, Host host) {
 
     /**
      * One epoch that has run again. Its request ids are not in the ledger yet, since they could not be taken back.
@@ -40,7 +41,7 @@ record Replay(Catalog catalog, Map<Integer, Program> programs, long wholeEpoch, 
             bytes += part.bytes();
         }
         Lineage lineage = Lineage.of(parts.getLast());
-        replica.ledger().expire(Math.min(parts.getLast().id().from(), wholeEpoch), lineage.timeMillis());
+        replica.ledger().expire(Math.min(parts.getLast().id().from(), wholeEpoch), lineage.timeMillis(), uncounted);
         List<byte[]> updates = new ArrayList<>(lineage.updates().size());
         for (LogEntry entry : lineage.updates()) updates.add(entry.body());
         var task = new Program.Task(replica.rows, updates);

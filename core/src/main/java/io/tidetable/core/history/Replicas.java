@@ -197,7 +197,7 @@ public final class Replicas {
                 pinned[scans.length] = replica.pinned;
             }
             replica.rows.retain(oldest, pinned, replica.deltaFrom != 0 ? replica.deltaFrom : replica.head);
-            replica.ledger.expire(state.wholeEpoch(), newest.timeMillis());
+            replica.ledger.expire(state.wholeEpoch(), newest.timeMillis(), state.uncounted());
         }
         for (Replica replica : unserved) replica.rows.retain(oldest, scans, replica.head);
         if (scans.length > 0) tidy();

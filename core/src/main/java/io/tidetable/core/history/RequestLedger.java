@@ -1,6 +1,7 @@
 package io.tidetable.core.history;
 
 import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.state.UncountedEpochs;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Restoring;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * R7: the request ids that a partition has applied, with their answers. They lie in append-only pages, which expire
  * whole, so nothing is ever rehashed at length and a checkpoint can read them beside the writer.
  *
- * <p>An id's life is a number of epochs. But epoch numbers run fast while epochs are aborted, so an id also stays until
- * batch time has gone on by as many beats.
+ * <p>An id's life is a number of epochs, without the {@link UncountedEpochs}. Only the latest of those are known, so an id
+ * also stays until batch time has gone on by as many beats.
  */
 public final class RequestLedger {
     /** @param storedPosition as in {@link LogEntry#unapplied} */
@@ -189,9 +190,10 @@ public final class RequestLedger {
         return newest == null ? 0 : newest.index[newest.home(high, low)];
     }
 
-    public void expire(long committed, long timeMillis) {
+    public void expire(long committed, long timeMillis, UncountedEpochs uncounted) {
         if (earliestExpiry >= committed) return;
-        Predicate<Page> over = page -> page.expires < committed && page.untilMillis < timeMillis;
+        Predicate<Page> over =
+                page -> page.untilMillis < timeMillis && uncounted.lapsed(page.firstStamp, page.expires, committed);
         pages.removeIf(over);
         earliestExpiry = Long.MAX_VALUE;
         for (Page page : pages) earliestExpiry = Math.min(earliestExpiry, page.expires);

@@ -179,7 +179,7 @@ public final class Updates {
                     || answerAsBefore(update, RequestId.asSent(request), 0, replica);
         long leastExpiry = request.birth() + lifetime(request);
         if (answerAsBefore(update, update.id, leastExpiry, replica)) return true;
-        if (leastExpiry >= state.wholeEpoch()) return false;
+        if (!lapsed(request.birth(), leastExpiry)) return false;
         String age = "is more than " + lifetime(request) + " epochs old";
         if (request.born() >= 0) update.caller.reply(new Reply.Unknown(request.id(), "the request id " + age));
         else
@@ -201,12 +201,16 @@ public final class Updates {
         RequestLedger.Answer first = replica.ledger().find(id.high(), id.low(), leastExpiry);
         if (first == null) return false;
         // A made-up key ends with its epochs, however long the ledger keeps it.
-        if (request.born() < Request.Update.CALLER_KEY && first.expires() < state.wholeEpoch()) return false;
+        if (request.born() < Request.Update.CALLER_KEY && lapsed(first.stamp(), first.expires())) return false;
         if (!first.isFor(request.body(), state.job().catalog().tables().size())) refuseReuse(update);
         // Only a partial epoch's lineage has it, so no read would know to wait for it.
         else if (first.stamp() > state.wholeEpoch()) verdicts.await(update, first.stamp());
         else Verdicts.tell(update, first, state.wholeEpoch());
         return true;
+    }
+
+    private boolean lapsed(long from, long expires) {
+        return state.uncounted().lapsed(from, expires, state.wholeEpoch());
     }
 
     private void await(Checked update, PendingUpdate pending, Rows rows) {

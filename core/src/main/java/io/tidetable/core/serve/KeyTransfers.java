@@ -6,6 +6,7 @@ import io.tidetable.core.log.Updates;
 import io.tidetable.core.member.Context;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.Workers;
+import io.tidetable.core.state.UncountedEpochs;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Reply;
@@ -49,10 +50,11 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
             double beatMillis = beatMillis();
             long keyEpochs = context.tuning().keyEpochs(context.state().intervalNanos());
             long timeMillis = context.state().recent(1).getFirst().timeMillis();
+            UncountedEpochs uncounted = context.state().uncounted();
             context.workers()
                     .run(
                             Workers.Urgency.SCAN,
-                            () -> page(request, slices, keyEpochs, beatMillis, timeMillis),
+                            () -> page(request, slices, keyEpochs, beatMillis, timeMillis, uncounted),
                             caller::reply);
         });
     }
@@ -68,15 +70,15 @@ record KeyTransfers(Context context, Reads reads, Updates updates) {
             List<RequestLedger.Slice> slices,
             long keyEpochs,
             double beatMillis,
-            long timeMillis) {
+            long timeMillis,
+            UncountedEpochs uncounted) {
         List<Stamped> found = new ArrayList<>();
         for (RequestLedger.Slice slice : slices)
             slice.forEach(entry -> {
                 RequestLedger.Answer answer = entry.answer();
                 long life = answer.expires() - answer.stamp();
-                long millisLeft = Math.max(
-                        (long) Math.ceil((answer.expires() - request.epoch()) * beatMillis),
-                        slice.millisLeft(timeMillis));
+                long epochsLeft = uncounted.left(answer.stamp(), answer.expires(), request.epoch());
+                long millisLeft = Math.max((long) Math.ceil(epochsLeft * beatMillis), slice.millisLeft(timeMillis));
                 if (answer.stamp() > request.after()
                         && answer.stamp() <= request.epoch()
                         && millisLeft > 0

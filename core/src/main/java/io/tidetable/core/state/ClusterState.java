@@ -32,6 +32,7 @@ public final class ClusterState implements ControlLog.Machine {
     List<CommittedEpoch> recent = new ArrayList<>(List.of(new CommittedEpoch(0, 0)));
     List<JobVersion> jobs = new ArrayList<>();
     List<OutputClock.Stop> stops = List.of();
+    UncountedEpochs uncounted = UncountedEpochs.NONE;
     final Streams streams = new Streams();
     final Nodes nodes = new Nodes();
     final Purges purges = new Purges();
@@ -135,6 +136,10 @@ public final class ClusterState implements ControlLog.Machine {
                 && Math.abs(recent.getLast().timeMillis()
                                 - recent.get(recent.size() - 2).timeMillis())
                         <= 1;
+    }
+
+    public UncountedEpochs uncounted() {
+        return uncounted;
     }
 
     public Arrears arrears() {

@@ -79,6 +79,9 @@ public sealed interface Decision {
     /** Outputs could not be read from the last commit until that batch time, which the {@link Commit} that follows has. */
     record Resume(long timeMillis) implements Decision {}
 
+    /** Goes before a {@link Commit}: the numbers from the last commit up to that one are {@link UncountedEpochs}. */
+    record Discount(long through) implements Decision {}
+
     /** Lineage holds the partition's updates up to that position of its log. */
     record Applied(int partition, long position) {}
 }

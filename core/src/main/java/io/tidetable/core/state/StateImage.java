@@ -38,12 +38,13 @@ record StateImage(
         List<Moves.Move> moves,
         List<Arrears.Image> arrears,
         List<StoredBatch> stored,
-        List<OutputClock.Stop> stops) {
-    static final int FORMAT = 7;
+        List<OutputClock.Stop> stops,
+        List<UncountedEpochs.Gap> uncounted) {
+    static final int FORMAT = 8;
     static final int FORMAT_WITH_MOVES = 4;
 
     /** By format, from 1 on: how many lists at the end it lacks. An empty list is one zero. */
-    private static final int[] LISTS_LACKING = {9, 7, 4, 3, 2, 1, 0};
+    private static final int[] LISTS_LACKING = {10, 8, 5, 4, 3, 2, 1, 0};
 
     private static final Codec<StateImage> CODEC = Codec.of(StateImage.class);
 
@@ -76,7 +77,8 @@ record StateImage(
                 state.partitions.moves.all(),
                 state.arrears.image(),
                 state.arrears.batch().stream().toList(),
-                state.stops);
+                state.stops,
+                state.uncounted.gaps());
     }
 
     void restore(ClusterState state) {
@@ -91,6 +93,7 @@ record StateImage(
         state.recent = new ArrayList<>(recent);
         state.jobs = new ArrayList<>(jobs);
         state.stops = stops;
+        state.uncounted = new UncountedEpochs(uncounted);
         state.streams.restore(streams);
         state.nodes.restore(this);
         state.purges.restore(purges);

@@ -57,6 +57,8 @@ final class Transitions {
             case Decision.Defer defer -> state.arrears.defer(state.nextEpoch, state.recent.getLast(), defer);
             case Decision.Stored stored -> state.arrears.stored(stored.batch());
             case Decision.Resume resume -> resume(resume.timeMillis());
+            case Decision.Discount discount ->
+                state.uncounted = state.uncounted.with(state.committed(), discount.through());
             case Decision.Commit commit -> commit(commit);
             case Decision.Deploy deploy -> deploy(deploy);
             case Decision.AcceptReplay _ -> state.acceptedEpoch = state.nextEpoch++;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.message.LogEntry;
+import io.tidetable.core.state.UncountedEpochs;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.RowUpdate;
@@ -23,7 +24,7 @@ class RequestLedgerTest {
 
     /** When batch time has long passed, so that the epoch decides. */
     private static void expire(RequestLedger ledger, long epoch) {
-        ledger.expire(epoch, Long.MAX_VALUE);
+        ledger.expire(epoch, Long.MAX_VALUE, UncountedEpochs.NONE);
     }
 
     private static LogEntry entry(long id, long stamp) {
@@ -144,10 +145,10 @@ class RequestLedgerTest {
         owner.slices().forEach(slice -> heir.restore(slice.encode(0)));
 
         for (RequestLedger ledger : List.of(owner, heir)) {
-            ledger.expire(10_000, began + lifeMillis);
+            ledger.expire(10_000, began + lifeMillis, UncountedEpochs.NONE);
             assertThat(ledger.find(1, 1, 0)).isEqualTo(answerOf(entry(1, 5)));
             assertThat(ledger.slices()).extracting(RequestLedger.Slice::count).containsExactly(1);
-            ledger.expire(10_001, began + 2 * lifeMillis);
+            ledger.expire(10_001, began + 2 * lifeMillis, UncountedEpochs.NONE);
             assertThat(ledger.slices()).isEmpty();
         }
     }

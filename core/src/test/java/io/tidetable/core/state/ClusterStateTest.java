@@ -90,7 +90,7 @@ AAAAAAMBAAAAAAAAAAAAAAAAAAAAAwAAAAAAAAAE
         byte[] newest = state.snapshot();
         int moveBytes =
                 Codec.of(Moves.Move.class).size(state.partitions.moves.all().getFirst());
-        byte[] older = Arrays.copyOf(newest, newest.length - 4 - moveBytes);
+        byte[] older = Arrays.copyOf(newest, newest.length - 5 - moveBytes);
         state.restore(ByteBuffer.wrap(older).putInt(3).array());
         assertThat(state.needsCopyOn("n3")).isTrue();
         decide(new Decision.Checkpoint(0, 2, 5, true));
