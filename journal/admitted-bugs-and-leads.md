@@ -11,7 +11,7 @@ An open row that names no test has none yet.
 | --- | --- | --- |
 | d1, j4 | fixed | At the memory limit the streams that event time waits for still get in, within a bounded reserve: StreamAheadTest, SpareMemoryTest, and one run on real nodes. |
 | d2, j5 | did not repeat | With limits of 1,500 MiB and survivors at 0.95 to 1, no post waited over 1.5 s during the repair; the 8 GB case was not run. Two related stalls are fixed ([heirs-with-little-room](bugs/heirs-with-little-room.md)). |
-| d4 | no fix possible | An undated key can only be recognised by storing every key for ever; see [core-late-retry-applied-twice](bugs/core-late-retry-applied-twice.md). The stated lifetime now holds through aborted epochs (`RequestLedgerTest`), but [not through a long run of pieces](bugs/core-pieces-cut-key-lifetime.md). |
+| d4 | no fix possible | An undated key can only be recognised by storing every key for ever; see [core-late-retry-applied-twice](bugs/core-late-retry-applied-twice.md). The stated lifetime now holds through aborted epochs (`RequestLedgerTest`), and [through a long run of pieces](bugs/core-pieces-cut-key-lifetime.md). |
 | d6 | fixed | An edited file is refused, also if it is short or edited in several places (EditedFilesTest). One with over about a quarter of its lines changed [cannot be told from a new one](bugs/operator-mended-file-applied-twice.md). |
 | d7, j10 | fixed | A closed connection could pass for a live producer's (`TransportTest`; [the bug](bugs/core-closed-producer-stale-reads.md)). The outside check now judges it. That this was the cause in the earlier runs is inferred. |
 | d9, j9 | open | The producers of a lost node are now waited for (`LostProducersTest`), and pipelined posts share an epoch (`PipelinedPostsTest`). Still unmarked: a producer silent for over 5 s, posts to a passed-over node, and bugs/core-interleaved-posts-lag. |
@@ -116,8 +116,8 @@ An open row that names no test has none yet.
 | a deploy during pieces splits a post between two jobs | as designed | Each event is applied once, and the post shows whole. Holding the deploy would take away the cure for a job that hangs or fills memory (DeployInPiecesTest). |
 | static fields | fixed in part | Arrays, maps and objects in static fields are covered. StaticFieldsTest.expectedToFailSoItDoesIfALambdaAssignsTheField shows what is left. |
 | a stop during pieces, and an old stopwatch | fixed | Both showed in the simulator ([time-stopwatch-misread](bugs/time-stopwatch-misread.md)). |
-| pieces cut a key's lifetime short | open | A retry is applied twice ([core-pieces-cut-key-lifetime](bugs/core-pieces-cut-key-lifetime.md)). Its script is expected to fail. |
-| new ids look old after pieces | open | Updates end as unknown ([core-update-born-expired-after-pieces](bugs/core-update-born-expired-after-pieces.md)). Its script is expected to fail. |
+| pieces cut a key's lifetime short | fixed | Request ids age only by readable epochs, one in a beat ([core-pieces-cut-key-lifetime](bugs/core-pieces-cut-key-lifetime.md), `IdsThroughPiecesTest`). |
+| new ids look old after pieces | fixed | By the same change ([core-update-born-expired-after-pieces](bugs/core-update-born-expired-after-pieces.md), `IdsThroughPiecesTest`). |
 | a burst behind a refused record | fixed | It showed in SinkPumpTest ([kafka-burst-behind-refused-record](bugs/kafka-burst-behind-refused-record.md)). |
 | a second restore into a renamed topic | fixed | It showed with a real broker ([kafka-second-restore-into-new-topic](bugs/kafka-second-restore-into-new-topic.md)). |
 | `READONLY` without a quorum | fixed | After READONLY a port without a quorum gives stale rows again (CurrentAnswersTest; seen with three of five processes gone). |

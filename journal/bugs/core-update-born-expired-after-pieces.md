@@ -1,6 +1,6 @@
 # After a batch in pieces, a Java client's new updates are too old
 
-Found by a model testing the core. **Open.**
+Found by a model testing the core.
 
 **Showed:** one batch was applied in over 120 pieces, while a Java client made plain updates and no reads. 8 of 2,006 updates ended with `OutcomeUnknownException: the request id is more than 120 epochs old`, and so did their `retry()`. Nothing was lost or applied twice. None failed when the batch fitted an epoch.
 
@@ -8,6 +8,6 @@ Found by a model testing the core. **Open.**
 
 By reading, updates that are refused as busy during the pieces meet the same end, and keys that a node makes up get `key_expired` after 1,400 pieces.
 
-**Fix:** none was tried. An id that is too old by its epoch could still be taken if the ledger has forgotten nothing since its birth. Checkpoints would have to record what was forgotten, and replicas that expire pages at different moments must not apply an id twice.
+**Fix:** pieces and aborted epochs [no longer age an id](core-pieces-cut-key-lifetime.md). The test of an id's age and the ledger's expiry use one count, which never goes back, so an id that may have been forgotten is never taken. Clients need no change.
 
-**Test:** [bugs/core-update-born-expired-after-pieces](../../bugs/core-update-born-expired-after-pieces) is expected to fail. It can pass by luck, if both of its clients fetch the map just as the pieces end.
+**Test:** `IdsThroughPiecesTest`. On real processes, 0 of 3,103 updates then failed across about 200 pieces.
