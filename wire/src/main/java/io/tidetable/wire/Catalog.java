@@ -74,7 +74,12 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
 
     /** Whether a table or source is there only to keep its number from being used again. */
     public static boolean isReplaced(String name) {
-        return name.startsWith(REPLACED_PREFIX) || name.startsWith(IMPORT_PREFIX + REPLACED_PREFIX);
+        return hasPrefix(name, REPLACED_PREFIX) || hasPrefix(name, IMPORT_PREFIX + REPLACED_PREFIX);
+    }
+
+    /** A job may call a table "output" or "replaced". The name under which its records wait then starts with a prefix by chance. */
+    static boolean hasPrefix(String name, String prefix) {
+        return name.startsWith(prefix) && !name.startsWith(HELD_INFIX, prefix.length() - 1);
     }
 
     /** Whether the current job has timers, which event time needs too. */

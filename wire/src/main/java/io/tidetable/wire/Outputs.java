@@ -74,7 +74,7 @@ public final class Outputs {
 
     /** Whether a table or a source of that name belongs to an output. */
     public static boolean isLog(String name) {
-        return name.startsWith(PREFIX);
+        return Catalog.hasPrefix(name, PREFIX);
     }
 
     public static List<String> names(Catalog catalog) {

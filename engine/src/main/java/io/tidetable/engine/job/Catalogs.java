@@ -131,7 +131,10 @@ public final class Catalogs {
 
     /** Every table and stage has its source, but only the job may write to an output. */
     private static void addLive(Map<String, Catalog.Source> sources, String name, List<Catalog.Field> fields) {
-        sources.put(name, new Catalog.Source(name, List.copyOf(fields), !name.contains(":" + Outputs.PREFIX)));
+        boolean feedsOutput = name.startsWith(Catalog.IMPORT_PREFIX)
+                ? Outputs.isLog(name.substring(Catalog.IMPORT_PREFIX.length()))
+                : name.contains(":" + Outputs.PREFIX);
+        sources.put(name, new Catalog.Source(name, List.copyOf(fields), !feedsOutput));
     }
 
     private static List<Catalog.Field> merge(DeclaredSchema schema, List<Catalog.Field> before) {
