@@ -6,20 +6,23 @@ import io.tidetable.wire.FieldType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
  * Where a source's fields lie in its records.
  *
+ * @param dropped the names of the fields that the source keeps, though the job no longer declares them
  * @param parts the fields that do not come from the value
  * @param envelope the path of the object in the value that holds the other fields, with a dot after it; or empty
  */
-record RecordFormat(Catalog.Source source, int sourceNumber, List<RecordPart> parts, String envelope) {
+record RecordFormat(
+        Catalog.Source source, int sourceNumber, Set<String> dropped, List<RecordPart> parts, String envelope) {
     static final String FIELD_PREFIX = "field.";
     static final String ENVELOPE = "envelope";
 
     /** @throws IllegalArgumentException with the cause */
-    static RecordFormat parse(Catalog.Source source, int number, Map<String, String> settings) {
+    static RecordFormat parse(Catalog.Source source, int number, Set<String> dropped, Map<String, String> settings) {
         List<RecordPart> parts = new ArrayList<>();
         settings.forEach((name, value) -> {
             if (name.startsWith(FIELD_PREFIX))
@@ -29,7 +32,10 @@ record RecordFormat(Catalog.Source source, int sourceNumber, List<RecordPart> pa
         if (path != null && !path.matches("[^.\\s]+(\\.[^.\\s]+)*"))
             throw new IllegalArgumentException(
                     "envelope is a path such as payload or payload.after, not '" + path + "'");
-        var format = new RecordFormat(source, number, parts, path == null ? "" : path + ".");
+        // An envelope says that the value is still JSON, whatever fields are left.
+        var format = path == null
+                ? new RecordFormat(source, number, dropped, parts, "")
+                : new RecordFormat(source, number, Set.of(), parts, path + ".");
         if (path != null && format.rawField() >= 0)
             throw new IllegalArgumentException("a single bytes field takes the whole value, so envelope cannot be set");
         return format;
@@ -52,13 +58,19 @@ record RecordFormat(Catalog.Source source, int sourceNumber, List<RecordPart> pa
 
     /** The number of the field that takes the value as it is, or -1. */
     int rawField() {
-        int[] left =
-                IntStream.range(0, source.fields().size()).filter(this::inValue).toArray();
+        int[] left = declaredInValue();
         return left.length == 1 && source.fields().get(left[0]).type() == FieldType.BYTES ? left[0] : -1;
     }
 
     boolean ignoresValue() {
-        return !parts.isEmpty() && parts.size() == source.fields().size();
+        return !parts.isEmpty() && declaredInValue().length == 0;
+    }
+
+    private int[] declaredInValue() {
+        return IntStream.range(0, source.fields().size())
+                .filter(field -> inValue(field)
+                        && !dropped.contains(source.fields().get(field).name()))
+                .toArray();
     }
 
     boolean takesTombstones() {

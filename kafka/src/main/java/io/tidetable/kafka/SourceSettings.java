@@ -1,6 +1,7 @@
 package io.tidetable.kafka;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.DroppedFields;
 import io.tidetable.wire.JobSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -99,7 +100,8 @@ record SourceSettings(
         String readers = values.getOrDefault(
                 "readers", Integer.toString(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8)));
         require(readers.matches("[1-9][0-9]?"), "readers is a number from 1 to 99, not '" + readers + "'");
-        var format = RecordFormat.parse(catalog.sources().get(number), number, values);
+        var format =
+                RecordFormat.parse(catalog.sources().get(number), number, DroppedFields.of(catalog, source), values);
         List<String> topics = topics(values);
         List<SourceSettings> all = new ArrayList<>();
         for (String topic : topics) {

@@ -8,6 +8,7 @@ import io.tidetable.wire.FieldType;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -18,8 +19,8 @@ class FieldCensusTest {
             .map(name -> new Catalog.Field(name, FieldType.INTEGER, 8, List.of(), Long.MIN_VALUE, false))
             .toList();
     private final FieldCensus census = new FieldCensus(fields);
-    private final RecordDecoder decoder =
-            new RecordDecoder(RecordFormat.parse(new Catalog.Source("orders", fields, true), 0, Map.of()), census);
+    private final RecordDecoder decoder = new RecordDecoder(
+            RecordFormat.parse(new Catalog.Source("orders", fields, true), 0, Set.of(), Map.of()), census);
 
     private void read(String... values) {
         for (String value : values)

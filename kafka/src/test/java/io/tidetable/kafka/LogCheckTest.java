@@ -85,6 +85,16 @@ class LogCheckTest {
                 .isInstanceOf(AssertionError.class);
     }
 
+    /** The brokers give only the present policy, so the gap that compaction left looks like a marker in a restored log. */
+    @Test
+    void expectedToFailATopicThatWasOnceCompactedIsReadOn() {
+        compacted = false;
+        assertThat(check.begin(1)).hasValue(59);
+        assertThat(check.admits(List.of(record(1, 60, "second")))).isFalse();
+        assertThatThrownBy(() -> assertThat(check.state()).isEqualTo(LogCheck.State.SAME))
+                .isInstanceOf(AssertionError.class);
+    }
+
     private LogCheck.State afterGapAtTheMark() {
         assertThat(check.begin(1)).hasValue(59);
         assertThat(check.admits(List.of(record(1, 60, "of another log")))).isFalse();

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidetable.client.Row;
 import io.tidetable.wire.Bundle;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.DroppedFields;
 import io.tidetable.wire.FieldType;
+import io.tidetable.wire.JobSpec;
 import io.tidetable.wire.PackedReader;
 import io.tidetable.wire.Rejected;
 import java.nio.ByteBuffer;
@@ -16,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
@@ -101,6 +104,25 @@ class RecordDecoderTest {
     }
 
     @Test
+    void aFieldThatTheJobHasDroppedDoesNotMakeTheValueJson() {
+        var both = new Catalog(2, List.of(), List.of(new Catalog.Source("events", List.of(RAW, NUMBER), true)));
+        Catalog rolledBack = DroppedFields.noted(both, "events", Set.of("raw"));
+        useAsDeployed(rolledBack);
+        decoder.add(record("{}"));
+        assertThat(only()).startsWith(2, '{', '}');
+
+        useAsDeployed(DroppedFields.noted(rolledBack, "events", Set.of("raw", "x")));
+        assertThat(letter("{a").cause()).contains("malformed JSON");
+    }
+
+    private void useAsDeployed(Catalog catalog) {
+        var parameters = List.of(
+                new JobSpec.Parameter("kafka.events.topic", "clicks"),
+                new JobSpec.Parameter("kafka.events.bootstrap.servers", "localhost:9092"));
+        decoder = RecordDecoder.of("events", parameters, catalog).orElseThrow();
+    }
+
+    @Test
     void aSingleBytesFieldTakesTheValueAsItIs() {
         use(Map.of("field.y", "key"), RAW, TEXT);
         decoder.add(record("{a"));
@@ -150,7 +172,7 @@ class RecordDecoderTest {
     private void use(Map<String, String> settings, Catalog.Field... fields) {
         census = new FieldCensus(List.of(fields));
         decoder = new RecordDecoder(
-                RecordFormat.parse(new Catalog.Source("events", List.of(fields), true), 0, settings), census);
+                RecordFormat.parse(new Catalog.Source("events", List.of(fields), true), 0, Set.of(), settings), census);
     }
 
     private static ConsumerRecord<ByteBuffer, ByteBuffer> record(String value) {

@@ -1,6 +1,7 @@
 package io.tidetable.engine.job;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.DroppedFields;
 import io.tidetable.wire.FieldType;
 import java.util.Collection;
 import java.util.List;
@@ -30,6 +31,7 @@ final class SourceFields {
             Set<String> dropped = without(names(catalog, source.name), names(source.fields));
             dropped.addAll(names(catalog, DROPPED + source.name));
             if (!dropped.isEmpty()) catalog = catalog.with(listing(DROPPED + source.name, dropped));
+            catalog = DroppedFields.noted(catalog, source.name, names(source.fields));
         }
         for (DeclaredSequence stage : job.timing.sequences) {
             if (!(stage.input instanceof DeclaredSource)) continue;
