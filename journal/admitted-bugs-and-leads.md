@@ -144,7 +144,6 @@ An open row that names no test has none yet.
 | `erase` saves expired rows after a restart | fixed | `SweptRowsTest` ([operator-erase-keeps-reloaded-expired-rows](bugs/operator-erase-keeps-reloaded-expired-rows.md)). A failover between its deletes and its base has not been tried. |
 | a deploy during a backup changes its expired rows | fixed | `DeployDuringBackupTest` ([backup-deploy-changes-expired-rows](bugs/backup-deploy-changes-expired-rows.md)). |
 | an update of a later job's table gets no lifetime | did not repeat | By reading: an update is checked against the current catalog, and is stamped with no epoch before that job's first, so no earlier job runs it. |
-
-These were seen once or read in the code, and have not been tried:
-
-- On 5a0222aa, simulator seed 95373 never levels its disks. By reading, its event clock waits for input after an outage, and so ticks and writes lineage in every idle epoch, while `Settled.disks` demands a checkpoint of the head.
+| seed 95373 never levels its disks | fixed | [The check was wrong](bugs/simulator-ticking-clock-never-settles.md). |
+| a node is added after the seeds have gone | fixed | `FailoverTest`, `NewLeaderTest` ([control-seat-change-never-ends](bugs/control-seat-change-never-ends.md)). |
+| a topic's policy changes under a stopped source | open | It waits for a start, and loses nothing ([kafka-policy-change-stops-source](bugs/kafka-policy-change-stops-source.md)). LogCheckTest.expectedToFailATopicThatWasOnceCompactedIsReadOn. |
