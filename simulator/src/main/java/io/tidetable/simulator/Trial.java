@@ -36,7 +36,9 @@ import io.tidetable.simulator.world.World;
 import io.tidetable.wire.Status;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -110,7 +112,18 @@ final class Trial implements AutoCloseable {
                 .map(server -> server + " is not back. " + server.haltedFor())
                 .collect(Collectors.joining()));
         await(() -> status().filter(Settled::drained).isPresent() ? "" : "status shows a backlog or a problem");
-        await(() -> Settled.disks(world, epochs.state()));
+        awaitLevelDisks();
+    }
+
+    /** If they are slow to level off, a scan shows whether an event clock keeps its partition busy. */
+    private void awaitLevelDisks() {
+        long scanAt = world.now() + PATIENCE_NANOS / 2;
+        Map<Integer, Long> ticking = new HashMap<>();
+        await(() -> {
+            if (world.now() > scanAt && ticking.isEmpty() && scan().isEmpty())
+                ticking.putAll(Settled.ticking(clients.history.scans.getLast().timed(), epochs.state()));
+            return Settled.disks(world, epochs.state(), ticking);
+        });
     }
 
     /** Safety, over the whole history. */

@@ -3,14 +3,20 @@ package io.tidetable.simulator.check;
 import io.tidetable.core.port.PieceId;
 import io.tidetable.core.port.PieceStore;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.engine.job.EventClock;
 import io.tidetable.simulator.disk.Mount;
+import io.tidetable.simulator.job.Alarms;
+import io.tidetable.simulator.job.TimedRows;
 import io.tidetable.simulator.time.Show;
 import io.tidetable.simulator.world.Incarnation;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.simulator.world.Setup;
 import io.tidetable.simulator.world.World;
+import io.tidetable.wire.Partitioning;
 import io.tidetable.wire.Status;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** What a healed and idle cluster must come to: three whole copies of everything, and nothing else on its disks. */
@@ -36,19 +42,30 @@ public final class Settled {
                                 || problem.startsWith(Status.NOTE + "the event time"));
     }
 
-    /** @return the first thing amiss on a running machine's disk; empty if nothing */
-    public static String disks(World world, ClusterState state) {
+    /** The partition that an event clock writes in every epoch while it awaits input, if it does, with its present head. */
+    public static Map<Integer, Long> ticking(TimedRows scanned, ClusterState state) {
+        if (!scanned.clockAwaitsInput) return Map.of();
+        int partition =
+                Partitioning.of(Alarms.CLOCK, EventClock.KEY.getBytes(StandardCharsets.UTF_8), state.partitions());
+        return Map.of(partition, state.head(partition));
+    }
+
+    /**
+     * @param ticking partitions that are never idle, so that their checkpoints need only pass the given epoch
+     * @return the first thing amiss on a running machine's disk; empty if nothing
+     */
+    public static String disks(World world, ClusterState state, Map<Integer, Long> ticking) {
         for (Server server : world.servers) {
             Incarnation incarnation = server.incarnation();
             if (incarnation == null) continue;
             long liveBytes = 0;
             for (int partition = 0; partition < state.partitions(); partition++) {
                 List<PieceStore.Held> held = incarnation.pieces().inventory(partition);
-                String amiss = amiss(
-                        state,
-                        partition,
-                        server,
-                        held.stream().map(PieceStore.Held::id).toList());
+                List<PieceId> ids = held.stream().map(PieceStore.Held::id).toList();
+                long head = ticking.containsKey(partition)
+                        ? Math.max(ticking.get(partition), newestCheckpoint(ids))
+                        : state.head(partition);
+                String amiss = amiss(state, partition, head, server, ids);
                 if (!amiss.isEmpty()) return server + " " + amiss + " of partition " + partition + ": " + Show.of(held);
                 liveBytes += held.stream()
                         .mapToLong(piece -> piece.bytes() + 2L * world.setup.blockBytes() + 128)
@@ -65,8 +82,15 @@ public final class Settled {
         return 4L * setup.sizes().journalBytes() + 8L * setup.sizes().fileBytes() + (1 << 17);
     }
 
-    private static String amiss(ClusterState state, int partition, Server server, List<PieceId> held) {
-        long head = state.head(partition);
+    private static long newestCheckpoint(List<PieceId> held) {
+        return held.stream()
+                .filter(id -> id.kind() == PieceId.Kind.CHECKPOINT)
+                .mapToLong(PieceId::to)
+                .max()
+                .orElse(0);
+    }
+
+    private static String amiss(ClusterState state, int partition, long head, Server server, List<PieceId> held) {
         if (!state.placement(partition).assigned().names().contains(server.name))
             return held.isEmpty() ? "" : "is outside the trio, but keeps pieces";
         List<PieceId> checkpoints =

@@ -1,5 +1,6 @@
 package io.tidetable.simulator.job;
 
+import io.tidetable.engine.job.EventClock;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
 import java.nio.ByteBuffer;
@@ -13,6 +14,10 @@ public final class TimedRows {
     public final Map<String, long[]> rings = new LinkedHashMap<>();
     public final Map<String, long[]> diaries = new LinkedHashMap<>();
     public long eventTime;
+
+    /** After an outage it does, and until then it ticks in every epoch. */
+    public boolean clockAwaitsInput;
+
     public long lateRecords;
     public long heldRecords;
     public long earliestHeld = Long.MAX_VALUE;
@@ -24,7 +29,7 @@ public final class TimedRows {
             case Alarms.ALARMS -> alarms.put(key.name(), Ledger.row(bytes, from, end));
             case Alarms.RINGS -> rings.put(key.name(), Ledger.row(bytes, from, end));
             case Alarms.DIARIES -> diaries.put(key.name(), Ledger.row(bytes, from, end));
-            case Alarms.CLOCK -> eventTime = Packed.unzigzag(in.varint());
+            case Alarms.CLOCK -> takeClock(bytes, in);
             case Alarms.HELD -> takeHeld(bytes, in);
             case Ledger.LATELY -> {}
             case Ledger.DEAD_LETTERS -> {
@@ -36,6 +41,14 @@ public final class TimedRows {
             }
         }
         return true;
+    }
+
+    private void takeClock(byte[] bytes, PackedReader in) {
+        eventTime = Packed.unzigzag(in.varint());
+        if (in.hasMore()) in.varint();
+        int length = in.hasMore() ? in.length() : 0;
+        ByteBuffer streams = ByteBuffer.wrap(bytes, in.skip(length), length);
+        clockAwaitsInput = length > 0 && streams.getLong() == EventClock.OUTAGE_STREAM;
     }
 
     private void takeHeld(byte[] bytes, PackedReader in) {
