@@ -38,4 +38,9 @@ The same command, with 2a61588c and 913046b9 in turn, three times each. Between 
 | held the service levels | yes, yes, yes | yes, **no**, yes |
 
 No answer was wrong. Updates take about 1 ms more at p99, and epochs about 20 ms more, which is within the spread of the first comparison.
-**Two runs had a moment of stale reads, and one missed the limit on freshness by 12 ms.** The cause has not been traced.
+**Two runs had a moment of stale reads, and one missed the limit on freshness by 12 ms.**
+
+## Stale reads under steady load
+
+A third comparison, of 2a61588c and d977a0c1 with added logging, had no stale read in three runs each, and all six held the service levels. The worst freshness was 799, 737 and 762 ms for the release, and 909, 811 and 770 ms with the fixes.
+The slowest epochs came with bursts of the JIT compiler, which may displace the idle-priority workers. That is inferred, and no fix has been tried. `bugs/steady-load-makes-reads-stale` repeats the run.
