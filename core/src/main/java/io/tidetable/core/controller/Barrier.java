@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * waiting -> gathering reports -> open -> committing -> waiting
  *            gathering reports -> waiting, if there is nothing to do, or no room for the next piece
- * open -> overflowed, when a round is too large, which the next decision aborts
+ * open -> overflowed, when a round is too large or updates must go first, which the next decision aborts
  * gathering, open or overflowed -> waiting, when a decision raises the generation
  * </pre>
  *
@@ -284,6 +284,10 @@ final class Barrier {
         if (phase != Phase.OPEN || report.epoch() != epoch.epoch()) return;
         phase = Phase.OVERFLOWED;
         allowances.overflowed(manifest.ranges());
+    }
+
+    void gaveWay(ToController.GaveWay report) {
+        if (phase == Phase.OPEN && report.epoch() == epoch.epoch()) phase = Phase.OVERFLOWED;
     }
 
     /** The abort of an epoch that has overflowed, or the commit to propose, once every owner has prepared and every segment is active. */

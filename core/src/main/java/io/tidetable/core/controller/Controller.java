@@ -202,6 +202,7 @@ final class Controller {
             case ToController.Lag lag -> barrier.lagged(from, lag);
             case ToController.Ran ran -> barrier.ran(from, ran);
             case ToController.Overflowed overflowed -> barrier.overflowed(overflowed);
+            case ToController.GaveWay gaveWay -> barrier.gaveWay(gaveWay);
             case ToController.Prepared prepared -> barrier.prepared(from, prepared);
             case ToController.Activated activated -> {
                 if (activations.isEmpty()) activationsDueNanos = context.now() + GATHERING.toNanos();

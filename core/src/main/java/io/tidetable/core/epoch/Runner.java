@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * opened -> waiting for takeovers -> (waiting for blocks -> running) for each round -> saving lineage -> prepared -> committed
  * waiting for blocks or running -> overflowed, when a round is over the {@link Allowance}
+ * running -> given way, when an update that came meanwhile must go first
  * any of these -> aborting -> dropped, when the generation changes
  * </pre>
  */
@@ -298,7 +299,10 @@ public final class Runner {
         current.running = false;
         if (current.round++ == 0) context.tellController(new ToController.Ran(current.epoch(), current.waitedNanos));
         if (current.round == current.rounds) {
-            prepare(current);
+            // Pieces keep their place before the updates that come meanwhile, so giving way would not help.
+            if (current.open.allowance().work() == Allowance.Work.ALL && updates.mustGoBefore(current.open.epoch()))
+                context.tellController(new ToController.GaveWay(current.epoch()));
+            else prepare(current);
             return;
         }
         current.input = current.input.next();

@@ -19,6 +19,9 @@ final class PendingUpdate {
     /** The term in which it was appended, if that was not active yet; else 0. */
     private long earlyTerm;
 
+    /** Whether a caller is told that it is saved without waiting for its verdict. */
+    boolean promised;
+
     private @Nullable Waiter waiters;
     private boolean saved;
 
@@ -39,6 +42,7 @@ final class PendingUpdate {
 
     /** Answers once the update is on three disks. */
     void await(Caller caller, long id) {
+        promised = true;
         waiters = new Waiter(caller, id, waiters);
         if (saved) save();
     }

@@ -68,6 +68,18 @@ final class PendingUpdates {
         return Cut.of(stamps.stream().filter(stamped -> stamped.stamp <= epoch).toList(), wanted, partitions);
     }
 
+    /** The {@linkplain PendingUpdate#promised promised} ones with a stamp above that epoch. */
+    List<PendingUpdate> promisedAfter(long epoch) {
+        List<PendingUpdate> promised = new ArrayList<>();
+        for (Stamped stamped : stamps) {
+            if (stamped.stamp <= epoch) continue;
+            stamped.forEach(update -> {
+                if (update.promised) promised.add(update);
+            });
+        }
+        return promised;
+    }
+
     /** An update that its epoch's lineage holds is on three disks, whatever became of its append. */
     void commit(long epoch) {
         while (!stamps.isEmpty() && stamps.getFirst().stamp <= epoch) {

@@ -19,10 +19,10 @@ import java.util.TreeMap;
  * verdict, and cannot be told at once that it is saved.
  *
  * <p>It adds up the sizes of the committed value and of all that uncommitted updates set or add. It cannot see the events
- * of the epoch that is running.
+ * of the epoch that is running, so that epoch must give way if it turns out to endanger an add that was answered meanwhile.
  */
 final class SumRisks {
-    /** Half the range. The other half is left to small amounts, and to the running epoch's events. */
+    /** Half the range. The other half is left to small amounts. */
     private static final double SAFE = 0x1p62;
 
     /** Smaller amounts are not tracked. No node has the memory for enough uncommitted ones to fill that other half. */
@@ -34,6 +34,14 @@ final class SumRisks {
 
     /** By stamp, the sum of the sizes of the large amounts that each cell has been given. */
     private final NavigableMap<Long, Map<Cell, Double>> large = new TreeMap<>();
+
+    /** The epoch that this node has run last. Its rows are there only in that generation. */
+    private CommittedEpoch ran = new CommittedEpoch(0, 0);
+
+    private long ranInGeneration;
+
+    /** While this is the newest committed epoch, every add waits for its verdict. */
+    private long waryAfter = -1;
 
     SumRisks(ClusterState state) {
         this.state = state;
@@ -51,22 +59,35 @@ final class SumRisks {
         large.headMap(epoch, true).clear();
     }
 
+    /** Call when all rounds of the open epoch have run here. Its rows then count too. */
+    void ran(CommittedEpoch epoch) {
+        ran = epoch;
+        ranInGeneration = state.generation();
+    }
+
+    /** Call when an epoch gives way, so that its retry need not. */
+    void gaveWay() {
+        waryAfter = state.committed();
+    }
+
     /** For an update that has been {@link #logged}, and has not committed. */
     boolean mayOverflow(RowUpdate update, Rows rows) {
         for (RowUpdate.Edit edit : update.edits()) {
             if (!edit.add() || !changesInteger(update, edit)) continue;
-            double reach = committedSize(update, edit.field(), rows);
+            if (waryAfter == state.committed()) return true;
+            double reach = sizeAt(state.readable(1).getLast(), update, edit.field(), rows);
+            if (ran.epoch() > state.committed() && ranInGeneration == state.generation())
+                reach = Math.max(reach, sizeAt(ran, update, edit.field(), rows));
             for (Map<Cell, Double> cells : large.values()) reach += cells.getOrDefault(cell(update, edit), 0.0);
             if (reach >= SAFE) return true;
         }
         return false;
     }
 
-    private double committedSize(RowUpdate update, int field, Rows rows) {
-        CommittedEpoch newest = state.readable(1).getLast();
+    private double sizeAt(CommittedEpoch epoch, RowUpdate update, int field, Rows rows) {
         byte[] row;
         try {
-            row = rows.read(update.table(), update.key(), newest.epoch(), newest.timeMillis());
+            row = rows.read(update.table(), update.key(), epoch.epoch(), epoch.timeMillis());
         } catch (Rows.GoneException unreadable) {
             return SAFE;
         }

@@ -12,6 +12,7 @@ import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.Rows;
 import io.tidetable.core.state.Arrears;
 import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.Partitioning;
@@ -309,6 +310,23 @@ public final class Updates {
         Arrears arrears = state.arrears();
         if (!arrears.any()) return logs.pending().upTo(epoch);
         return logs.pending().upTo(epoch, update -> !arrears.hasApplied(update.partition, update.entry.position()));
+    }
+
+    /**
+     * Call when all rounds of an epoch have run here. Says whether it must give way: it has moved a field so far that an add
+     * which was answered meanwhile may not fit. The epoch's retry applies that update before its events.
+     */
+    public boolean mustGoBefore(CommittedEpoch epoch) {
+        SumRisks sums = logs.sums();
+        sums.ran(epoch);
+        for (PendingUpdate update : logs.pending().promisedAfter(epoch.epoch())) {
+            Replica replica = replicas.serving(update.partition);
+            if (replica != null && sums.mayOverflow(RowUpdate.CODEC.decode(update.entry.body()), replica.rows())) {
+                sums.gaveWay();
+                return true;
+            }
+        }
+        return false;
     }
 
     private static void refuseReuse(Checked update) {

@@ -192,6 +192,9 @@ public sealed interface ToController extends Message {
     /** A round has made or brought more than the epoch allows, so the sender has stopped running it. */
     record Overflowed(long epoch) implements ToController {}
 
+    /** The sender will not prepare the epoch, since an update that it has answered meanwhile must go before its events. */
+    record GaveWay(long epoch) implements ToController {}
+
     record Touched(int partition, long records) {}
 
     record Activated(List<Decision.Activate> segments) implements ToController {}
