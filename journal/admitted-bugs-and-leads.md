@@ -15,7 +15,7 @@ An open row that names no test has none yet.
 | d6 | fixed | An edited file is refused, also if it is short or edited in several places (EditedFilesTest). One with over about a quarter of its lines changed [cannot be told from a new one](bugs/operator-mended-file-applied-twice.md). |
 | d7, j10 | fixed | A closed connection could pass for a live producer's (`TransportTest`; [the bug](bugs/core-closed-producer-stale-reads.md)). The outside check now judges it. That this was the cause in the earlier runs is inferred. |
 | d9, j9 | open | The producers of a lost node are now waited for (`LostProducersTest`), and pipelined posts share an epoch (`PipelinedPostsTest`). Still unmarked: a producer silent for over 5 s, posts to a passed-over node, and bugs/core-interleaved-posts-lag. |
-| d11, j31 | fixed | An add that may pass 64 bits waits for its verdict, and gets 412 or UNMET (`OverflowTest` in the simulator). Still open if the running epoch's events move the field by 2^62 or more: bugs/core-overflow-beside-an-event. |
+| d11, j31 | fixed | An add that may pass 64 bits waits for its verdict, and gets 412 or UNMET (`OverflowTest` in the simulator). An epoch whose events would leave no room for an acknowledged add gives way to it. Still open during pieces ([core-overflow-beside-an-event](bugs/core-overflow-beside-an-event.md)). |
 | d12, j6 | fixed in part; no fix possible for the rest | A leap at the end of a read task is doubted while its stream has a backlog (LastLeapTest). Where nothing more is known of the stream, it is the same input as a real gap. Stages on several sources run by the slowest clock. |
 | d13 | no fix possible | To go on without a known backlog, or without events, would make records late. A producer's timeout is its caller's choice. |
 | d14 | no fix possible for the pile; its stall is fixed | Records of the future or of a pause must be kept, and count as rows. Once they are due, the slowest stream gets past the memory limit and frees them. |

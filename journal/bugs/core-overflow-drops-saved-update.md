@@ -14,11 +14,4 @@ If its sum did not fit, the caller gets 412, `UNMET` or `UnmetConditionException
 **Cost:** the protocol thread reads the row for each update that adds to an integer. Adds to a field beyond 2^62 take up to two intervals.
 An account that may only update can learn from the answer whether a sum fitted.
 
-**Still open:** the owner cannot see what the epoch that is running will do. If its events move the field by 2^62 or more, an add that is logged meanwhile is answered as saved, and becomes a dead letter.
-A retry gets the true verdict. The script is [bugs/core-overflow-beside-an-event](../../bugs/core-overflow-beside-an-event/run).
-
-| way out | why not |
-| --- | --- |
-| Every add waits for the running epoch | It is exact, but nearly every add would take hundreds of milliseconds, against a limit of 20. |
-| Abort that epoch, so that the update goes first | The event is then acknowledged and becomes the dead letter. Once both are acknowledged and their sum does not fit, one of them must be lost. |
-| Apply the other edits, and stop the sum at the limit | The update would be applied in part, with a wrong sum, and would still have got 200. |
+The owner cannot see what the epoch that is running will do. That is [a bug of its own](core-overflow-beside-an-event.md).
