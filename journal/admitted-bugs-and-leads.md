@@ -146,4 +146,6 @@ An open row that names no test has none yet.
 | an update of a later job's table gets no lifetime | did not repeat | By reading: an update is checked against the current catalog, and is stamped with no epoch before that job's first, so no earlier job runs it. |
 | seed 95373 never levels its disks | fixed | [The check was wrong](bugs/simulator-ticking-clock-never-settles.md). |
 | a node is added after the seeds have gone | fixed | `FailoverTest`, `NewLeaderTest` ([control-seat-change-never-ends](bugs/control-seat-change-never-ends.md)). |
+| a stop after an output's time was shortened | fixed | `OutputFloorsTest` ([clients-stop-drops-records-of-longer-time](bugs/clients-stop-drops-records-of-longer-time.md)). |
+| a cut-off broker that is not yet fenced | fixed | `BrokerSurveyTest` ([clients-kafka-cut-broker-hides-new-leader](bugs/clients-kafka-cut-broker-hides-new-leader.md)). |
 | a topic's policy changes under a stopped source | open | It waits for a start, and loses nothing ([kafka-policy-change-stops-source](bugs/kafka-policy-change-stops-source.md)). LogCheckTest.expectedToFailATopicThatWasOnceCompactedIsReadOn. |
