@@ -39,6 +39,24 @@ class OutputFloorsTest extends Script {
         assertThat(floorAfterKeeping(1)).isEqualTo(floor);
     }
 
+    @Test
+    void aStopCountsAgainstNoRecordFromBeforeTheTimeWasShortened() {
+        serve();
+        world.timeline.runFor(SECOND);
+        floorAfterKeeping(100);
+        assertThat(answer(follower(), move(0))).isInstanceOf(Reply.Committed.class);
+        floorAfterKeeping(1);
+
+        long day = Duration.ofDays(1).toMillis();
+        long before = now();
+        world.servers.forEach(server -> server.handicaps.wallStepMillis = 200 * day);
+        assertThat(answer(leader(), new Request.AcceptClock(0))).isInstanceOf(Reply.Done.class);
+        within(5, () -> now() > before + 199 * day);
+        int table = state.job().catalog().tableIndex(Outputs.PREFIX + Announcements.KEPT);
+        assertThat(state.outputClock().millis(table, now() + 99 * day)).isLessThan(before + 100 * day);
+        assertThat(state.outputClock().millis(table, now() + 101 * day)).isEqualTo(now() + 101 * day);
+    }
+
     private long now() {
         return state.recent(1).getFirst().timeMillis();
     }

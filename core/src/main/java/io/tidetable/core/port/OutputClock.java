@@ -22,7 +22,7 @@ public record OutputClock(List<Stop> stops, long committedMillis) {
     /**
      * @param table the number of an output's table
      * @param endMillis the batch time of the first epoch after it
-     * @param keptMillis for how long that output kept its records then
+     * @param keptMillis for how long that output was still to keep any record then
      */
     public record Stop(int table, long endMillis, long lengthMillis, long keptMillis) {}
 

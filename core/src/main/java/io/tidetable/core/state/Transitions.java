@@ -4,6 +4,7 @@ import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.OutputFloors;
 import io.tidetable.wire.Outputs;
 import io.tidetable.wire.Restoring;
 import io.tidetable.wire.TimerDates;
@@ -99,8 +100,11 @@ final class Transitions {
         List<Catalog.Table> tables = state.job().catalog().tables();
         for (int table = 0; table < tables.size(); table++) {
             long kept = tables.get(table).expiryMillis();
-            if (Outputs.isLog(tables.get(table).name()) && length > kept / NEGLIGIBLE_STOP_DIVISOR)
-                state.stops = state.outputClock().with(new OutputClock.Stop(table, timeMillis, length, kept));
+            if (!Outputs.isLog(tables.get(table).name()) || length <= kept / NEGLIGIBLE_STOP_DIVISOR) continue;
+            // Records from before a deploy that shortened the time have until the floor.
+            long untilFloor = OutputFloors.of(state.job().catalog(), tables.get(table).name())
+                    - state.outputClock().millis(table, timeMillis - length);
+            state.stops = state.outputClock().with(new OutputClock.Stop(table, timeMillis, length, Math.max(kept, untilFloor)));
         }
     }
 
