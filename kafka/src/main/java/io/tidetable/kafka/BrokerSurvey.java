@@ -39,11 +39,25 @@ final class BrokerSurvey implements AutoCloseable {
      * @param agreed the addresses of those that all list
      * @param unheard those of them that have no say
      * @param withoutController whether the others were asked to pass a question on to Kafka's controller, and none could
+     * @param differOnTopic whether they gave other partitions or leaders, as one does that is cut off and not yet fenced
      */
-    record Verdict(Set<Integer> disputed, Set<String> agreed, Set<String> unheard, boolean withoutController) {
-        /** Whether the unheard brokers may have been made leaders without the knowledge of those that answer. */
+    record Verdict(
+            Set<Integer> disputed,
+            Set<String> agreed,
+            Set<String> unheard,
+            boolean withoutController,
+            boolean differOnTopic) {
+        /** Whether some brokers may have been made leaders without the knowledge of others that answer. */
         boolean mayBeOutdated() {
-            return isOfMinority() || withoutController;
+            return isOfMinority() || withoutController || differOnTopic;
+        }
+
+        /** Why they {@link #mayBeOutdated}. */
+        String doubt() {
+            return differOnTopic
+                    ? "the brokers differ on its partitions or their leaders, so some may be cut off from Kafka's controller"
+                    : "the brokers " + unheard
+                            + " do not answer, so those that do may be cut off from Kafka's controller, and lack new records";
         }
 
         /** Whether the brokers that answer are too few to speak for Kafka. */
@@ -87,9 +101,9 @@ final class BrokerSurvey implements AutoCloseable {
     /** Connections that are not waited for until they answer again, so that a dead broker slows one round only. */
     private final Set<String> silent = new HashSet<>();
 
-    private Verdict last = new Verdict(Set.of(), Set.of(), Set.of(), false);
+    private Verdict last = new Verdict(Set.of(), Set.of(), Set.of(), false, false);
 
-    /** One broker of each round is asked about this topic too, which saves the admin client's two round trips. */
+    /** The brokers are asked about this topic too, which saves the admin client's two round trips. */
     private final @Nullable String topic;
 
     private @Nullable Sighting sighting;
@@ -130,13 +144,14 @@ final class BrokerSurvey implements AutoCloseable {
     /** Waits so long for the brokers' answers. One that stays silent has no say. */
     Verdict ask(Duration patience) throws InterruptedException {
         Verdict verdict = round(patience);
-        if (!verdict.disputed().equals(last.disputed())) {
+        if (!verdict.disputed().equals(last.disputed()) || verdict.differOnTopic()) {
             Thread.sleep(NEWS_DELAY);
             verdict = round(patience);
         }
         // Brokers that are cut off together answer as they would if the unheard ones had just died.
         if (!verdict.unheard().isEmpty() && !verdict.isOfMinority() && !controller.answers(heard(verdict), patience))
-            verdict = new Verdict(verdict.disputed(), verdict.agreed(), verdict.unheard(), true);
+            verdict =
+                    new Verdict(verdict.disputed(), verdict.agreed(), verdict.unheard(), true, verdict.differOnTopic());
         last = verdict;
         return verdict;
     }
@@ -168,15 +183,17 @@ final class BrokerSurvey implements AutoCloseable {
         long deadline = Time.SYSTEM.hiResClockMs() + patience.toMillis();
         Set<String> asked = new HashSet<>();
         Set<String> ended = new HashSet<>();
+        Set<Map<Integer, Integer>> leaderEpochs = new HashSet<>();
         List<String> awaited;
         do {
             if (Thread.interrupted()) throw new InterruptedException();
-            for (Node node : targets())
-                if (!asked.contains(node.idString()) && send(node, node.equals(witness))) asked.add(node.idString());
+            for (Node node : targets()) if (!asked.contains(node.idString()) && send(node)) asked.add(node.idString());
             for (ClientResponse response : client.poll(POLL_MILLIS, Time.SYSTEM.milliseconds())) {
                 if (!(response.responseBody() instanceof MetadataResponse answer)) continue;
                 // A broker that is starting lists none.
                 if (!answer.brokers().isEmpty()) lists.put(response.destination(), answer.brokers());
+                for (MetadataResponse.TopicMetadata found : answer.topicMetadata())
+                    if (found.error() == Errors.NONE) leaderEpochs.add(leaderEpochs(found));
                 if (witness != null && response.destination().equals(witness.idString())) sight(answer, beganNanos);
                 silent.remove(response.destination());
                 ended.add(response.destination());
@@ -193,7 +210,7 @@ final class BrokerSurvey implements AutoCloseable {
         } while (!awaited.isEmpty() && Time.SYSTEM.hiResClockMs() < deadline);
         silent.addAll(awaited);
         lists.keySet().retainAll(targets().stream().map(Node::idString).toList());
-        Verdict verdict = judge(lists.values());
+        Verdict verdict = judge(lists.values(), leaderEpochs.size() > 1);
         nodes.forEach((address, node) -> {
             if (verdict.agreed().contains(address) && !lists.containsKey(node.idString()))
                 verdict.unheard().add(address);
@@ -212,10 +229,17 @@ final class BrokerSurvey implements AutoCloseable {
         }
     }
 
-    private boolean send(Node node, boolean aboutTopic) {
+    /** By partition. */
+    private static Map<Integer, Integer> leaderEpochs(MetadataResponse.TopicMetadata topic) {
+        return topic.partitionMetadata().stream()
+                .collect(Collectors.toMap(
+                        MetadataResponse.PartitionMetadata::partition, each -> each.leaderEpoch.orElse(-1)));
+    }
+
+    private boolean send(Node node) {
         long now = Time.SYSTEM.milliseconds();
         if (!client.ready(node, now)) return false;
-        var question = new MetadataRequest.Builder(aboutTopic && topic != null ? List.of(topic) : List.of(), false);
+        var question = new MetadataRequest.Builder(topic != null ? List.of(topic) : List.of(), false);
         client.send(client.newClientRequest(node.idString(), question, now, true), now);
         return true;
     }
@@ -230,11 +254,13 @@ final class BrokerSurvey implements AutoCloseable {
                 .toList();
     }
 
-    private static Verdict judge(Collection<Collection<Node>> lists) {
+    private static Verdict judge(Collection<Collection<Node>> lists, boolean answersDiffer) {
         List<Set<Integer>> ids = lists.stream()
                 .map(list -> list.stream().map(Node::id).collect(Collectors.toSet()))
                 .toList();
-        var verdict = new Verdict(new TreeSet<>(), new TreeSet<>(), new TreeSet<>(), false);
+        // A broker in dispute is bound to have an old view, and clients are steered past it.
+        boolean differOnTopic = answersDiffer && ids.stream().distinct().count() == 1;
+        var verdict = new Verdict(new TreeSet<>(), new TreeSet<>(), new TreeSet<>(), false, differOnTopic);
         lists.stream().flatMap(Collection::stream).forEach(broker -> {
             if (ids.stream().allMatch(list -> list.contains(broker.id())))
                 verdict.agreed().add(address(broker));

@@ -237,8 +237,7 @@ final class Feed implements AutoCloseable {
         if (ends == null || !ends.isOf(connected, own)) ends = new EndsProbe(connected, own, task.inEventTime());
         ends.await();
         if (survey.last().mayBeOutdated())
-            throw new IllegalStateException("the brokers " + survey.last().unheard()
-                    + " do not answer, so those that do may be cut off from Kafka's controller, and lack new records");
+            throw new IllegalStateException(survey.last().doubt());
     }
 
     /** A client that knows a deposed broker stays with it, so all of them are made anew when the brokers' dispute changes. */

@@ -127,11 +127,30 @@ class BrokerSurveyTest {
         }
     }
 
+    /** The controller has yet to fence the broker that it cannot reach, so all still list it. */
+    @Test
+    void brokersThatDifferOnTheTopicAreNotBelievedUntilOneIsLeftOut() throws Exception {
+        partitions = 1;
+        one.listed = two.listed = List.of(one, two);
+        try (var survey = new BrokerSurvey(Map.of("bootstrap.servers", one.address()), "clicks")) {
+            assertThat(survey.ask(BrokerSurvey.TIMEOUT).mayBeOutdated()).isFalse();
+            two.morePartitions = 1;
+            assertThat(survey.ask(BrokerSurvey.TIMEOUT).mayBeOutdated()).isTrue();
+            two.morePartitions = 0;
+            two.leaderEpoch = 1;
+            assertThat(survey.ask(BrokerSurvey.TIMEOUT).mayBeOutdated()).isTrue();
+            two.listed = List.of(two);
+            assertThat(survey.ask(BrokerSurvey.TIMEOUT).mayBeOutdated()).isFalse();
+        }
+    }
+
     /** Speaks just enough of Kafka's protocol to list brokers, describe topics and answer for the controller. */
     private final class Stub {
         final int id;
         final ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
         volatile List<Stub> listed = List.of();
+        volatile int morePartitions;
+        volatile int leaderEpoch;
 
         Stub(int id) throws IOException {
             this.id = id;
@@ -185,8 +204,11 @@ class BrokerSurveyTest {
                 var topic = new MetadataResponseData.MetadataResponseTopic()
                         .setName(named.name())
                         .setTopicId(TOPIC_ID);
-                for (int i = 0; i < partitions; i++)
-                    topic.partitions().add(new MetadataResponseData.MetadataResponsePartition().setPartitionIndex(i));
+                for (int i = 0; i < partitions + morePartitions; i++)
+                    topic.partitions()
+                            .add(new MetadataResponseData.MetadataResponsePartition()
+                                    .setPartitionIndex(i)
+                                    .setLeaderEpoch(leaderEpoch));
                 metadata.topics().add(topic);
             }
             return metadata;

@@ -102,9 +102,11 @@ final class Transitions {
             long kept = tables.get(table).expiryMillis();
             if (!Outputs.isLog(tables.get(table).name()) || length <= kept / NEGLIGIBLE_STOP_DIVISOR) continue;
             // Records from before a deploy that shortened the time have until the floor.
-            long untilFloor = OutputFloors.of(state.job().catalog(), tables.get(table).name())
-                    - state.outputClock().millis(table, timeMillis - length);
-            state.stops = state.outputClock().with(new OutputClock.Stop(table, timeMillis, length, Math.max(kept, untilFloor)));
+            long untilFloor =
+                    OutputFloors.of(state.job().catalog(), tables.get(table).name())
+                            - state.outputClock().millis(table, timeMillis - length);
+            state.stops = state.outputClock()
+                    .with(new OutputClock.Stop(table, timeMillis, length, Math.max(kept, untilFloor)));
         }
     }
 
