@@ -1,5 +1,6 @@
 package io.tidetable.gateway.http;
 
+import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Listing;
 import io.tidetable.client.OverlapException;
@@ -18,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -108,28 +110,42 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, SharedSums sums, Node
     CompletableFuture<Response> send(Tidetable client, Exchange request, Route.SendEvents events, PostOrder.Turn turn) {
         Session session = request.openSession(client);
         return work.runIf(request.hasLargeBody(), request::takeBody)
-                .thenCombine(
-                        followDeploys(client),
-                        (lines, _) ->
-                                new PostedEvents(events, lines, packing -> work.runIf(request.hasLargeBody(), packing)))
-                .thenCompose(post -> Clients.byCurrentSchema(
-                        client,
-                        () -> post.pack(client)
-                                .thenCompose(batch -> posted.holdUntil(
-                                        turn.send(
-                                                events.offset(),
-                                                events.offset() + batch.count(),
-                                                () -> sums.send(client, request.postOrder(), events, batch)),
-                                        new PostedBatches.Batch(
-                                                batch.source().number(),
-                                                events.stream(),
-                                                events.offset(),
-                                                events.offset() + batch.count(),
-                                                request.arrivalNanos())))))
+                .thenCompose(lines -> withBatch(client, request, events, lines, batch -> posted.holdUntil(
+                        turn.send(
+                                events.offset(),
+                                events.offset() + batch.count(),
+                                () -> sums.send(client, request.postOrder(), events, batch)),
+                        listing(request, events, batch))))
                 .thenApply(committed -> covered(session, 200, committed.epoch(), committed.nextOffset(), _ -> {}))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof OverlapException overlap
                         ? CompletableFuture.completedFuture(uncompared(session, overlap))
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** The post is packed again in its turn, since a deploy may come in between. */
+    CompletableFuture<Void> announce(
+            Tidetable client, Exchange request, Route.SendEvents events, byte[] lines, CompletableFuture<Void> ended) {
+        return withBatch(client, request, events, lines, batch -> posted.holdUntil(ended, listing(request, events, batch)));
+    }
+
+    private <T> CompletableFuture<T> withBatch(
+            Tidetable client,
+            Exchange request,
+            Route.SendEvents events,
+            byte[] lines,
+            Function<EventBatch, CompletableFuture<T>> use) {
+        var post = new PostedEvents(events, lines, packing -> work.runIf(request.hasLargeBody(), packing));
+        return followDeploys(client)
+                .thenCompose(_ -> Clients.byCurrentSchema(client, () -> post.pack(client).thenCompose(use)));
+    }
+
+    private static PostedBatches.Batch listing(Exchange request, Route.SendEvents events, EventBatch batch) {
+        return new PostedBatches.Batch(
+                batch.source().number(),
+                events.stream(),
+                events.offset(),
+                events.offset() + batch.count(),
+                request.arrivalNanos());
     }
 
     /** No answer to a post names the catalog, so a port that does nothing else would never learn of stricter rules. */

@@ -25,6 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -34,6 +35,11 @@ import org.jspecify.annotations.Nullable;
 final class Exchange implements Call {
     /** A post of events counts once more for each so many bytes, so that one pipeline cannot take all the room for uploads. */
     private static final int EVENT_BYTES_PER_WEIGHT = 128 << 10;
+
+    /** About what the objects of a request take, and those of each of its headers, besides their text. */
+    private static final int REQUEST_OVERHEAD_BYTES = 1024;
+
+    private static final int HEADER_OVERHEAD_BYTES = 128;
 
     private static final byte[] NO_BODY = {};
     private static final AsciiString SESSION = AsciiString.cached("Tidetable-Session");
@@ -50,6 +56,13 @@ final class Exchange implements Call {
     private @Nullable RuntimeException refusal;
     private @Nullable Session session;
     private @Nullable String madeUpKey;
+
+    /** For a post of events that had to wait; completes once it is answered or dropped. */
+    private @Nullable CompletableFuture<Void> ended;
+
+    /** Until it completes, such a post's body may still be in use. */
+    private @Nullable CompletableFuture<Void> announced;
+
     private boolean keepAlive;
     private long arrivalNanos;
 
@@ -122,7 +135,7 @@ final class Exchange implements Call {
         return upload.isLarge();
     }
 
-    /** Once only, on any thread. */
+    /** Leaves the request without a body. Any thread. */
     byte[] takeBody() {
         ByteBuffer whole = ByteBuffer.allocate((int) upload.size());
         body.forEach(whole::put);
@@ -171,6 +184,23 @@ final class Exchange implements Call {
     }
 
     @Override
+    public long heldBytes() {
+        long bytes = REQUEST_OVERHEAD_BYTES + head.uri().length() + upload.size();
+        for (Map.Entry<String, String> header : head.headers())
+            bytes += HEADER_OVERHEAD_BYTES + header.getKey().length() + header.getValue().length();
+        return bytes;
+    }
+
+    @Override
+    public void mustWait() {
+        if (refusal != null || !(route instanceof Route.SendEvents events)) return;
+        byte[] lines = takeBody();
+        body.add(lines);
+        ended = new CompletableFuture<>();
+        announced = endpoints.announce(this, events, lines, ended);
+    }
+
+    @Override
     public CompletableFuture<Answer> start() {
         if (refusal != null) throw refusal;
         return endpoints.serve(this).thenApply(this::answer);
@@ -183,8 +213,12 @@ final class Exchange implements Call {
 
     @Override
     public void release() {
-        upload.release();
+        end();
         body.clear();
+        if (announced == null || announced.isDone()) upload.release();
+        else {
+            var _ = announced.whenCompleteAsync((_, _) -> upload.release(), loop);
+        }
     }
 
     private String tokens() {
@@ -194,7 +228,12 @@ final class Exchange implements Call {
                 .collect(Collectors.joining(","));
     }
 
+    private void end() {
+        if (ended != null) ended.complete(null);
+    }
+
     private Answer answer(Response response) {
+        end();
         return new Answer() {
             @Override
             public void write(ChannelHandlerContext context) {

@@ -1,14 +1,15 @@
 package io.tidetable.gateway.serve;
 
 /** What all of a node's gateway connections share; see {@link GatewayLimits}. */
-public record Budgets(Budget inFlight, Budget uploads, Budget largeReplies, Budget unread, Budget waitingReplies) {
+public record Budgets(Budget inFlight, Budget uploads, Budget largeReplies, Budget unread, Budget waitingReplies, Budget readAhead) {
     public Budgets() {
         this(
                 new Budget(GatewayLimits.IN_FLIGHT),
                 new Budget(GatewayLimits.UPLOAD_BYTES),
                 new Budget(GatewayLimits.LARGE_REPLY_BYTES),
                 new Budget(GatewayLimits.UNREAD_BYTES),
-                new Budget(GatewayLimits.WAITING_REPLIES));
+                new Budget(GatewayLimits.WAITING_REPLIES),
+ new Budget(GatewayLimits.READ_AHEAD_BYTES));
     }
 
     static Failure tooManyReplies() {

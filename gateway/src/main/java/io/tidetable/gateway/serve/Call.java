@@ -13,6 +13,14 @@ public interface Call {
         return false;
     }
 
+    /** The memory that it takes while it waits to start. Only needed of a protocol that has posts of events. */
+    default long heldBytes() {
+        return 0;
+    }
+
+    /** Called on its arrival, if it cannot start at once. */
+    default void mustWait() {}
+
     /** May throw, or fail on any thread. A read is started again if its answer would take the connection back in time. */
     CompletableFuture<Answer> start();
 

@@ -24,6 +24,12 @@ public final class GatewayLimits {
      */
     public static final int WAITING_REPLIES = 8192;
 
+    /** Of the requests that wait to start on a connection that posts events. Past this it is not read, and nothing is refused. */
+    public static final int READ_AHEAD_BYTES_PER_CONNECTION = 1 << 20;
+
+    /** The same, for all connections together. */
+    public static final int READ_AHEAD_BYTES = 8 << 20;
+
     public static final int HEADER_BYTES = 16 << 10;
     public static final int REQUEST_BYTES = 2 << 20;
     public static final int EVENTS_BYTES = 8 << 20;

@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a connection's {@link Call}s side by side where their footprints allow, and writes the answers in the order of
- * the requests. While one waits to start, as when the client does not read, nothing more is taken from the socket.
- * A {@link ChannelInputShutdownEvent} closes the connection after the last answer.
+ * the requests. While one waits to start, as when the client does not read, nothing more is taken from the socket,
+ * except by {@link ReadAhead}. A {@link ChannelInputShutdownEvent} closes the connection after the last answer.
  */
 final class Pipeline extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Pipeline.class);
@@ -25,6 +25,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
     private final Turns turns;
     private final Budgets budgets;
     private final RequestMeters meters;
+    private final ReadAhead readAhead;
     private final ArrayDeque<Slot> waiting = new ArrayDeque<>();
     private final ArrayDeque<Slot> started = new ArrayDeque<>();
     private int startedWeight;
@@ -38,6 +39,9 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         final Call call;
         final Footprint footprint;
         final long arrivalNanos = System.nanoTime();
+
+        /** What it counts in {@link ReadAhead} until it starts. */
+        long heldBytes;
 
         /** Null while the call runs. */
         @Nullable
@@ -64,12 +68,16 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         this.intake = intake;
         this.budgets = budgets;
         this.meters = meters;
+        readAhead = new ReadAhead(budgets.readAhead());
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object call) {
-        waiting.add(new Slot((Call) call));
+        Slot slot = new Slot((Call) call);
+        slot.heldBytes = readAhead.add(slot.call, slot.footprint);
+        waiting.add(slot);
         advance(context);
+        if (slot.equals(waiting.peekLast())) slot.call.mustWait();
     }
 
     @Override
@@ -107,16 +115,23 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
             closing = true;
             context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
         }
-        while (closing && !waiting.isEmpty()) waiting.removeFirst().call.release();
+        while (closing && !waiting.isEmpty()) takeWaiting().call.release();
         advancing = false;
         ChannelHandlerContext gate = context.pipeline().context(intake);
-        if (gate != null) intake.setPaused(gate, closing || !waiting.isEmpty());
+        boolean readsAhead = readAhead.settle();
+        if (gate != null) intake.setPaused(gate, closing || !(waiting.isEmpty() || readsAhead));
+    }
+
+    private Slot takeWaiting() {
+        Slot slot = waiting.removeFirst();
+        readAhead.remove(slot.heldBytes);
+        return slot;
     }
 
     private boolean startNext(ChannelHandlerContext context) {
         Slot next = waiting.peek();
         if (next == null || closing || !context.channel().isWritable() || !fitsBesideStarted(next)) return false;
-        started.add(waiting.removeFirst());
+        started.add(takeWaiting());
         startedWeight += next.footprint.weight();
         startedWrites += next.writes();
         run(context, next);
