@@ -1,6 +1,7 @@
 package io.tidetable.client;
 
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.FieldType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ public final class Schema {
     private final String name;
     private final int number;
     private final int firstWidth;
+    private final long declaredBytes;
     private final List<Catalog.Field> fields;
     private final Map<String, Integer> byName = new LinkedHashMap<>();
     private final Map<String, List<Integer>> byParent = new HashMap<>();
@@ -26,6 +28,9 @@ public final class Schema {
         this.name = name;
         this.number = number;
         this.fields = List.copyOf(fields);
+        declaredBytes = fields.stream()
+                .mapToLong(field -> (long) field.size() * (field.type() == FieldType.FLOATS ? Float.BYTES : 1))
+                .sum();
         for (int i = 0; i < fields.size(); i++) {
             String path = fields.get(i).name();
             byName.put(path, i);
@@ -52,6 +57,11 @@ public final class Schema {
     /** How many of its fields every packed event has. */
     public int firstWidth() {
         return firstWidth;
+    }
+
+    /** The most that a row's strings, bytes and vectors can take together. */
+    public long declaredBytes() {
+        return declaredBytes;
     }
 
     /** As it may have been before a deploy: from those numbers on, no field is required, and none has a lower bound. */

@@ -36,6 +36,13 @@ record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
         };
     }
 
+    /** The tables of a read of several rows are not known until its body has been parsed. */
+    boolean mayReadWideRows(Exchange request) {
+        return request.route() instanceof Route.GetRow get
+                ? Clients.mayBeWide(client(request), get.row().table())
+                : request.route() instanceof Route.ReadRows;
+    }
+
     /** P6: has a post that waits its turn count as lag until it has {@code ended}. A malformed one does not count. */
     CompletableFuture<Void> announce(Exchange request, Route.SendEvents events, byte[] lines, CompletableFuture<Void> ended) {
         return client(request).thenCompose(client -> data.announce(client, request, events, lines, ended));

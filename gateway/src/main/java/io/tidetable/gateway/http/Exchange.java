@@ -184,6 +184,11 @@ final class Exchange implements Call {
     }
 
     @Override
+    public boolean mayReadWideRows() {
+        return refusal == null && endpoints.mayReadWideRows(this);
+    }
+
+    @Override
     public long heldBytes() {
         long bytes = REQUEST_OVERHEAD_BYTES + head.uri().length() + upload.size();
         for (Map.Entry<String, String> header : head.headers())

@@ -1,11 +1,13 @@
 package io.tidetable.gateway.resp;
 
 import io.netty.channel.Channel;
+import io.tidetable.client.RowKey;
 import io.tidetable.gateway.access.Accounts;
 import io.tidetable.gateway.access.Right;
 import io.tidetable.gateway.serve.Failure;
 import io.tidetable.gateway.serve.GatewayLimits;
 import io.tidetable.gateway.serve.Login;
+import java.util.List;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,11 @@ final class Connection {
 
     void setReadOnly(boolean wanted) {
         readOnly = wanted;
+    }
+
+    boolean mayBeWide(List<RowKey> rows) {
+        for (RowKey row : rows) if (seat != null && seat.mayBeWide(row.table())) return true;
+        return false;
     }
 
     RespWriter reply() {

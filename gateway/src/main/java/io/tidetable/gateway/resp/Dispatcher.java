@@ -39,10 +39,10 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
                 command.upload().release();
                 return;
             }
-            context.fireChannelRead(new PlannedCall(plan(command), command.upload()::release));
+            context.fireChannelRead(new PlannedCall(connection, plan(command), command.upload()::release));
             if (command.name().equals("QUIT")) end(context);
         } else if (message instanceof CommandDecoder.Refused refused && !ended) {
-            context.fireChannelRead(new PlannedCall(refusal(refused.failure()), () -> {}));
+            context.fireChannelRead(new PlannedCall(connection, refusal(refused.failure()), () -> {}));
             if (refused.last()) end(context);
         }
     }
@@ -111,7 +111,7 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
         return Plan.local(Footprint.NOTHING, () -> connection.reply().ok());
     }
 
-    private record PlannedCall(Plan plan, Runnable memory) implements Call {
+    private record PlannedCall(Connection connection, Plan plan, Runnable memory) implements Call {
         @Override
         public Footprint footprint() {
             return plan.footprint();
@@ -125,6 +125,11 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
         @Override
         public boolean isLocal() {
             return plan.isLocal();
+        }
+
+        @Override
+        public boolean mayReadWideRows() {
+            return operation() == Operation.READ && connection.mayBeWide(footprint().rows());
         }
 
         @Override

@@ -33,7 +33,7 @@ record ReadCommands(Connection connection, HeavyWork work) {
                                                 open.client().whenEverywhere(read.epoch()),
                                                 _ -> work.format(held, () -> {
                                                     query.format().write(open.client(), read, out);
-                                                    return new Answer.AtEpoch(read.epoch(), out);
+                                                    return new Answer.AtEpoch(read.epoch(), held.bytes(), out);
                                                 }));
                                     })
                                     .start(takesStale, readOnly)));

@@ -106,6 +106,10 @@ final class SharedSessions {
             return quorum.seemsLost(open.client());
         }
 
+        boolean mayBeWide(String table) {
+            return Clients.mayBeWide(clients.of(login, loop), table);
+        }
+
         CompletableFuture<Open> forUpdates() {
             if (opened == null || opened.isCompletedExceptionally())
                 opened = clients.of(login, loop).thenApply(client -> open(shared, client, login.account()));

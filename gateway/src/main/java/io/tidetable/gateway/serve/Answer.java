@@ -13,8 +13,13 @@ public interface Answer {
         return 0;
     }
 
+    /** Of the rows that were fetched for it, of which it may show only a part. */
+    default long fetchedBytes() {
+        return sizeBytes();
+    }
+
     /** An answer that must not follow one of a later epoch on its connection. */
-    record AtEpoch(long epoch, Answer answer) implements Answer {
+    record AtEpoch(long epoch, long fetchedBytes, Answer answer) implements Answer {
         @Override
         public void write(ChannelHandlerContext context) {
             answer.write(context);

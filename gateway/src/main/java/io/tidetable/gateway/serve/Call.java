@@ -13,6 +13,11 @@ public interface Call {
         return false;
     }
 
+    /** Whether it reads rows that may be wide, as far as the schemas tell. */
+    default boolean mayReadWideRows() {
+        return false;
+    }
+
     /** The memory that it takes while it waits to start. Only needed of a protocol that has posts of events. */
     default long heldBytes() {
         return 0;

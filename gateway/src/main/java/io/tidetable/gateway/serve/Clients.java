@@ -8,10 +8,12 @@ import io.tidetable.client.HomeNode;
 import io.tidetable.client.Operator;
 import io.tidetable.client.RefusedException;
 import io.tidetable.client.Tidetable;
+import io.tidetable.client.UnknownNameException;
 import io.tidetable.wire.Refusal;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 
 /** The gateway's Java clients: one for each account and network thread, so that a request stays on its thread. */
@@ -37,6 +39,16 @@ public final class Clients {
             clients.put(key, client);
         }
         return client;
+    }
+
+    /** Whether the table's fields allow rows that make a large reply. Without a catalog that has the table, they may. */
+    public static boolean mayBeWide(CompletableFuture<Tidetable> client, String table) {
+        if (client.state() != Future.State.SUCCESS) return true;
+        try {
+            return client.resultNow().table(table).declaredBytes() > GatewayLimits.SMALL_REPLY_BYTES;
+        } catch (UnknownNameException _) {
+            return true;
+        }
     }
 
     /** For the status, which matters most when the node has not joined. */

@@ -24,6 +24,9 @@ public final class GatewayLimits {
      */
     public static final int WAITING_REPLIES = 8192;
 
+    /** For all rows that are being fetched and may be wide. Past this a connection reads them one request at a time, and nothing is refused. */
+    public static final int WIDE_READS = 256;
+
     /** Of the requests that wait to start on a connection that posts events. Past this it is not read, and nothing is refused. */
     public static final int READ_AHEAD_BYTES_PER_CONNECTION = 1 << 20;
 

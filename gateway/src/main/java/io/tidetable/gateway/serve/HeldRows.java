@@ -33,6 +33,10 @@ public final class HeldRows {
         charged = bytes;
     }
 
+    public synchronized long bytes() {
+        return bytes;
+    }
+
     synchronized boolean areLarge() {
         return bytes > GatewayLimits.SMALL_REPLY_BYTES;
     }

@@ -26,6 +26,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
     private final Budgets budgets;
     private final RequestMeters meters;
     private final ReadAhead readAhead;
+    private final WideReads wideReads;
     private final ArrayDeque<Slot> waiting = new ArrayDeque<>();
     private final ArrayDeque<Slot> started = new ArrayDeque<>();
     private int startedWeight;
@@ -69,10 +70,12 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         this.budgets = budgets;
         this.meters = meters;
         readAhead = new ReadAhead(budgets.readAhead());
+        wideReads = new WideReads(budgets.wideReads());
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object call) {
+        if (started.isEmpty() && waiting.isEmpty()) wideReads.forget();
         Slot slot = new Slot((Call) call);
         slot.heldBytes = readAhead.add(slot.call, slot.footprint);
         waiting.add(slot);
@@ -142,6 +145,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         if (started.isEmpty()) return true;
         if (budgets.waitingReplies().isSpent()) return false;
         if (startedWeight + next.footprint.weight() > GatewayLimits.IN_FLIGHT_PER_CONNECTION) return false;
+        if (!wideReads.admits(next.call, startedWeight + next.footprint.weight())) return false;
         if (startedWrites + next.writes() == 0) return true;
         // An answered read still counts: it may have to run again, and must not see a write that was sent after it.
         return started.stream().noneMatch(earlier -> earlier.footprint.conflictsWith(next.footprint));
@@ -157,10 +161,14 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
             hold(slot, refuse(slot, Failure.Kind.BUSY.because("too many requests are in flight on this node")));
             return;
         }
+        boolean mayBeWide = slot.call.mayReadWideRows();
+        int wideRows = mayBeWide ? wideReads.take(weight, startedWeight) : 0;
         turns.started();
         var _ = start(slot.call).handle((answer, error) -> {
             budgets.inFlight().giveBack(weight);
+            wideReads.giveBack(wideRows);
             Runnable finish = () -> {
+                if (mayBeWide && error == null) wideReads.saw(answer, weight);
                 hold(slot, error == null ? admit(slot, answer) : refuse(slot, error));
                 advance(context);
             };
