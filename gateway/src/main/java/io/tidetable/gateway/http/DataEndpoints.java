@@ -110,12 +110,17 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, SharedSums sums, Node
     CompletableFuture<Response> send(Tidetable client, Exchange request, Route.SendEvents events, PostOrder.Turn turn) {
         Session session = request.openSession(client);
         return work.runIf(request.hasLargeBody(), request::takeBody)
-                .thenCompose(lines -> withBatch(client, request, events, lines, batch -> posted.holdUntil(
-                        turn.send(
-                                events.offset(),
-                                events.offset() + batch.count(),
-                                () -> sums.send(client, request.postOrder(), events, batch)),
-                        listing(request, events, batch))))
+                .thenCompose(lines -> withBatch(
+                        client,
+                        request,
+                        events,
+                        lines,
+                        batch -> posted.holdUntil(
+                                turn.send(
+                                        events.offset(),
+                                        events.offset() + batch.count(),
+                                        () -> sums.send(client, request.postOrder(), events, batch)),
+                                listing(request, events, batch))))
                 .thenApply(committed -> covered(session, 200, committed.epoch(), committed.nextOffset(), _ -> {}))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof OverlapException overlap
                         ? CompletableFuture.completedFuture(uncompared(session, overlap))
@@ -125,7 +130,8 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, SharedSums sums, Node
     /** The post is packed again in its turn, since a deploy may come in between. */
     CompletableFuture<Void> announce(
             Tidetable client, Exchange request, Route.SendEvents events, byte[] lines, CompletableFuture<Void> ended) {
-        return withBatch(client, request, events, lines, batch -> posted.holdUntil(ended, listing(request, events, batch)));
+        return withBatch(
+                client, request, events, lines, batch -> posted.holdUntil(ended, listing(request, events, batch)));
     }
 
     private <T> CompletableFuture<T> withBatch(
@@ -136,7 +142,8 @@ record DataEndpoints(HeavyWork work, PostedBatches posted, SharedSums sums, Node
             Function<EventBatch, CompletableFuture<T>> use) {
         var post = new PostedEvents(events, lines, packing -> work.runIf(request.hasLargeBody(), packing));
         return followDeploys(client)
-                .thenCompose(_ -> Clients.byCurrentSchema(client, () -> post.pack(client).thenCompose(use)));
+                .thenCompose(_ ->
+                        Clients.byCurrentSchema(client, () -> post.pack(client).thenCompose(use)));
     }
 
     private static PostedBatches.Batch listing(Exchange request, Route.SendEvents events, EventBatch batch) {

@@ -44,7 +44,8 @@ record Endpoints(Clients clients, DataEndpoints data, StatusEndpoints status) {
     }
 
     /** P6: has a post that waits its turn count as lag until it has {@code ended}. A malformed one does not count. */
-    CompletableFuture<Void> announce(Exchange request, Route.SendEvents events, byte[] lines, CompletableFuture<Void> ended) {
+    CompletableFuture<Void> announce(
+            Exchange request, Route.SendEvents events, byte[] lines, CompletableFuture<Void> ended) {
         return client(request).thenCompose(client -> data.announce(client, request, events, lines, ended));
     }
 

@@ -192,7 +192,9 @@ final class Exchange implements Call {
     public long heldBytes() {
         long bytes = REQUEST_OVERHEAD_BYTES + head.uri().length() + upload.size();
         for (Map.Entry<String, String> header : head.headers())
-            bytes += HEADER_OVERHEAD_BYTES + header.getKey().length() + header.getValue().length();
+            bytes += HEADER_OVERHEAD_BYTES
+                    + header.getKey().length()
+                    + header.getValue().length();
         return bytes;
     }
 

@@ -129,7 +129,8 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
 
         @Override
         public boolean mayReadWideRows() {
-            return operation() == Operation.READ && connection.mayBeWide(footprint().rows());
+            return operation() == Operation.READ
+                    && connection.mayBeWide(footprint().rows());
         }
 
         @Override

@@ -1,7 +1,14 @@
 package io.tidetable.gateway.serve;
 
 /** What all of a node's gateway connections share; see {@link GatewayLimits}. */
-public record Budgets(Budget inFlight, Budget uploads, Budget largeReplies, Budget unread, Budget waitingReplies, Budget readAhead, Budget wideReads) {
+public record Budgets(
+        Budget inFlight,
+        Budget uploads,
+        Budget largeReplies,
+        Budget unread,
+        Budget waitingReplies,
+        Budget readAhead,
+        Budget wideReads) {
     public Budgets() {
         this(
                 new Budget(GatewayLimits.IN_FLIGHT),
@@ -9,8 +16,8 @@ public record Budgets(Budget inFlight, Budget uploads, Budget largeReplies, Budg
                 new Budget(GatewayLimits.LARGE_REPLY_BYTES),
                 new Budget(GatewayLimits.UNREAD_BYTES),
                 new Budget(GatewayLimits.WAITING_REPLIES),
- new Budget(GatewayLimits.READ_AHEAD_BYTES),
- new Budget(GatewayLimits.WIDE_READS));
+                new Budget(GatewayLimits.READ_AHEAD_BYTES),
+                new Budget(GatewayLimits.WIDE_READS));
     }
 
     static Failure tooManyReplies() {

@@ -16,7 +16,11 @@ final class Intake extends ChannelDuplexHandler {
     private final ArrayDeque<ByteBuf> held = new ArrayDeque<>();
     private boolean paused;
     private boolean feeding;
+
+    /** The socket has given its last byte. With epoll, to read it again would close it, with answers still to be sent. */
     private boolean inputEnded;
+
+    private boolean endPassedOn;
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
@@ -37,7 +41,7 @@ final class Intake extends ChannelDuplexHandler {
     /** Decoders ask for more whenever they lack a whole message, paused or not. */
     @Override
     public void read(ChannelHandlerContext context) {
-        if (!paused) context.read();
+        if (!paused && !inputEnded) context.read();
     }
 
     @Override
@@ -61,9 +65,9 @@ final class Intake extends ChannelDuplexHandler {
                     first.readableBytes() > SLICE_BYTES ? first.readRetainedSlice(SLICE_BYTES) : held.removeFirst());
         }
         feeding = false;
-        context.channel().config().setAutoRead(!paused);
-        if (inputEnded && held.isEmpty()) {
-            inputEnded = false;
+        if (!inputEnded) context.channel().config().setAutoRead(!paused);
+        else if (held.isEmpty() && !endPassedOn) {
+            endPassedOn = true;
             context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
         }
     }

@@ -48,8 +48,8 @@ class WaitingPostsTest {
     void postsBehindOtherRequestsAreListedUntilTheirAnswers(String between) throws IOException {
         write(posts(200, between));
 
-        await().untilAsserted(() -> assertThat(listed())
-                .isEqualTo(LongStream.range(0, 200).boxed().toList()));
+        await().untilAsserted(() ->
+                assertThat(listed()).isEqualTo(LongStream.range(0, 200).boxed().toList()));
         assertThat(answers()).filteredOn("HTTP/1.1 200 OK"::equals).hasSize(200);
     }
 
@@ -58,9 +58,7 @@ class WaitingPostsTest {
         write(post(0, "{}") + READ + post(1, "{") + post(2, "{}"));
 
         await().untilAsserted(() -> assertThat(listed()).containsExactly(0L, 2L));
-        assertThat(answers())
-                .map(line -> line.split(" ")[1])
-                .containsExactly("200", "404", "400", "409");
+        assertThat(answers()).map(line -> line.split(" ")[1]).containsExactly("200", "404", "400", "409");
     }
 
     @Test

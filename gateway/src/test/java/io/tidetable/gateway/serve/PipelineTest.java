@@ -13,8 +13,14 @@ import org.junit.jupiter.api.Test;
 class PipelineTest {
     private static final int LARGE = GatewayLimits.SMALL_REPLY_BYTES + 1;
 
-    private final Budgets budgets =
-            new Budgets(new Budget(100), new Budget(0), new Budget(2L * LARGE), new Budget(0), new Budget(5), new Budget(0), new Budget(0));
+    private final Budgets budgets = new Budgets(
+            new Budget(100),
+            new Budget(0),
+            new Budget(2L * LARGE),
+            new Budget(0),
+            new Budget(5),
+            new Budget(0),
+            new Budget(0));
     private final Intake intake = new Intake();
     private final EmbeddedChannel channel = new EmbeddedChannel(
             intake, new Pipeline(intake, new AtOnce(), budgets, new RequestMeters(new SimpleMeterRegistry(), "test")));
