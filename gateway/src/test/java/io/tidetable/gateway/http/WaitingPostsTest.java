@@ -58,7 +58,7 @@ class WaitingPostsTest {
         write(post(0, "{}") + READ + post(1, "{") + post(2, "{}"));
 
         await().untilAsserted(() -> assertThat(listed()).containsExactly(0L, 2L));
-        assertThat(answers()).map(line -> line.split(" ")[1]).containsExactly("200", "404", "400", "409");
+        assertThat(answers()).map(line -> line.split(" ", 3)[1]).containsExactly("200", "404", "400", "409");
     }
 
     @Test
