@@ -14,7 +14,7 @@ An open row that names no test has none yet.
 | d4 | no fix possible | An undated key can only be recognised by storing every key for ever; see [core-late-retry-applied-twice](bugs/core-late-retry-applied-twice.md). The stated lifetime now holds through aborted epochs (`RequestLedgerTest`), and [through a long run of pieces](bugs/core-pieces-cut-key-lifetime.md). |
 | d6 | fixed | An edited file is refused, also if it is short or edited in several places (EditedFilesTest). One with over about a quarter of its lines changed [cannot be told from a new one](bugs/operator-mended-file-applied-twice.md). |
 | d7, j10 | fixed | A closed connection could pass for a live producer's (`TransportTest`; [the bug](bugs/core-closed-producer-stale-reads.md)). The outside check now judges it. That this was the cause in the earlier runs is inferred. |
-| d9, j9 | open | The producers of a lost node are now waited for (`LostProducersTest`), and pipelined posts share an epoch (`PipelinedPostsTest`). Still unmarked: a producer silent for over 5 s, posts to a passed-over node, and bugs/core-interleaved-posts-lag. |
+| d9, j9 | open | The producers of a lost node are now waited for (`LostProducersTest`), and pipelined posts share an epoch (`PipelinedPostsTest`). Still unmarked: a producer silent for over 5 s, posts to a passed-over node, and pipelined posts that the port has [yet to read](bugs/core-pipelined-posts-lag.md). Those that it has read count while they wait (`WaitingPostsTest`). |
 | d11, j31 | fixed | An add that may pass 64 bits waits for its verdict, and gets 412 or UNMET (`OverflowTest` in the simulator). An epoch whose events would leave no room for an acknowledged add gives way to it. Still open during pieces ([core-overflow-beside-an-event](bugs/core-overflow-beside-an-event.md)). |
 | d12, j6 | fixed in part; no fix possible for the rest | A leap at the end of a read task is doubted while its stream has a backlog (LastLeapTest). Where nothing more is known of the stream, it is the same input as a real gap. Stages on several sources run by the slowest clock. |
 | d13 | no fix possible | To go on without a known backlog, or without events, would make records late. A producer's timeout is its caller's choice. |
@@ -123,6 +123,8 @@ An open row that names no test has none yet.
 | `READONLY` without a quorum | fixed | After READONLY a port without a quorum gives stale rows again (CurrentAnswersTest; seen with three of five processes gone). |
 | a `READONLY` pool goes back | fixed in part | A port without a lease asks the other nodes first (`CurrentAnswersTest`). One that reaches none [cannot tell](bugs/core-readonly-pool-goes-back.md). |
 | a wide page gets 413 | fixed | `WidePagesTest` ([ingest-wide-page-gets-413](bugs/ingest-wide-page-gets-413.md)). |
+| wide reads stall others | fixed | `WideReadsTest` ([gateway-wide-reads-stall-others](bugs/gateway-wide-reads-stall-others.md)). |
+| a half-closed connection loses answers | fixed | `IntakeTest` ([gateway-half-close-loses-answers](bugs/gateway-half-close-loses-answers.md)). |
 | an HTTP erasure answers 503 after deleting | did not repeat | By reading: Eraser turns every refusal after its first delete into an unknown outcome, which is 504. |
 | concurrent scans share a cursor | fixed | ScanUnderChangeTest.scansOfOneTableInOneSnapshotDoNotDisturbEachOther failed before. |
 | /healthz at the connection limit | fixed | LimitsTest.pastTheLimitOnConnectionsComesARefusal failed before. |

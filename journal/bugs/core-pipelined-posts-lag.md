@@ -13,6 +13,17 @@ and any other waits for the earlier ones' answers. One that overtakes a retried 
 
 **Cost:** pipelined posts to different streams are folded in the order of the streams' names, like all events of one epoch, and no longer in the order of the requests.
 
-**Still open:** a post waits unread behind a request of another kind, and behind 128 posts or 16 MiB of them. A read or an update between two posts must see the first and not the second, so those two cannot share an epoch.
-To mark reads stale for them, the port would have to read and parse all that a connection sends, without bound. Dating each request from when its connection first had to wait would keep all reads stale for as long as one caller kept its pipeline full.
+## Posts that wait their turn
+
+**Showed:** a post stayed unread behind a request of another kind, or behind 128 posts. With a read after each of twenty posts, reads lacked them for 10 s, and none was marked stale.
+
+**Fix:** a connection that posts events is read on while its requests wait, up to 1 MiB, and 8 MiB for a node (`ReadAhead`). A waiting post is parsed, and counts as lag from its arrival.
+That is enough for a longer pipeline too, since those that have been read then wait for several epochs.
+
+**Test:** `WaitingPostsTest`. On five processes no read lacked a post unmarked: with 20 posts between reads, with 12 of 1,500 events between reads, or with 2,000 in a row. A hundred in a row made no read stale.
+
+**Cost:** a post that waits is parsed twice. One caller's backlog now makes the whole cluster's reads stale, as a producer's does. So does a post that waits behind a long poll of an output, or behind replies that its client does not read.
+
+**Still open:** such posts still take an epoch each. The manual promises that a `POST` waits for the requests before it, so a read between two posts sees the first and not the second, and the two cannot share an epoch.
+Posts of about 1 MiB or more fill the limit, and those behind them count only once they have been read. The same holds while other connections hold the node's 8 MiB, and for a connection's first post if it is behind another request that has not started.
 The script is [bugs/core-interleaved-posts-lag](../../bugs/core-interleaved-posts-lag/run).
