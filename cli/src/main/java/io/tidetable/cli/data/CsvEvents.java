@@ -83,7 +83,27 @@ final class CsvEvents {
         if (isBlank(cells, 0) || line == header.line()) return;
         if (line < header.line()) leaveOutTitle(line, cells);
         else if (isHeaderToo(line, cells)) leaveOutHeader(line, cells);
-        else add(line, cells);
+        else {
+            checkNoHeaderFollows(line, cells);
+            add(line, cells);
+        }
+    }
+
+    /** Where a file without its last line end is joined to another, that one's header goes on in the last row's last cell. */
+    private void checkNoHeaderFollows(long line, List<CsvCell> cells) {
+        int last = header.fields().length - 1;
+        if (isBlank(cells, last + 1)) return;
+        List<String> tail =
+                cells.subList(last, cells.size()).stream().map(CsvCell::text).toList();
+        List<CsvCell> extra = cells.subList(last + 1, cells.size());
+        boolean allWords = extra.stream()
+                .allMatch(cell -> cell.isBlank() || mayBeName(cell.text().strip()));
+        int named = columnNames.fieldsNamedBy(extra) + (header.hasNameThatEnds(tail.getFirst()) ? 1 : 0);
+        if ((named < 2 && !(named == 1 && allWords)) || header.isRepeatedAtEndOf(tail)) return;
+        throw Lines.atLine(
+                line,
+                RefusedException.invalid("it is a header, joined to a row without a line end, and its columns are not"
+                        + " as in line " + header.line() + "; send such files apart"));
     }
 
     /** A row may have names of fields as its values, so one that names several is a header only if it is no likely row. */

@@ -54,6 +54,19 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields, Lis
         return folded(row.stream().map(CsvCell::text)).equals(folded(names.stream()));
     }
 
+    /** Whether the cell ends with the name of a column that the job reads. */
+    boolean hasNameThatEnds(String cell) {
+        return IntStream.range(0, fields.length)
+                .anyMatch(column -> fields[column] >= 0 && cell.endsWith(names.get(column)));
+    }
+
+    /** Whether those cells are this header again, after some other text in the first. */
+    boolean isRepeatedAtEndOf(List<String> cells) {
+        return cells.size() == names.size()
+                && cells.getFirst().endsWith(names.getFirst())
+                && cells.subList(1, cells.size()).equals(names.subList(1, names.size()));
+    }
+
     CsvHeader withDoubtfulTitles(List<Integer> lines) {
         return new CsvHeader(line, separator, names, fields, lines);
     }

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,25 +43,50 @@ final class EventFile {
 
     /** @param growing whether its last line may still be being written */
     Content read(String name, String file, boolean growing, Spool spool, Remarks remarks) throws IOException {
+        Likeness likeness = new Likeness();
+        StringBuilder opening = new StringBuilder();
+        Fingerprint fingerprint = read(name, file, growing, spool, remarks, likeness, opening);
+        likeness.end(remarks.skipped());
+        return content(fingerprint, opening, likeness);
+    }
+
+    /** Reads a finished file once more, in silence, for the runs of its lines after that many events. */
+    RunMarks runsAfter(long events, String name, String file, SourceRules rules) throws IOException {
+        RunMarks runs = new RunMarks();
+        AtomicLong seen = new AtomicLong();
+        LineHashes later = (hash, _) -> {
+            if (seen.incrementAndGet() > events) runs.add(hash);
+        };
+        try (Spool spool = new Spool(rules.again())) {
+            read(name, file, false, spool, new Remarks(_ -> {}, true), later, new StringBuilder());
+        }
+        return runs;
+    }
+
+    private Fingerprint read(
+            String name,
+            String file,
+            boolean growing,
+            Spool spool,
+            Remarks remarks,
+            LineHashes hashes,
+            StringBuilder opening)
+            throws IOException {
         Schema names = asNamedInFile(spool.source());
         EventJson json = options.json(remarks);
         JsonLinesReader.LineFormat events = (text, from, to, batch) -> json.add(text, from, to, names, batch);
-        Likeness likeness = new Likeness();
-        StringBuilder opening = new StringBuilder();
-        Fingerprint fingerprint = options.readAndHash(name, file, growing, input -> {
+        return options.readAndHash(name, file, growing, input -> {
             String start = input.peek(SNIFFED_BYTES);
             Optional<CsvHeader> header = header(start, names);
             opening.append(opening(start, header));
             if (header.isPresent())
-                new CsvEvents(spool, remarks, csv, header.get(), new ColumnNames(names), likeness).read(input);
+                new CsvEvents(spool, remarks, csv, header.get(), new ColumnNames(names), hashes).read(input);
             // The first line may be a comment or be cut, and is then a bad line like any other.
             else if (startsAsJson(start) || start.contains("\n{"))
-                new JsonLinesReader(events, spool, remarks, likeness).read(input);
+                new JsonLinesReader(events, spool, remarks, hashes).read(input);
             else throw unknownFormat(names);
             remarks.absentFields(spool.absentFields());
         });
-        likeness.end(remarks.skipped());
-        return content(fingerprint, opening, likeness);
     }
 
     /** Enough to find the file's stream. No line is checked, and its likeness is that of an empty file. */

@@ -151,6 +151,8 @@ public final class IngestCommand extends DataCommand {
             long uncompared = assumeSame && !unclear
                     ? Math.min(before, spool.records())
                     : resumption.check(client, spool, unclear ? Resumption.UNCLEAR_OFFSET : Resumption.ADVICE);
+            if (!applyWhole && found.grown() && before > 0 && spool.records() > before)
+                refuseJoinedFile(client, input, rules, content, before);
             if (rules.excused() > 0 && remarks.skipsBadLines() && spool.records() > before)
                 Futures.await(new Registers(client, spool.source())
                         .set(SourceRules.boundaryName(stream, rules.present()), rules.excused()));
@@ -169,6 +171,17 @@ public final class IngestCommand extends DataCommand {
             events.read(file, input.file(), streamName != null && !finished, spool, new Remarks(_ -> {}, true));
         }
         return loosest.excuseNeeded();
+    }
+
+    private void refuseJoinedFile(
+            Tidetable client, Rereadable input, SourceRules rules, EventFile.Content content, long committed)
+            throws IOException {
+        RunMarks newLines = events.runsAfter(committed, file, input.file(), rules);
+        if (content.likeness().goesOnWithAnother(newLines, new Registers(client, rules.schema())))
+            throw new IOException(
+                    "after its first " + committed + " events, which are committed, this file goes on with"
+                            + " the lines of another that was sent earlier. Nothing was applied, since those would count twice."
+                            + " Send the new lines from a file of their own, or apply all that follow with --apply-whole.");
     }
 
     private FileStreams.Found findStream(Tidetable client, Spool spool, Rereadable input, EventFile.Content content)

@@ -43,6 +43,13 @@ final class Likeness implements LineHashes {
                 Thread::startVirtualThread);
     }
 
+    /** Whether the lines by which this file has grown begin as another file did. It may well repeat its own start. */
+    boolean goesOnWithAnother(RunMarks newLines, Registers registers) {
+        List<String> marks = new ArrayList<>(newLines.starts());
+        marks.removeAll(runs.starts());
+        return Futures.await(registers.get(marks)).stream().anyMatch(mark -> mark > 0);
+    }
+
     void leaveMarks(Registers registers, SampleMarks.Verdict verdict) {
         List<CompletableFuture<Long>> sent = new ArrayList<>();
         runs.left().forEach(mark -> sent.add(registers.set(mark, 1)));

@@ -69,13 +69,18 @@ final class RunMarks {
 
     /** The marks that an earlier version of this file would have left, or one of up to twice its length. */
     List<String> sought() {
-        List<String> sought = new ArrayList<>();
-        for (long length : LENGTHS.headSet(count, true)) {
-            mark(0, length, 0).ifPresent(sought::add);
+        List<String> sought = new ArrayList<>(starts());
+        for (long length : LENGTHS.headSet(count, true))
             for (int shift = -1; shift <= 1; shift++)
                 mark(length, length, shift).ifPresent(sought::add);
-        }
         return sought;
+    }
+
+    /** The marks of earlier files that began with these lines. */
+    List<String> starts() {
+        return LENGTHS.headSet(count, true).stream()
+                .flatMap(length -> mark(0, length, 0).stream())
+                .toList();
     }
 
     private long changesIn(long from, long length) {

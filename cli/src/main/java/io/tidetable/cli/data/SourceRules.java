@@ -76,6 +76,11 @@ final class SourceRules {
         return rules;
     }
 
+    /** The same, for another reading. */
+    SourceRules again() {
+        return new SourceRules(present(), former, excused);
+    }
+
     /** As the running job has it. */
     Schema present() {
         return trial.source();

@@ -63,6 +63,32 @@ class EditedFilesTest extends LedgerCluster {
         assertThat(row("oldest").get("sum").asInt()).as("2,000 would be right").isEqualTo(2600);
     }
 
+    @Test
+    void joinedFilesAreRefusedButOneThatRepeatsItselfHasGrown() throws IOException {
+        String monday = day("joined", "mon");
+        String week = HEADER + monday + day("joined", "tue") + day("joined", "wed");
+        run("ingest", file(HEADER + monday)).json();
+        run("ingest", file(HEADER + day("joined", "tue"))).json();
+        assertThat(run("ingest", file(week)).error()).contains("would count twice");
+        assertThat(row("joined").get("sum").asInt()).isEqualTo(200);
+
+        run("ingest", file(HEADER + monday + monday)).json();
+        assertThat(row("joined").get("sum").asInt()).isEqualTo(300);
+    }
+
+    @Test
+    void expectedToFailSoAreTheyIfNewLinesComeBetween() throws IOException {
+        for (String day : new String[] {"mon", "wed"})
+            run("ingest", file(HEADER + day("gap", day))).json();
+        run("ingest", file(HEADER + day("gap", "mon") + day("gap", "tue") + day("gap", "wed")))
+                .json();
+        assertThat(row("gap").get("sum").asInt()).as("300 would be right").isEqualTo(400);
+    }
+
+    private static String day(String user, String name) {
+        return lines(100, n -> name + n + "," + user + ",1");
+    }
+
     /** Parts differ only in one line, far from their start. */
     private static String part(int number, String badAmount) {
         return HEADER + lines(100, n -> ",parts," + (n == 9 || n == 70 ? badAmount : n == 90 ? 1 + number : 1));

@@ -148,7 +148,11 @@ class EventFileTest {
                 "user,cents\na,1\nbuyer,cents\nb,2\n",
                 "user,cents,note\na,1,x\nuser,7d_views,city\nb,2,y\n",
                 "user,cents,p,q\na,1,,\nr,s,user,t\nx,2,b,\n",
-                "user,note\na,x\nuser, note\nb, y\n"
+                "user,note\na,x\nuser, note\nb, y\n",
+                "user,cents,note\na,1,x\nb,2,yuser,note,cents\nc,3,4\n",
+                "user,note\na,x\nb,ynote,user\nz,c\n",
+                "user,cents\na,1\nb,2user,age\nc,40\n",
+                "cents,user\n1,a\n2,bage,user\n40,c\n"
             })
     void joinedFilesWithOtherColumnsAreRefusedEvenIfBadLinesAreSkipped(String text) {
         assertThatThrownBy(() -> read(text, "--skip-bad-lines")).hasMessageContaining("line 3: it is a header");
@@ -166,6 +170,13 @@ class EventFileTest {
             })
     void joinedFilesWithTheSameColumnsGiveTheirRows(String text) throws IOException {
         assertThat(read(text)).containsExactly("[a, 0, x]", "[b, 0, y]");
+    }
+
+    @Test
+    void theSameHeaderOnARowWithoutItsEndMakesOneBadLine() throws IOException {
+        String text = "user,cents\na,1\nc,3user,cents\nb,2\n";
+        assertThatThrownBy(() -> read(text)).hasMessageContaining("line 3: it has 3 cells");
+        assertThat(read(text, "--skip-bad-lines")).containsExactly("[a, 1, ]", "[b, 2, ]");
     }
 
     @Test
