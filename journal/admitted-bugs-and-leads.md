@@ -150,4 +150,5 @@ An open row that names no test has none yet.
 | a node is added after the seeds have gone | fixed | `FailoverTest`, `NewLeaderTest` ([control-seat-change-never-ends](bugs/control-seat-change-never-ends.md)). |
 | a stop after an output's time was shortened | fixed | `OutputFloorsTest` ([clients-stop-drops-records-of-longer-time](bugs/clients-stop-drops-records-of-longer-time.md)). |
 | a cut-off broker that is not yet fenced | fixed | `BrokerSurveyTest` ([clients-kafka-cut-broker-hides-new-leader](bugs/clients-kafka-cut-broker-hides-new-leader.md)). |
+| the only named broker dies | fixed | `BrokerSurveyTest` ([clients-kafka-lost-bootstrap-broker-stalls](bugs/clients-kafka-lost-bootstrap-broker-stalls.md)). |
 | a topic's policy changes under a stopped source | open | It waits for a start, and loses nothing ([kafka-policy-change-stops-source](bugs/kafka-policy-change-stops-source.md)). LogCheckTest.expectedToFailATopicThatWasOnceCompactedIsReadOn. |
