@@ -71,9 +71,7 @@ final class BrokerSurvey implements AutoCloseable {
             if (agreed.isEmpty())
                 throw new IllegalStateException("the brokers " + disputed
                         + " do not know of each other, so some are cut off from Kafka's controller");
-            Map<String, String> steered = new HashMap<>(settings);
-            steered.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, String.join(",", agreed));
-            return steered;
+            return startingAt(agreed, settings);
         }
     }
 
@@ -133,6 +131,23 @@ final class BrokerSurvey implements AutoCloseable {
                 new DefaultHostResolver(),
                 null,
                 null);
+    }
+
+    static Map<String, String> startingAt(Set<String> addresses, Map<String, String> settings) {
+        Map<String, String> changed = new HashMap<>(settings);
+        changed.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, String.join(",", addresses));
+        return changed;
+    }
+
+    /** Whether some brokers answered in the last round, but none that the settings name, so that a new client would find none. */
+    boolean hasOutlivedNamed() {
+        return !last.agreed().isEmpty()
+                && bootstrap.stream().map(nodes::get).noneMatch(node -> node != null && lists.containsKey(node.idString()));
+    }
+
+    /** As {@link Verdict#steer} after the last round, and also past named brokers that have gone. */
+    Map<String, String> steer(Map<String, String> settings) {
+        return hasOutlivedNamed() ? startingAt(last.agreed(), settings) : last.steer(settings);
     }
 
     static Verdict once(Map<String, ?> settings) throws InterruptedException {

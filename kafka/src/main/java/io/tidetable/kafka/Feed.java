@@ -82,7 +82,10 @@ final class Feed implements AutoCloseable {
     /** The brokers that this feed's clients are kept away from, or null before the first survey. */
     private @Nullable Set<Integer> avoided;
 
-    /** The settings that keep them away. */
+    /** Whether they start from other brokers, since those that the settings name have gone. */
+    private boolean pastNamed;
+
+    /** The settings that steer them so. */
     private SourceSettings steered;
 
     /** A reading that a reader has found it cannot follow. */
@@ -243,10 +246,11 @@ final class Feed implements AutoCloseable {
     /** A client that knows a deposed broker stays with it, so all of them are made anew when the brokers' dispute changes. */
     private Brokers connect(BrokerSurvey survey) throws InterruptedException {
         BrokerSurvey.Verdict verdict = survey.ask(avoided == null ? BrokerSurvey.TIMEOUT : SURVEY);
-        if (!verdict.disputed().equals(avoided)) {
+        if (!verdict.disputed().equals(avoided) || survey.hasOutlivedNamed() != pastNamed) {
             stopReading();
             disconnect();
-            steered = settings.steeredBy(verdict);
+            steered = settings.steeredBy(survey);
+            pastNamed = survey.hasOutlivedNamed();
             avoided = verdict.disputed();
             if (!avoided.isEmpty()) LOG.warn("{} avoids the brokers {}, which others do not list", settings, avoided);
         }

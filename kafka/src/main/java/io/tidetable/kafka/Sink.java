@@ -26,6 +26,7 @@ final class Sink implements AutoCloseable {
     private final Path folder;
     private final SinkBacklog backlog;
     private final PageSize pageSize = new PageSize();
+    private final KnownBrokers brokers = new KnownBrokers();
     private final Thread thread;
     private volatile @Nullable String trouble;
     private volatile boolean closed;
@@ -69,7 +70,7 @@ final class Sink implements AutoCloseable {
         Thread watcher = Thread.startVirtualThread(() -> backlog.watch(pages));
         try {
             while (!closed) {
-                try (var writer = new SinkWriter(settings, cluster);
+                try (var writer = new SinkWriter(settings, cluster, brokers);
                         var spill = new Spill(folder)) {
                     write(new SinkPump(writer.transactions(), writer.start(), pages, pageSize, backlog, spill));
                 } catch (RuntimeException e) {

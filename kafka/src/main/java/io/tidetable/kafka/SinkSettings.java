@@ -89,9 +89,9 @@ record SinkSettings(String output, String topic, String start, Map<String, Strin
     }
 
     /** For clients that keep away from any broker which has been deposed by now. Blocks. */
-    SinkSettings steered() throws InterruptedException {
+    SinkSettings steered(KnownBrokers brokers) throws InterruptedException {
         return new SinkSettings(
-                output, topic, start, BrokerSurvey.once(passedOn).steer(passedOn));
+                output, topic, start, brokers.steer(passedOn));
     }
 
     /** The partition whose committed offset holds the sink's cursor. */

@@ -27,11 +27,11 @@ final class SinkWriter implements AutoCloseable {
     private final Inheritance inheritance;
     private final SinkProgress start;
 
-    SinkWriter(SinkSettings settings, Tidetable cluster) throws InterruptedException {
+    SinkWriter(SinkSettings settings, Tidetable cluster, KnownBrokers brokers) throws InterruptedException {
         this.settings = settings;
         this.cluster = cluster;
         String id = id(cluster.map().cluster());
-        SinkSettings steered = settings.steered();
+        SinkSettings steered = settings.steered(brokers);
         ConsumerGroupMetadata group;
         // The producer would make a topic of a mistyped name, if the broker lets it.
         try (var consumer = consumer(steered, id)) {
@@ -45,7 +45,7 @@ final class SinkWriter implements AutoCloseable {
         try {
             producer.initTransactions();
             // Surveyed again after the fence: a coordinator that was deposed before it would give an old cursor.
-            steered = settings.steered();
+            steered = settings.steered(brokers);
             try (var consumer = consumer(steered, id)) {
                 start = resume(consumer, steered);
             }

@@ -152,9 +152,9 @@ record SourceSettings(
                 && passedOn.equals(other.passedOn);
     }
 
-    SourceSettings steeredBy(BrokerSurvey.Verdict verdict) {
+    SourceSettings steeredBy(BrokerSurvey survey) {
         return new SourceSettings(
-                format, topic, ownStart, start, startFor, skipExpired, readers, verdict.steer(passedOn));
+                format, topic, ownStart, start, startFor, skipExpired, readers, survey.steer(passedOn));
     }
 
     Catalog.Source source() {

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.kafka.common.Uuid;
@@ -58,8 +59,25 @@ class BrokerSurveyTest {
             assertThat(survey.ask(BrokerSurvey.TIMEOUT).steer(settings))
                     .containsEntry("bootstrap.servers", two.address());
         }
-        assertThat(new SinkSettings("out", "out", "", settings).steered().consumerConfig("id"))
+        assertThat(new SinkSettings("out", "out", "", settings).steered(new KnownBrokers()).consumerConfig("id"))
                 .containsEntry("bootstrap.servers", two.address());
+    }
+
+    @Test
+    void newClientsOfSourcesAndSinksOutliveTheOnlyBrokerThatIsNamed() throws Exception {
+        one.listed = two.listed = List.of(one, two);
+        Map<String, String> settings = Map.of("bootstrap.servers", one.address());
+        var sinks = new KnownBrokers();
+        try (var survey = new BrokerSurvey(settings, null)) {
+            survey.ask(BrokerSurvey.TIMEOUT);
+            assertThat(List.of(survey.steer(settings), sinks.steer(settings))).containsOnly(settings);
+
+            one.die();
+            two.listed = List.of(two);
+            survey.ask(BrokerSurvey.TIMEOUT);
+            assertThat(survey.steer(settings)).containsEntry("bootstrap.servers", two.address());
+            assertThat(sinks.steer(settings).get("bootstrap.servers")).contains(two.address());
+        }
     }
 
     @Test
@@ -148,6 +166,7 @@ class BrokerSurveyTest {
     private final class Stub {
         final int id;
         final ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+        final List<Socket> sockets = new CopyOnWriteArrayList<>();
         volatile List<Stub> listed = List.of();
         volatile int morePartitions;
         volatile int leaderEpoch;
@@ -157,9 +176,15 @@ class BrokerSurveyTest {
             var _ = threads.submit(() -> {
                 while (true) {
                     Socket socket = server.accept();
+                    sockets.add(socket);
                     var _ = threads.submit(() -> serve(socket));
                 }
             });
+        }
+
+        void die() throws IOException {
+            server.close();
+            for (Socket socket : sockets) socket.close();
         }
 
         String address() {
