@@ -36,6 +36,12 @@ public record Listing(long epoch, List<Entry> rows, long cursor) {
         byte[] bytes = packed.toBytes();
         // Packing it and reading it back gives it the type that rows have.
         Object wanted = Values.readExact(declared, bytes, new PackedReader(bytes, 0, bytes.length));
-        return entry -> Objects.deepEquals(entry.row.exactValues().get(number), wanted);
+        return entry -> isSame(entry.row.exactValues().get(number), wanted);
+    }
+
+    /** Zero has two forms, which are one number. */
+    private static boolean isSame(Object value, Object wanted) {
+        return Objects.deepEquals(value, wanted)
+                || (value instanceof Double real && wanted instanceof Double other && real == other.doubleValue());
     }
 }

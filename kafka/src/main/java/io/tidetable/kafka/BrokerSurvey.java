@@ -142,7 +142,9 @@ final class BrokerSurvey implements AutoCloseable {
     /** Whether some brokers answered in the last round, but none that the settings name, so that a new client would find none. */
     boolean hasOutlivedNamed() {
         return !last.agreed().isEmpty()
-                && bootstrap.stream().map(nodes::get).noneMatch(node -> node != null && lists.containsKey(node.idString()));
+                && bootstrap.stream()
+                        .map(nodes::get)
+                        .noneMatch(node -> node != null && lists.containsKey(node.idString()));
     }
 
     /** As {@link Verdict#steer} after the last round, and also past named brokers that have gone. */

@@ -90,8 +90,7 @@ record SinkSettings(String output, String topic, String start, Map<String, Strin
 
     /** For clients that keep away from any broker which has been deposed by now. Blocks. */
     SinkSettings steered(KnownBrokers brokers) throws InterruptedException {
-        return new SinkSettings(
-                output, topic, start, brokers.steer(passedOn));
+        return new SinkSettings(output, topic, start, brokers.steer(passedOn));
     }
 
     /** The partition whose committed offset holds the sink's cursor. */

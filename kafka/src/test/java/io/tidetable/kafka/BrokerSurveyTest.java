@@ -59,7 +59,9 @@ class BrokerSurveyTest {
             assertThat(survey.ask(BrokerSurvey.TIMEOUT).steer(settings))
                     .containsEntry("bootstrap.servers", two.address());
         }
-        assertThat(new SinkSettings("out", "out", "", settings).steered(new KnownBrokers()).consumerConfig("id"))
+        assertThat(new SinkSettings("out", "out", "", settings)
+                        .steered(new KnownBrokers())
+                        .consumerConfig("id"))
                 .containsEntry("bootstrap.servers", two.address());
     }
 
