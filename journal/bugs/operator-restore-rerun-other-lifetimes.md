@@ -1,11 +1,12 @@
-# A restore that is run again with `--restart-lifetimes` lacks rows (open)
+# A restore that is run again with `--restart-lifetimes` lacks rows
 
 Found by a model testing the operator's tools.
 
-**Shows:** an interrupted restore is run again on the same cluster, now with that option. It reports 700 rows, but a table that the first run had sent keeps its old deadlines, and is empty.
+**Showed:** an interrupted restore is run again on the same cluster, now with that option. It reports 700 rows, but a table that the first run had sent keeps its old deadlines, and is empty.
 
-**Cause, by reading:** neither `tidetable.restoring` nor the streams' names record the option, so the second run goes on from each stream's position. It should refuse.
+**Cause:** nothing recorded the option, so the second run went on from each stream's position.
 
-**Fix:** none has been tried.
+**Fix:** before its first row, a run leaves its choice as a stream without events. A run with the other choice is refused, also after the restore has finished.
+Sending all rows again was not chosen: the manual already says that the option needs a new cluster.
 
-**Test:** `bugs/operator-restore-rerun-other-lifetimes`.
+**Test:** `UnfinishedRestoreTest`. **Cost:** none.

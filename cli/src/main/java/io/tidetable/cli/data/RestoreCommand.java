@@ -56,16 +56,19 @@ public final class RestoreCommand extends DataCommand {
                 rows.redirectLetters(sources);
                 sourceHere = sources::name;
             }
-            if (state == RestoreTarget.State.FINISHED) {
+            if (state == RestoreTarget.State.ENDED) {
+                target.requireLifetimes(dated);
                 target.requireUnchanged(job, rows);
                 remark("an earlier run had finished this restore, so nothing was sent");
             } else {
+                target.fixLifetimes(dated);
                 if (dated)
                     for (String table : rows.spools().keySet()) remarkOnExpired(table, rows, target.batchMillis());
                 for (Spool spool : rows.spools().values()) spool.sendRows(client, target.streamPrefix(), false);
                 if (manifest.hasDeadlinesAndKeys()) BackupKeys.restore(client, folder);
-                BackupStreams.restore(client, manifest.streams(), checksums, sourceHere);
                 sinks.restore(client, target.streamPrefix(), target::batchMillis);
+                target.markLoaded();
+                BackupStreams.restore(client, manifest.streams(), checksums, sourceHere);
                 target.finish(job);
             }
         }

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * The cluster that a backup is restored into. The running job says how far that has got: the first step deploys the
@@ -26,14 +27,23 @@ import java.util.regex.Pattern;
  */
 record RestoreTarget(Tidetable client, BackupManifest manifest) {
     private static final String KAFKA_PARAMETERS = "kafka.";
-    private static final Pattern LOADING_STREAM = Pattern.compile(Restoring.STREAM_PREFIX + "[-0-9a-f]{36}-\\d+");
+    private static final Pattern LOADING_STREAM = Pattern.compile(Restoring.STREAM_PREFIX + "[-0-9a-f]{36}-(\\d+|[A-Z_]+)");
     private static final int SCAN_THREADS = 8;
 
     enum State {
         EMPTY,
         /** An earlier run has loaded some of this backup. */
         INTERRUPTED,
-        FINISHED
+        /** An earlier run has finished, or was given up. {@link #requireUnchanged} tells which. */
+        ENDED
+    }
+
+    /** What a run leaves for later ones, each as a stream without events. */
+    private enum Mark {
+        DEADLINES_KEPT,
+        LIFETIMES_RESTARTED,
+        /** All is there but the streams' offsets. Those come last, since a closure among them may cover this name. */
+        LOADED
     }
 
     /** @throws IllegalStateException if the cluster holds anything that this backup did not put there */
@@ -48,7 +58,7 @@ record RestoreTarget(Tidetable client, BackupManifest manifest) {
             }
             return client.admin().job().job().restoring().equals(Optional.of(manifest.restoring()))
                     ? State.INTERRUPTED
-                    : State.FINISHED;
+                    : State.ENDED;
         });
     }
 
@@ -78,6 +88,24 @@ record RestoreTarget(Tidetable client, BackupManifest manifest) {
         state();
     }
 
+    /** Before any row is sent. A later run goes on where this one stops, so it must date the rows as this one does. */
+    void fixLifetimes(boolean keepsDeadlines) {
+        requireLifetimes(keepsDeadlines);
+        leave(keepsDeadlines ? Mark.DEADLINES_KEPT : Mark.LIFETIMES_RESTARTED);
+        requireLifetimes(keepsDeadlines); // Another run may have begun meanwhile.
+    }
+
+    void requireLifetimes(boolean keepsDeadlines) {
+        if (has(keepsDeadlines ? Mark.LIFETIMES_RESTARTED : Mark.DEADLINES_KEPT))
+            throw new IllegalStateException("an earlier run began this restore %s --restart-lifetimes, and its rows"
+                            .formatted(keepsDeadlines ? "with" : "without")
+                    + " stay as they were sent. Run it the same way again, or restore into a new cluster");
+    }
+
+    void markLoaded() {
+        leave(Mark.LOADED);
+    }
+
     void finish(JobSpec job) {
         client.admin().deploy(job, Set.of("*"));
         awaitJob();
@@ -85,6 +113,12 @@ record RestoreTarget(Tidetable client, BackupManifest manifest) {
 
     /** A run that is cut short just as it finishes may be run again. A later one cannot undo what has happened since. */
     void requireUnchanged(JobSpec job, BackupRows rows) throws IOException {
+        Set<BackupManifest.Offset> offsets = client.withSnapshot(snapshot -> snapshot.streams().stream()
+                .map(stream -> asBackedUp(stream, snapshot))
+                .collect(Collectors.toSet()));
+        if (!has(Mark.LOADED)
+                || !manifest.streams().stream().allMatch(each -> each.nextOffset() == 0 || offsets.contains(each)))
+            throw notEmpty("this one has rows from an earlier run, which was given up or was an earlier release's");
         JobSpec running = client.admin().job().job();
         if (!Arrays.equals(running.jar(), job.jar()) || !running.parameters().equals(job.parameters()))
             throw changed("its job");
@@ -103,19 +137,35 @@ record RestoreTarget(Tidetable client, BackupManifest manifest) {
         });
     }
 
-    /** Whether a run of this same restore has sent rows. Refuses any stream that such a run did not leave. */
+    /** Whether a run of this same restore has begun to load. Refuses any stream that such a run did not leave. */
     private boolean hasLoaded(Snapshot snapshot) {
         Set<BackupManifest.Offset> restored = new HashSet<>(manifest.streams());
         boolean loaded = false;
         for (Reply.StreamOffset stream : snapshot.streams()) {
-            String source = snapshot.catalog().sources().get(stream.source()).name();
-            var offset = new BackupManifest.Offset(
-                    manifest.isExact() ? source : RestoredSources.role(source), stream.stream(), stream.nextOffset());
             if (stream.stream().startsWith(streamPrefix())) loaded = true;
-            else if (!restored.contains(offset))
+            else if (!restored.contains(asBackedUp(stream, snapshot)))
                 throw notEmpty("it has taken events from stream '" + DataCommand.printable(stream.stream()) + "'");
         }
         return loaded;
+    }
+
+    private BackupManifest.Offset asBackedUp(Reply.StreamOffset stream, Snapshot snapshot) {
+        String source = snapshot.catalog().sources().get(stream.source()).name();
+        return new BackupManifest.Offset(
+                manifest.isExact() ? source : RestoredSources.role(source), stream.stream(), stream.nextOffset());
+    }
+
+    private void leave(Mark mark) {
+        var position = new Reply.StreamOffset(client.source(Catalog.LETTER_SOURCE).number(), streamOf(mark), 1);
+        Futures.await(client.admin().restoreStream(new Reply.StreamChecksums(position, List.of())));
+    }
+
+    private boolean has(Mark mark) {
+        return Futures.await(client.position(Catalog.LETTER_SOURCE, streamOf(mark))) > 0;
+    }
+
+    private String streamOf(Mark mark) {
+        return streamPrefix() + "-" + mark;
     }
 
     private void awaitJob() {
