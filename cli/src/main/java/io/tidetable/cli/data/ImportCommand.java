@@ -27,7 +27,10 @@ public final class ImportCommand extends DataCommand {
         Remarks remarks = options.remarks(this::remark);
         ExportJson lines = new ExportJson(client.table(table), options.json(remarks));
         try (Spool spool = new Spool(client.source(Catalog.IMPORT_PREFIX + table))) {
-            options.read(file, input -> new JsonLinesReader(lines::add, spool, remarks).read(input));
+            JsonLinesReader.LineFormat format = PackedRecords.areIn(table)
+                    ? new ImportedRecords(table, client.map().catalog(), lines::add, remarks)
+                    : lines::add;
+            options.read(file, input -> new JsonLinesReader(format, spool, remarks).read(input));
             remarks.absentFields(spool.absentFields());
             if (lines.expired() > 0)
                 remark("leaving out " + lines.expired() + " rows that had expired before the backup was taken");

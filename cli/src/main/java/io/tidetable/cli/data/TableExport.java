@@ -64,11 +64,13 @@ final class TableExport {
             OutputStream out,
             UnaryOperator<byte[]> finish) {
         LongAdder rows = new LongAdder();
+        // A backup has the whole catalog.
+        var layouts = expiry == null && PackedRecords.areIn(table) ? PackedRecords.layouts(table, snapshot.catalog()) : null;
         try (Progress progress = Progress.ofRecords(table, Progress.UNKNOWN)) {
             Consumer<RowPage> writer = page -> {
                 JsonText text = new JsonText(4 * page.bytes().length);
                 int count = ExportJson.write(
-                        text, page, snapshot.epoch(), expiry != null ? expiry : ExportJson.Expiry.NONE);
+                        text, page, snapshot.epoch(), expiry != null ? expiry : ExportJson.Expiry.NONE, layouts);
                 append(out, finish.apply(text.toBytes()));
                 rows.add(count);
                 progress.add(count);

@@ -9,16 +9,23 @@ import io.tidetable.client.UnknownNameException;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.client.Row;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.atomic.LongAdder;
 import tools.jackson.core.JsonToken;
 
 /**
  * The lines of an export: {@code {"key": …, "epoch": …, "row": {…}}}. A key that is not UTF-8 is given as
  * {@code "key_base64"} instead. In a backup, a row that expires also has {@code "expires_ms"}, and
- * {@code "expired": true} if it is there only so that its expiry is reported.
+ * {@code "expired": true} if it is there only so that its expiry is reported. A row that holds packed records may have their
+ * {@code "fields"}.
  */
 public final class ExportJson {
+    public static final String FIELDS = "fields";
+
     static final String KEY = "key";
     static final String BINARY_KEY = "key_base64";
     private static final String EPOCH = "epoch";
@@ -55,6 +62,12 @@ public final class ExportJson {
 
     /** The same, and marks the rows that had expired. */
     public static int write(JsonText out, RowPage page, long epoch, Expiry expiry) {
+        return write(out, page, epoch, expiry, null);
+    }
+
+    /** @param fieldsOf gives a row's "fields" as JSON in ASCII, or null if it has none */
+    public static int write(
+            JsonText out, RowPage page, long epoch, Expiry expiry, @Nullable Function<Row, @Nullable String> fieldsOf) {
         byte[] bytes = page.bytes();
         Schema given = page.table();
         boolean dated = hasDeadline(given);
@@ -79,7 +92,10 @@ public final class ExportJson {
                 if (expiry.hasPassed(deadline, bytes, row, in.position()))
                     out.name(EXPIRED).raw("true");
             }
-            out.name(ROW).row(own, bytes, row, in.position()).raw("}\n");
+            out.name(ROW).row(own, bytes, row, in.position());
+            String fields = fieldsOf == null ? null : fieldsOf.apply(new Row(own, Arrays.copyOfRange(bytes, row, in.position())));
+            if (fields != null) out.name(FIELDS).raw(fields);
+            out.raw("}\n");
         }
         return rows;
     }
@@ -140,7 +156,7 @@ public final class ExportJson {
                         fields.readFields(in, table, hasDeadline(batch.source()) ? 2 : 1, batch);
                         hasRow = true;
                     }
-                    case EPOCH -> in.skipChildren();
+                    case EPOCH, FIELDS -> in.skipChildren();
                     case EXPIRED -> {
                         if (!token.isBoolean()) throw RefusedException.invalid("'" + name + "' takes true or false");
                         gone = token == JsonToken.VALUE_TRUE && !hasDeadline(batch.source());
