@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.cluster.LocalCluster;
+import io.tidetable.client.json.ExportJson;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -36,7 +37,17 @@ final class Fixtures {
     static Set<JsonNode> export(LocalCluster cluster, Path scratch, String table) throws IOException {
         Path file = scratch.resolve("export.jsonl");
         Run.on(cluster, "export", table, "-o", file).json();
-        return rows(Files.newInputStream(file));
+        return rows(Files.newInputStream(file)).stream()
+                .map(line -> PackedRecords.areIn(table) ? withoutFields(line) : line)
+                .collect(Collectors.toSet());
+    }
+
+    /** The releases did not say by which fields a record is packed. Today each that has a source must. */
+    private static JsonNode withoutFields(JsonNode line) {
+        JsonNode source = line.at("/row/source");
+        boolean hasSource = source.isMissingNode() || !source.asString().matches("|(undecoded|backup):.*");
+        assertThat(!line.path(ExportJson.FIELDS).isEmpty()).as(line.toString()).isEqualTo(hasSource);
+        return line.deepCopy().asObject().without(ExportJson.FIELDS);
     }
 
     static Set<JsonNode> rows(InputStream export) throws IOException {
