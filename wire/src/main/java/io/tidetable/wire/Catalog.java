@@ -82,10 +82,12 @@ public record Catalog(int version, List<Table> tables, List<Source> sources) {
         return name.startsWith(prefix) && !name.startsWith(HELD_INFIX, prefix.length() - 1);
     }
 
-    /** Whether the current job has timers, which event time needs too. */
+    /** Whether the current job has timers, which event time needs too. A stage named "timer" has only a number after the prefix. */
     public boolean hasTimers() {
         return sources.stream()
-                .anyMatch(source -> source.live() && source.name().startsWith(TIMER_PREFIX));
+                .anyMatch(source -> source.live()
+                        && source.name().startsWith(TIMER_PREFIX)
+                        && !Character.isDigit(source.name().charAt(TIMER_PREFIX.length())));
     }
 
     /** Whether the current job takes the changes of the table of that number, and so is told of each expiry. */

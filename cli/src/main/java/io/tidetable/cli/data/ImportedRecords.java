@@ -78,9 +78,10 @@ record ImportedRecords(String table, Catalog catalog, JsonLinesReader.LineFormat
         letter.put("source", SET_ASIDE_PREFIX + source);
         remarks.sayOnce(
                 SET_ASIDE_PREFIX + source,
-                DataCommand.printable("this cluster has no source '%s' that can hold all its letters, whose fields are %s."
-                                .formatted(source, layout.names())
-                        + " Those get the source '" + SET_ASIDE_PREFIX + source
-                        + "', and are not sent. Import them again after deploying a job that has those fields"));
+                DataCommand.printable(
+                        "this cluster has no source '%s' that can hold all its letters, whose fields are %s."
+                                        .formatted(source, layout.names())
+                                + " Those get the source '" + SET_ASIDE_PREFIX + source
+                                + "', and are not sent. Import them again after deploying a job that has those fields"));
     }
 }

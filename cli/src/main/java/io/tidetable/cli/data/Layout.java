@@ -38,8 +38,10 @@ record Layout(List<Catalog.Field> fields) {
                 FieldType type = FieldType.valueOf(field.required("type").asString());
                 int size = field.path("size").asInt(0);
                 if (size < 0 || size > Limits.EVENT_BYTES) throw new IllegalArgumentException();
-                List<String> choices =
-                        field.path("choices").valueStream().map(JsonNode::asString).toList();
+                List<String> choices = field.path("choices")
+                        .valueStream()
+                        .map(JsonNode::asString)
+                        .toList();
                 fields.add(plain(field.required("name").asString(), type, size, choices));
             }
             return new Layout(fields);
@@ -52,7 +54,9 @@ record Layout(List<Catalog.Field> fields) {
     String toJson() {
         var json = MAPPER.createArrayNode();
         for (Catalog.Field field : fields) {
-            var entry = json.addObject().put("name", field.name()).put("type", field.type().name());
+            var entry = json.addObject()
+                    .put("name", field.name())
+                    .put("type", field.type().name());
             if (field.size() > 0) entry.put("size", field.size());
             if (!field.choices().isEmpty()) field.choices().forEach(entry.putArray("choices")::add);
         }
@@ -90,7 +94,8 @@ record Layout(List<Catalog.Field> fields) {
                     if (present || !Objects.deepEquals(value, defaults.get(place))) width = Math.max(width, place + 1);
                 }
             }
-            return Optional.of(Row.of(new Schema("", 0, other.fields), values.subList(0, width)).packed());
+            return Optional.of(Row.of(new Schema("", 0, other.fields), values.subList(0, width))
+                    .packed());
         } catch (MalformedException | RefusedException _) {
             return Optional.empty();
         }
@@ -113,7 +118,9 @@ record Layout(List<Catalog.Field> fields) {
         return field.name().equals(other.name())
                 && field.type() == other.type()
                 && (field.type() == FieldType.FLOATS ? field.size() == other.size() : field.size() <= other.size())
-                && field.choices().equals(choices.subList(0, Math.min(choices.size(), field.choices().size())));
+                && field.choices()
+                        .equals(choices.subList(
+                                0, Math.min(choices.size(), field.choices().size())));
     }
 
     private static Catalog.Field plain(String name, FieldType type, int size, List<String> choices) {

@@ -23,7 +23,8 @@ final class PackedRecords {
     static Function<Row, @Nullable String> layouts(String table, Catalog catalog) {
         Map<String, Optional<String>> bySource = new ConcurrentHashMap<>();
         Function<String, @Nullable String> ofSource = source -> bySource.computeIfAbsent(
-                        source, _ -> find(source, catalog).map(found -> Layout.of(found).toJson()))
+                        source,
+                        _ -> find(source, catalog).map(found -> Layout.of(found).toJson()))
                 .orElse(null);
         if (table.equals(Catalog.DEAD_LETTERS)) return letter -> ofSource.apply(letter.getString("source"));
         String waiting = sourceOfWaiting(table).map(ofSource).orElse(null);

@@ -27,7 +27,8 @@ import java.util.stream.Collectors;
  */
 record RestoreTarget(Tidetable client, BackupManifest manifest) {
     private static final String KAFKA_PARAMETERS = "kafka.";
-    private static final Pattern LOADING_STREAM = Pattern.compile(Restoring.STREAM_PREFIX + "[-0-9a-f]{36}-(\\d+|[A-Z_]+)");
+    private static final Pattern LOADING_STREAM =
+            Pattern.compile(Restoring.STREAM_PREFIX + "[-0-9a-f]{36}-(\\d+|[A-Z_]+)");
     private static final int SCAN_THREADS = 8;
 
     enum State {
@@ -156,7 +157,8 @@ record RestoreTarget(Tidetable client, BackupManifest manifest) {
     }
 
     private void leave(Mark mark) {
-        var position = new Reply.StreamOffset(client.source(Catalog.LETTER_SOURCE).number(), streamOf(mark), 1);
+        var position =
+                new Reply.StreamOffset(client.source(Catalog.LETTER_SOURCE).number(), streamOf(mark), 1);
         Futures.await(client.admin().restoreStream(new Reply.StreamChecksums(position, List.of())));
     }
 

@@ -36,7 +36,8 @@ class ImportedLettersTest {
                 var cents = source.integer("cents");
                 var items = source.integer("items");
                 var keyed = source.keyBy(customer);
-                if (name.equals("visits")) keyed = keyed.inEventTime(source.eventTime(cents, Duration.ofDays(1)), cents);
+                if (name.equals("visits"))
+                    keyed = keyed.inEventTime(source.eventTime(cents, Duration.ofDays(1)), cents);
                 keyed.fold("add_" + name, customers, (order, row, _) -> {
                     if (!mended) throw new IllegalStateException("a bug");
                     row.add(spent, order.get(cents));
@@ -66,11 +67,13 @@ class ImportedLettersTest {
                 Run.on(first, "ingest", event, "--source", source).json();
             }
             Run.on(first, "job", "deploy", "--param", "mended=1").json();
-            Run.on(first, "export", "dead_letters", "-o", folder.resolve("letters")).json();
+            Run.on(first, "export", "dead_letters", "-o", folder.resolve("letters"))
+                    .json();
             Run.on(first, "export", WAITING, "-o", folder.resolve("waiting")).json();
             Run.on(first, "import", WAITING, folder.resolve("waiting")).json();
         }
-        second = LocalCluster.start(folder.resolve("second"), options.with("param", "mended=1").with("param", "refunds=0"));
+        second = LocalCluster.start(
+                folder.resolve("second"), options.with("param", "mended=1").with("param", "refunds=0"));
     }
 
     @AfterAll
@@ -88,7 +91,10 @@ class ImportedLettersTest {
         Run imported = Run.on(second, "import", "dead_letters", file(letter("refunds")));
         assertThat(imported.err()).contains("foreign:refunds");
         Run.on(second, "job", "deploy", "--param", "refunds=1").json();
-        assertThat(Run.on(second, "dead-letters", "resend", "--stage", "add_refunds").json().get("kept").asInt())
+        assertThat(Run.on(second, "dead-letters", "resend", "--stage", "add_refunds")
+                        .json()
+                        .get("kept")
+                        .asInt())
                 .isOne();
 
         assertThat(importAndResend("refunds", letter("refunds"))).hasToString("{\"spent\":250,\"bought\":3}");
@@ -105,7 +111,8 @@ class ImportedLettersTest {
     void expectedToFailALetterFromAnEarlierReleasesExportIsReadByNames() throws IOException {
         String old = letter("old_orders").replaceFirst(",\"fields\":.*]", "");
         JsonNode row = importAndResend("old_orders", old);
-        assertThatThrownBy(() -> assertThat(row.get("spent").asInt()).isEqualTo(250)).isInstanceOf(AssertionError.class);
+        assertThatThrownBy(() -> assertThat(row.get("spent").asInt()).isEqualTo(250))
+                .isInstanceOf(AssertionError.class);
     }
 
     private static String letter(String source) throws IOException {
@@ -122,6 +129,8 @@ class ImportedLettersTest {
     private static JsonNode importAndResend(String source, String letter) throws IOException {
         Run.on(second, "import", "dead_letters", file(letter)).json();
         Run.on(second, "dead-letters", "resend", "--stage", "add_" + source).json();
-        return Run.on(second, "get", "customers", "of " + source, "--sync").json().at("/rows/0");
+        return Run.on(second, "get", "customers", "of " + source, "--sync")
+                .json()
+                .at("/rows/0");
     }
 }

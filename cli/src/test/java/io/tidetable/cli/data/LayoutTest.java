@@ -44,10 +44,14 @@ class LayoutTest {
 
     @Test
     void aRecordThatDoesNotFitIsNotRepacked() {
-        assertThat(repack(layout(USER), layout(field("user", FieldType.STRING, 2)), "ann")).isEmpty();
-        assertThat(repack(layout(CENTS), layout(field("cents", FieldType.DOUBLE, 0)), 5L)).isEmpty();
-        assertThat(repack(layout(KIND), layout(field("kind", FieldType.CHOICE, 0, "thé")), "coffee")).isEmpty();
-        assertThat(layout(USER, CENTS).repack(new byte[] {9, 'a'}, layout(CENTS, USER))).isEmpty();
+        assertThat(repack(layout(USER), layout(field("user", FieldType.STRING, 2)), "ann"))
+                .isEmpty();
+        assertThat(repack(layout(CENTS), layout(field("cents", FieldType.DOUBLE, 0)), 5L))
+                .isEmpty();
+        assertThat(repack(layout(KIND), layout(field("kind", FieldType.CHOICE, 0, "thé")), "coffee"))
+                .isEmpty();
+        assertThat(layout(USER, CENTS).repack(new byte[] {9, 'a'}, layout(CENTS, USER)))
+                .isEmpty();
     }
 
     @Test
@@ -58,13 +62,16 @@ class LayoutTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"null", "{}", "[1]", "[{\"name\":\"a\"}]", "[{\"name\":\"a\",\"type\":\"FLOATS\",\"size\":-1}]"})
+    @ValueSource(
+            strings = {"null", "{}", "[1]", "[{\"name\":\"a\"}]", "[{\"name\":\"a\",\"type\":\"FLOATS\",\"size\":-1}]"})
     void otherJsonIsRefused(String json) {
-        assertThatThrownBy(() -> Layout.parse(JsonMapper.shared().readTree(json))).isInstanceOf(RefusedException.class);
+        assertThatThrownBy(() -> Layout.parse(JsonMapper.shared().readTree(json)))
+                .isInstanceOf(RefusedException.class);
     }
 
     private static Optional<String> repack(Layout from, Layout to, Object... values) {
-        byte[] record = Row.of(new Schema("", 0, from.fields()), List.of(values)).packed();
+        byte[] record =
+                Row.of(new Schema("", 0, from.fields()), List.of(values)).packed();
         return from.repack(record, to).map(packed -> new Row(new Schema("", 0, to.fields()), packed).toString());
     }
 

@@ -2,6 +2,7 @@ package io.tidetable.client.json;
 
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
+import io.tidetable.client.Row;
 import io.tidetable.client.RowKey;
 import io.tidetable.client.RowPage;
 import io.tidetable.client.Schema;
@@ -9,12 +10,11 @@ import io.tidetable.client.UnknownNameException;
 import io.tidetable.wire.Deadlines;
 import io.tidetable.wire.Packed;
 import io.tidetable.wire.PackedReader;
-import io.tidetable.client.Row;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.LongAdder;
 import tools.jackson.core.JsonToken;
 
 /**
@@ -93,7 +93,9 @@ public final class ExportJson {
                     out.name(EXPIRED).raw("true");
             }
             out.name(ROW).row(own, bytes, row, in.position());
-            String fields = fieldsOf == null ? null : fieldsOf.apply(new Row(own, Arrays.copyOfRange(bytes, row, in.position())));
+            String fields = fieldsOf == null
+                    ? null
+                    : fieldsOf.apply(new Row(own, Arrays.copyOfRange(bytes, row, in.position())));
             if (fields != null) out.name(FIELDS).raw(fields);
             out.raw("}\n");
         }

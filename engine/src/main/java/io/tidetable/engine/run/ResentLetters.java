@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
 final class ResentLetters {
     /** Its group is the stage's name, without the number that a changed input gave the source. */
     private static final Pattern RETRY_SOURCE =
-            Pattern.compile(Catalog.RETRY_PREFIX + "(?:held:|timer:)?(.+?)(?::\\d+)?");
+            Pattern.compile(Catalog.RETRY_PREFIX + "(?:held:|timer:)?(\\D.*?)(?::\\d+)?");
 
     /** A deadline that has passed in every epoch. A row that is restored with it is gone at once. */
     private static final long LONG_AGO = 1;
