@@ -138,6 +138,11 @@ An open row that names no test has none yet.
 | `--assume-same` drops good lines | fixed | `NewerRulesTest` ([ingest-two-deploys-drop-good-lines](bugs/ingest-two-deploys-drop-good-lines.md)). |
 | a field that the release added | fixed in part | `WidenedResendsTest` and `faults/upgrade` ([operator-resend-across-upgrade-gets-409](bugs/operator-resend-across-upgrade-gets-409.md)). Three rare kinds of resend are still said to differ. |
 | an old backup strands a look-up's letters | fixed | `RestoredSourcesTest` and `faults/upgrade` ([operator-old-backup-strands-lookup-letters](bugs/operator-old-backup-strands-lookup-letters.md)). |
+| imported letters are misread | fixed in part | `ImportedLettersTest` ([operator-imported-letters-misread](bugs/operator-imported-letters-misread.md)). An earlier release's export does not say how they are packed. |
+| a restore that was given up says "restored" | fixed | `UnfinishedRestoreTest` ([operator-restore-given-up-says-restored](bugs/operator-restore-given-up-says-restored.md)). |
+| a restore goes on with other lifetimes | fixed | `UnfinishedRestoreTest` ([operator-restore-rerun-other-lifetimes](bugs/operator-restore-rerun-other-lifetimes.md)). |
+| a stage named `held`, `timer` or `output` | fixed | `PrefixNamesTest` ([clients-stage-named-held-strands-letters](bugs/clients-stage-named-held-strands-letters.md)). It did not repeat for `output`. |
+| a resent `(read)` letter holds the event clock | as designed | A resend is one more stream, so the clock waits for it as long as for any silent one, and then goes on (`ResentEventClockTest`). |
 | a closure covers the resend's stream | fixed | `ResendAfterClosureTest` ([files-closure-ends-resends](bugs/files-closure-ends-resends.md)). |
 | a joined header with an unknown column | fixed | `EventFileTest` ([files-joined-header-skipped](bugs/files-joined-header-skipped.md)). |
 | `import` revives expired rows | fixed | `RestartLifetimesTest` ([files-import-revives-expired-rows](bugs/files-import-revives-expired-rows.md)). |
