@@ -19,11 +19,11 @@ An open row that names no test has none yet.
 | d12, j6 | fixed in part; no fix possible for the rest | A leap at the end of a read task is doubted while its stream has a backlog (LastLeapTest). Where nothing more is known of the stream, it is the same input as a real gap. Stages on several sources run by the slowest clock. |
 | d13 | no fix possible | To go on without a known backlog, or without events, would make records late. A producer's timeout is its caller's choice. |
 | d14 | no fix possible for the pile; its stall is fixed | Records of the future or of a pause must be kept, and count as rows. Once they are due, the slowest stream gets past the memory limit and frees them. |
-| d15, j2 | open | A restored log is noticed by the last record read, now also where a marker or an aborted record has taken its offset. It stays unseen on a compacted topic (LogCheckTest.expectedToFailNorIsThatOfACompactedTopic), or if the snapshot is newer than the stored mark. Brokers before 3.1 were not tried. |
+| d15, j2 | open | A restored log is noticed by the last record read, now also where a marker or an aborted record has taken its offset. It stays unseen on a compacted topic whose new records have old timestamps (LogCheckTest.expectedToFailNorIsThatOfACompactedTopicWithNoNewerRecord), or if the snapshot is newer than the stored mark. Brokers before 3.1 were not tried. |
 | d16 | no fix possible | A fold cannot be undone, and Kafka gives no sign that a record will be lost; a dead letter names the offsets. The skip after two unclean elections now stops the topic instead (EpochHistoryTest, and one run on a real broker with swapped logs). |
 | d17 | fixed | A refused record is waited for until the output drops it, and those behind it are still written (SinkPumpTest; on real processes 1 of 12,611 was missed). Records that outlast the output's stated time in a Kafka outage are still dropped, and counted. |
 | d18 | fixed | A restored sink writes exactly what the first had yet to (RestoredSinkChecks, and a chain of two restores with 21,100 records once each). Not for backups of the fifth release, which lack record numbers; restore says so. Without any cursor at the brokers a start can still repeat records. |
-| d19 | open | Fixed for jobs that this version has deployed (DeadLetterTest.aChangeThatFailedIsTakenAgainByAJobThatAsksForOtherFields). Letters of a job that the fifth release deployed cannot be resent: DeadLetterTest.expectedToFailSoIsOneThatFailedInAJobThatTheFifthReleaseDeployed. |
+| d19 | open | Fixed for jobs that this version has deployed (DeadLetterTest.aChangeThatFailedIsTakenAgainByAJobThatAsksForOtherFields). Letters of a job that the fifth release replaced or restored cannot be resent: DeadLetterTest.expectedToFailSoIsOneOfAJobThatTheFifthReleaseReplaced. |
 | d21 | fixed | Loads wait at the limit, and their partitions go to nodes with room (memory-heirs-load-past-the-limit.md, HeirsWithoutRoomTest). |
 | d24, j42 | open | Repeated: 35% of reads were stale beside exports, 21% beside new nodes and 69% in a drain, against none in the control (bugs/planned-work-makes-reads-stale). No fix was attempted. |
 | d29, j25, j26 | fixed in part | A machine's uptime measures the stop: MeasuredStopTest, UptimeStopwatchTest. After a restart of all machines a long stop and wrong clocks look the same. Outputs have a clock of their own, so they cause no lag (`OutputsThroughAStopTest`). |

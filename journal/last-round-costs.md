@@ -1,4 +1,4 @@
-# What the last round's fixes cost
+# What the fixes since the fifth release cost
 
 Each bug's file in [bugs/](bugs) names its own cost. This page has what was measured of them together.
 

@@ -9,4 +9,4 @@ Found by a model testing the engine.
 **Fix:** `FieldChanges` compares the fields of tables, sources, outputs and waiting records. So reordered choices and another vector length are refused, and the longer list of choices and the larger size are remembered.
 Fewer choices at the end are accepted, or no rollback could follow a deploy that adds one. A fold that reads such a choice makes a dead letter, as it does from a row.
 
-**Test:** `EventTimeTest.aDeployThatWouldMisreadWaitingRecordsIsRefused`. **Cost:** none.
+**Test:** `EventTimeDeployTest.aDeployThatWouldMisreadWaitingRecordsIsRefused`. **Cost:** none.

@@ -8,4 +8,4 @@ Found by a model testing jobs.
 
 **Fix:** it checks only that the bytes are a record (`Shape.withoutRules`). A schema of waiting records also keeps the larger of each size, as a table does.
 
-**Test:** `EventTimeTest.aWaitingRecordIsNotHeldToALaterJobsSizesAndRules`, and the deploys in `EventTimePropertyTest`. **Cost:** none.
+**Test:** `EventTimeDeployTest.aWaitingRecordIsNotHeldToALaterJobsSizesAndRules`, and the deploys in `EventTimePropertyTest`. **Cost:** none.

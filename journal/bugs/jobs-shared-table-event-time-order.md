@@ -9,4 +9,4 @@ Found by a model testing jobs.
 **Fix:** one `Sequencer` runs all of a table's stages and timers, and merges their records for each key. They run by the slowest of their clocks, and in the latest of their rounds, which the job finds by declaring itself again.
 At one time the first stage goes first, so the others wait until the clock has passed that time. If one stage feeds another there is no common round, and the job is refused, unless the cluster or its backup has it already.
 
-**Test:** `EventTimePropertyTest`, and `EventTimeTest.aStageThatFeedsAnotherOnItsTableIsRefused`. **Cost:** a source that gives nothing now holds up every stage in event time on its table.
+**Test:** `EventTimePropertyTest`, and `EventTimeDeployTest.aStageThatFeedsAnotherOnItsTableIsRefused`. **Cost:** a source that gives nothing now holds up every stage in event time on its table.

@@ -8,6 +8,6 @@ Found by a model testing the Kafka connectors.
 
 **Fix:** once Kafka has not described the topic for 750 ms, the time since it did counts as lag, and event time waits too.
 
-**Tests:** `KafkaSourceTest.aRestoredLogThatHasCaughtUpUnseenWaitsForAStart` looks at every node while the broker is down.
+**Tests:** `LostLogChecks.aRestoredLogThatHasCaughtUpUnseenWaitsForAStart` looks at every node while the broker is down.
 
 **Cost:** any one node that cannot reach Kafka makes reads stale.

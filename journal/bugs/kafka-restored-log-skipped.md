@@ -22,6 +22,6 @@ After an open loss, no mark is stored until the offsets have passed the old one.
 
 **Rejected on paper:** the checksum in the position itself, which has no digits left. A stream for each leader epoch, which would pile up.
 
-**Tests:** `KafkaSourceTest.aRestoredLogThatHasCaughtUpUnseenWaitsForAStart`, `LogCheckTest`. Its `expectedToFailNorIsThatOfACompactedTopicWithNoNewerRecord` shows what is left.
+**Tests:** `LostLogChecks.aRestoredLogThatHasCaughtUpUnseenWaitsForAStart`, `LogCheckTest`. Its `expectedToFailNorIsThatOfACompactedTopicWithNoNewerRecord` shows what is left.
 
 **Cost:** three more streams for each partition, and about two empty batches for them in each second. A reader that starts makes one more fetch. Not measured.

@@ -8,4 +8,4 @@ Found by a model testing the operator's tools.
 
 **Fix:** it has them in a source that takes nothing, `order:TABLE:held:STAGE`, and a deploy that changes the key or the time is refused. A catalog of an earlier release gets that source with its next deploy, which therefore is not checked.
 
-**Test:** `EventTimeTest.aStageInEventTimeKeepsItsKeyAndItsTime`. **Cost:** such a change needs a new name for the stage, even if nothing waits.
+**Test:** `EventTimeDeployTest.aStageInEventTimeKeepsItsKeyAndItsTime`. **Cost:** such a change needs a new name for the stage, even if nothing waits.

@@ -9,4 +9,4 @@ Found by a model testing the fixes of event time.
 **Fix:** a timer takes the round of its table's folds. If not all stages can share their table's round, the folds alone try to.
 Keeping the whole old plan for such a job was considered, but it would also lose the checks of later deploys.
 
-**Test:** `EventTimeTest.timersStayWithTheFoldsIfALookUpOnTheirTableCannotShareTheirRound`. **Cost:** none. As in the release, such a look-up does not see the row as it was at its record's time.
+**Test:** `EventTimeDeployTest.timersStayWithTheFoldsIfALookUpOnTheirTableCannotShareTheirRound`. **Cost:** none. As in the release, such a look-up does not see the row as it was at its record's time.
