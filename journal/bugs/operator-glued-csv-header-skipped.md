@@ -6,7 +6,8 @@ Found by a model testing the operator's tools.
 
 **Cause:** [a later header](files-joined-header-skipped.md) was looked for only from a line's first cell.
 
-**Fix:** a row with more cells than the header stops the file if its end names fields, unless that end is the same header again.
+**Fix:** a row with more cells than the header stops the file if its end is as wide as the header and names fields, unless that end is the same header again.
+A name at the end of the row's own last cell counts only after a number. A first version took `Android, tablet` for a header with `id`, as a model attacking it found (`anUnquotedCommaInTheLastCellMakesOneBadLine`).
 
 **Tests:** the last four inputs of `EventFileTest.joinedFilesWithOtherColumns…`, and `theSameHeaderOnARowWithoutItsEndMakesOneBadLine`.
 

@@ -92,13 +92,15 @@ final class CsvEvents {
     /** Where a file without its last line end is joined to another, that one's header goes on in the last row's last cell. */
     private void checkNoHeaderFollows(long line, List<CsvCell> cells) {
         int last = header.fields().length - 1;
-        if (isBlank(cells, last + 1)) return;
+        // Rows under a narrower header are bad lines anyway, and a space follows a comma in prose.
+        if (cells.size() <= 2 * last || isBlank(cells, last + 1)) return;
+        if (!spaced && cells.get(last + 1).text().startsWith(" ")) return;
         List<String> tail =
                 cells.subList(last, cells.size()).stream().map(CsvCell::text).toList();
         List<CsvCell> extra = cells.subList(last + 1, cells.size());
         boolean allWords = extra.stream()
                 .allMatch(cell -> cell.isBlank() || mayBeName(cell.text().strip()));
-        int named = columnNames.fieldsNamedBy(extra) + (header.hasNameThatEnds(tail.getFirst()) ? 1 : 0);
+        int named = columnNames.fieldsNamedBy(extra) + (header.hasNameAfterNumber(tail.getFirst()) ? 1 : 0);
         if ((named < 2 && !(named == 1 && allWords)) || header.isRepeatedAtEndOf(tail)) return;
         throw Lines.atLine(
                 line,

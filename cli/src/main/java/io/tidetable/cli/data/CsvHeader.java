@@ -10,6 +10,7 @@ import io.tidetable.wire.Catalog;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 record CsvHeader(int line, char separator, List<String> names, int[] fields, List<Integer> doubtfulTitles) {
     private static final String SEPARATORS = ",;\t|";
     private static final Pattern VALUE = Pattern.compile("^\\s*-?[0-9]|@|://");
+    private static final Pattern NUMBER = Pattern.compile("-?[0-9][0-9.]*");
     /** The parser needs some quote character, and no text has this one. */
     private static final char NO_QUOTE = '\uFFFE';
 
@@ -54,10 +56,11 @@ record CsvHeader(int line, char separator, List<String> names, int[] fields, Lis
         return folded(row.stream().map(CsvCell::text)).equals(folded(names.stream()));
     }
 
-    /** Whether the cell ends with the name of a column that the job reads. */
-    boolean hasNameThatEnds(String cell) {
-        return IntStream.range(0, fields.length)
-                .anyMatch(column -> fields[column] >= 0 && cell.endsWith(names.get(column)));
+    /** Whether the cell is a number and then the name of a column that the job reads. A word may end in such a name by chance. */
+    boolean hasNameAfterNumber(String cell) {
+        Matcher number = NUMBER.matcher(cell);
+        int column = number.lookingAt() ? names.indexOf(cell.substring(number.end())) : -1;
+        return column >= 0 && fields[column] >= 0;
     }
 
     /** Whether those cells are this header again, after some other text in the first. */

@@ -172,6 +172,19 @@ class EventFileTest {
         assertThat(read(text)).containsExactly("[a, 0, x]", "[b, 0, y]");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "c,3,superuser, tablet",
+                "c,3,superuser,tablet,phone",
+                "c,3,for the new,user",
+                "c,3,one, cents, user"
+            })
+    void anUnquotedCommaInTheLastCellMakesOneBadLine(String row) throws IOException {
+        assertThat(read("user,cents,note\na,1,x\n" + row + "\nb,2,y\n", "--skip-bad-lines"))
+                .containsExactly("[a, 1, x]", "[b, 2, y]");
+    }
+
     @Test
     void theSameHeaderOnARowWithoutItsEndMakesOneBadLine() throws IOException {
         String text = "user,cents\na,1\nc,3user,cents\nb,2\n";
