@@ -11,4 +11,4 @@ So it keeps the rows that timers keep, that saved updates may meet, and whose ex
 
 **Test:** `SweptRowsTest.aBaseHasExpiredRowsOnlyIfTheyAreStillToBeReported`. **Cost:** one small record for each table and partition in each epoch. It was not measured.
 
-**Not tried:** a copy that has run no epoch has no rule, so a failover between an erasure's deletes and its base could still save such rows.
+A copy that had run no epoch had no rule, which was [mended later](operator-erase-restart-saves-expired.md).

@@ -7,8 +7,10 @@ import io.tidetable.api.Changes;
 import io.tidetable.api.IntegerField;
 import io.tidetable.api.Job;
 import io.tidetable.api.Table;
+import io.tidetable.core.port.Rows;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.RowUpdate;
+import io.tidetable.wire.WatchDates;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +96,7 @@ class SweptRowsTest {
     @ValueSource(booleans = {false, true})
     void aBaseHasExpiredRowsOnlyIfTheyAreStillToBeReported(boolean watched) {
         try (Rig rig = new Rig(sessions(watched), 1, 1)) {
-            open(rig, IntStream.range(0, 2000).mapToObj(i -> "gone" + i).toArray(String[]::new));
+            open(rig, many("gone"));
             long early = rig.committed;
             rig.opened += 20;
             open(rig, "live");
@@ -119,6 +121,92 @@ class SweptRowsTest {
         }
     }
 
+    @Test
+    void aReplayFreesExpiredRowsAsItGoes() {
+        try (Rig rig = new Rig(sessions(false), 1, 1)) {
+            for (int burst = 0; burst < 8; burst++) {
+                rig.opened += 20;
+                open(rig, many("burst" + burst + "-"));
+            }
+            rig.recoverAll();
+            assertThat(rig.rows[0].rowCount()).isLessThanOrEqualTo(4000);
+            assertThat(rig.scan("sessions", rig.committed)).hasSize(2000);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoadEndsWithExpiredRowsOnlyIfTheyAreStillToBeReported(boolean watched) {
+        try (Rig rig = new Rig(sessions(watched), 1, 1)) {
+            open(rig, many("gone"));
+            rig.opened += 5;
+            open(rig, "live");
+            rig.recoverAll();
+            long loadedBytes = rig.engine.memoryBytes();
+            rig.opened += 6;
+            rig.program.sweep(rig.rows[0], Rig.time(rig.opened));
+
+            assertThat(rig.rows[0].rowCount()).isEqualTo(watched ? 2001 : 1);
+            if (!watched) assertThat(rig.engine.memoryBytes()).isLessThan(loadedBytes / 4);
+            rig.commit();
+            assertThat(rig.scan("sessions", rig.committed)).containsOnlyKeys("live");
+            run(rig, 300);
+            Map<String, List<Object>> ended = rig.scan("ended", rig.committed);
+            assertThat(ended).hasSize(watched ? 2001 : 0);
+            assertThat(ended.values()).allMatch(List.of(1L)::equals);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyThatHasRunNoEpochLeavesTheSameOutOfItsBase(boolean watched) {
+        try (Rig rig = new Rig(sessions(watched), 1, 1)) {
+            open(rig, "gone");
+            rig.recoverAll();
+            long later = rig.committed + 20;
+            rig.program.noteExpired(rig.rows[0], later, Rig.time(later));
+            assertThat(base(rig, rig.committed)).contains("gone");
+            assertThat(base(rig, later).contains("gone")).isEqualTo(watched);
+        }
+    }
+
+    @Test
+    void rowsFromBeforeAWatchAreInNoBaseAndOutlastNoLoad() {
+        try (Rig rig = new Rig(sessions(false), 1, 1)) {
+            open(rig, many("gone"));
+            run(rig, 14);
+            rig.deploy(sessions(true));
+            rig.recoverAll();
+            rig.commit();
+            assertThat(base(rig, rig.committed)).doesNotContain("gone");
+
+            rig.recoverAll();
+            rig.program.sweep(rig.rows[0], Rig.time(rig.committed));
+            assertThat(rig.rows[0].rowCount()).isZero();
+        }
+    }
+
+    @Test
+    void aBackupHasOnlyTheExpiredRowsThatAreToBeReported() {
+        try (Rig rig = new Rig(sessions(false), 1, 1)) {
+            open(rig, "gone");
+            run(rig, 14);
+            rig.deploy(sessions(true));
+            open(rig, "unreported");
+            rig.recoverAll();
+            long later = Rig.time(rig.committed + 20);
+            long since = WatchDates.since(rig.catalog, "sessions");
+            int table = rig.catalog.tableIndex("sessions");
+            assertThat(text(rig.rows[0].scan(table, rig.committed, later, true, since)))
+                    .contains("unreported")
+                    .doesNotContain("gone");
+        }
+    }
+
+    private static String[] many(String prefix) {
+        return IntStream.range(0, 2000).mapToObj(i -> prefix + i).toArray(String[]::new);
+    }
+
     private static void open(Rig rig, String... users) {
         for (String user : users) rig.send("import:sessions", Packing.pack(user, 1L));
         rig.commit();
@@ -129,7 +217,11 @@ class SweptRowsTest {
     }
 
     private static String base(Rig rig, long epoch) {
-        return Rig.drain(rig.rows[0].checkpoint(0, epoch), 1 << 20).stream()
+        return text(rig.rows[0].checkpoint(0, epoch));
+    }
+
+    private static String text(Rows.Cursor rows) {
+        return Rig.drain(rows, 1 << 20).stream()
                 .map(chunk -> new String(chunk, ISO_8859_1))
                 .collect(Collectors.joining());
     }

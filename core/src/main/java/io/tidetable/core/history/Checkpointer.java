@@ -189,6 +189,7 @@ public final class Checkpointer {
         boolean partial = replica.head > state.wholeEpoch();
         // Read at a partial epoch, it would lack rows that readers of the last whole one still see.
         replica.pinned = partial || replica.diverged ? state.committed() : state.wholeEpoch();
+        if (base) replicas.leaveExpiredOutOfBase(replica);
         Job job = new Job(
                 replica,
                 new Decision.Checkpoint(partition, placement.assigned().term(), epoch, base),

@@ -67,12 +67,19 @@ final class Load {
     private boolean broken;
 
     /** @param width the most workers to use */
-    Load(Context context, Keeper keeper, LoadRoom room, Replica replica, Replay replay, int width) {
+    Load(
+            Context context,
+            Keeper keeper,
+            LoadRoom room,
+            Replica replica,
+            Replay replay,
+            Optional<Expired> expired,
+            int width) {
         this.room = room;
         this.context = context;
         this.keeper = keeper;
         this.width = width;
-        tasks = new LoadTasks(replica, replay, width);
+        tasks = new LoadTasks(replica, replay, expired, width);
         this.replica = replica;
         head = context.state().head(replica.partition());
         recorded = context.state().checkpoints(replica.partition());
@@ -147,7 +154,8 @@ final class Load {
 
     private void advance() {
         broken |= replica.spoiled;
-        if (!ready.isEmpty() && applying == 0 && !broken) tasks.next(ready).forEach(this::run);
+        if (!ready.isEmpty() && applying == 0 && !broken)
+            tasks.next(ready, !reading && unread.isEmpty()).forEach(this::run);
         if (ready.isEmpty() && !reading && !broken && !unread.isEmpty()) read(unread.removeFirst());
         if (reading || applying > 0) return;
         if (!broken) replica.head = head;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
@@ -27,30 +28,49 @@ final class LoadTasks {
     /** The parts of an epoch's lineage that have come so far. */
     private final List<Piece> parts = new ArrayList<>();
 
+    /** What is still to be freed. That must come before the rows have readers or older versions. */
+    private Optional<Expired> expired;
+
     /** @param width the most workers to use */
-    LoadTasks(Replica replica, Replay replay, int width) {
+    LoadTasks(Replica replica, Replay replay, Optional<Expired> expired, int width) {
         this.replica = replica;
         this.replay = replay;
         this.width = width;
         continues = replica.head > 0;
+        this.expired = continues ? Optional.empty() : expired;
     }
 
-    /** Takes the first pieces. Their tasks may run side by side, once all earlier ones have ended. */
-    List<Supplier<Outcome>> next(Deque<Piece> pieces) {
+    /**
+     * Takes the first pieces. Their tasks may run side by side, once all earlier ones have ended.
+     *
+     * @param all whether no others are to come
+     */
+    List<Supplier<Outcome>> next(Deque<Piece> pieces, boolean all) {
         PieceId first = pieces.getFirst().id();
         boolean shared = width > 1 && first.kind() == PieceId.Kind.CHECKPOINT;
         List<Piece> taken = new ArrayList<>();
         while (!pieces.isEmpty() && (!shared || pieces.getFirst().id().to() == first.to()))
             taken.add(pieces.removeFirst());
         int count = shared ? Math.min(width, taken.size()) : 1;
+        boolean last = all && pieces.isEmpty();
+        var unfinished = new AtomicInteger(count);
         List<Supplier<Outcome>> tasks = new ArrayList<>(count);
         for (int i = 0; i < count; i++) {
             List<Piece> share = taken.subList(i * taken.size() / count, (i + 1) * taken.size() / count);
             // The ledger has one writer, and takes request ids in their order.
             List<Piece> withIds = i == 0 ? taken : List.of();
-            tasks.add(() -> apply(share, withIds));
+            tasks.add(() -> {
+                Outcome outcome = apply(share, withIds);
+                if (last && unfinished.decrementAndGet() == 0) freeExpired();
+                return outcome;
+            });
         }
         return tasks;
+    }
+
+    private void freeExpired() {
+        expired.ifPresent(rows -> rows.free(replica));
+        expired = Optional.empty();
     }
 
     private Outcome apply(List<Piece> pieces, List<Piece> withIds) {
@@ -68,8 +88,9 @@ final class LoadTasks {
             }
             parts.add(piece);
             if (!piece.id().last()) continue;
-            Replay.Folded folded =
-                    replay.fold(replica, parts, continues || piece.id().to() > replay.wholeEpoch());
+            boolean keepVersions = continues || piece.id().to() > replay.wholeEpoch();
+            if (keepVersions) freeExpired();
+            Replay.Folded folded = replay.fold(replica, parts, keepVersions);
             parts.clear();
             replica.ledger.add(folded.requestIds());
             spent = spent.plus(new Load.Cost(0, 0, folded.bytes(), folded.nanos()));

@@ -6,12 +6,18 @@ import io.tidetable.core.port.PieceId;
 import io.tidetable.core.state.ClusterState;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
  * Starts the loads that replicas need. Those for partitions that this node owns or is about to own start at once, as
  * many as memory allows. Nobody waits for a standby, so those are built one at a time, with a rest after each.
+ *
+ * <p>A half-made replica may hold rows that the rest of its history removes, so loads that run side by side can fill the
+ * memory although their results would fit. When they have done so, they start again one at a time.
  */
 final class Loads {
 
@@ -38,9 +44,10 @@ final class Loads {
     private final Consumer<Replica> ended;
     private final Deque<Replica> awaited = new ArrayDeque<>();
     private final Deque<Replica> standbys = new ArrayDeque<>();
+    private final List<Replica> loading = new ArrayList<>();
     private final LoadReport report = new LoadReport();
     private long heldBytes;
-    private int running;
+    private boolean oneAtATime;
     private boolean buildingStandby;
 
     Loads(Context context, Keeper keeper, Programs programs, StandbyRoom standbyRoom, Consumer<Replica> ended) {
@@ -75,6 +82,27 @@ final class Loads {
         }
     }
 
+    /** Call several times a second. */
+    void makeRoom() {
+        if (state.layout().settled()) oneAtATime = false;
+        if (!lackRoom()) return;
+        oneAtATime = true;
+        // The others may have readers.
+        List<Replica> halfMade = loading.stream()
+                .filter(replica -> replica.head == 0 && !replica.spoiled)
+                .toList();
+        Optional<Replica> kept = halfMade.stream().filter(this::owned).findFirst();
+        for (Replica replica : halfMade) replica.spoiled = !kept.equals(Optional.of(replica));
+    }
+
+    private boolean owned(Replica replica) {
+        return replica.duty(context) == Duty.OWNER;
+    }
+
+    private boolean mayStartAnother() {
+        return !oneAtATime || loading.stream().noneMatch(this::owned);
+    }
+
     void start() {
         if (awaited.isEmpty() && standbys.isEmpty()) return;
         // Lineage that came late may have done a load's work since the last decision.
@@ -85,8 +113,8 @@ final class Loads {
         long room = (long) context.tuning().chunkBytes()
                 * (CHUNKS_AHEAD + CHUNKS_PER_WORKER * context.workers().count());
         if (heldBytes > room / 2) return;
-        while (heldBytes < room && !awaited.isEmpty()) start(awaited.removeFirst(), () -> {});
-        if (running > 0 || buildingStandby || standbys.isEmpty() || !standbyRoom.mayBuild()) return;
+        while (heldBytes < room && !awaited.isEmpty() && mayStartAnother()) start(awaited.removeFirst(), () -> {});
+        if (running() > 0 || buildingStandby || standbys.isEmpty() || !standbyRoom.mayBuild()) return;
         if (!standbyRoom.wouldKeep(lackingBytes(standbys.getFirst()))) return;
         buildingStandby = true;
         long beganNanos = context.now();
@@ -134,6 +162,8 @@ final class Loads {
         // Of the partial epochs that it replays, only the last needs its versions.
         if (!replica.readable && state.arrears().any())
             replica.rows.retain(state.committed(), new long[] {state.wholeEpoch()}, replica.head);
+        // A load sweeps, and must keep the outputs' records that a stop of the cluster has kept.
+        context.ports().engine().learn(state.outputClock());
         Load load = new Load(
                 context,
                 keeper,
@@ -141,15 +171,17 @@ final class Loads {
                 replica,
                 new Replay(
                         state.job().catalog(), programs.all(), state.wholeEpoch(), state.uncounted(), context.host()),
+                Expired.now(state, programs),
                 width(replica));
-        if (running++ == 0) report.began(context.now());
+        if (loading.isEmpty()) report.began(context.now());
+        loading.add(replica);
         heldBytes += load.heldBytes();
         load.start(result -> {
-            running--;
+            loading.remove(replica);
             heldBytes -= load.heldBytes();
-            boolean owned = replica.duty(context) == Duty.OWNER;
+            boolean owned = owned(replica);
             report.add(load.cost(), owned);
-            if (running == 0 && awaited.isEmpty()) report.end(context.now());
+            if (loading.isEmpty() && awaited.isEmpty()) report.end(context.now());
             loaded(replica, result, owned);
             then.run();
             start();
@@ -158,8 +190,8 @@ final class Loads {
 
     /** Workers that no other load needs help with a partition that epochs wait for. */
     private int width(Replica replica) {
-        if (replica.duty(context) != Duty.OWNER) return 1;
-        return Math.ceilDiv(context.workers().count(), running + awaited.size() + 1);
+        if (!owned(replica)) return 1;
+        return Math.ceilDiv(context.workers().count(), oneAtATime ? 1 : running() + awaited.size() + 1);
     }
 
     private void loaded(Replica replica, Load.Result result, boolean owned) {
@@ -186,7 +218,7 @@ final class Loads {
     }
 
     int running() {
-        return running;
+        return loading.size();
     }
 
     /** Whether some of this node's own partitions are not being loaded, because its memory is at the limit. */
@@ -196,6 +228,6 @@ final class Loads {
 
     /** Whether loads that somebody waits for have yet to start or to end. */
     boolean underWay() {
-        return !awaited.isEmpty() || running > (buildingStandby ? 1 : 0);
+        return !awaited.isEmpty() || running() > (buildingStandby ? 1 : 0);
     }
 }

@@ -146,6 +146,7 @@ public final class Replicas {
 
     /** Call several times a second. It builds standbys when there is room again, and drops some when memory is short. */
     public void tend() {
+        loads.makeRoom();
         loads.start();
         if (!room.isShort()) return;
         List<Replica> dropped = room.toDrop(unserved.stream()
@@ -181,6 +182,11 @@ public final class Replicas {
     /** Any thread. */
     public StandbyCount standbyCount() {
         return standbyCount;
+    }
+
+    /** Call before a base is begun: the replica may not have run an epoch since its rows expired. */
+    void leaveExpiredOutOfBase(Replica replica) {
+        Expired.now(state, programs).ifPresent(rows -> rows.leaveOutOfBase(replica));
     }
 
     Stream<Replica> all() {

@@ -83,6 +83,16 @@ public interface Program {
      */
     List<Long> follow(long epoch, long timeMillis, Task task, List<byte[]> inputs);
 
+    /**
+     * Ends a load: frees the rows that are deleted, and those that had expired at that batch time and need no report. This job
+     * ran the epoch of that time, and no earlier one will be read or replayed. The rows have not yet had a reader or
+     * {@linkplain #follow followed} an epoch, and their next checkpoint is a base.
+     */
+    void sweep(Rows rows, long timeMillis);
+
+    /** Has bases leave out the rows that had expired in that committed epoch of this job, and need no report. Any thread. */
+    void noteExpired(Rows rows, long epoch, long timeMillis);
+
     /** Whether the update may give the job a change. No other update makes an epoch send anything. */
     boolean watches(RowUpdate update);
 

@@ -41,7 +41,12 @@ public interface Rows {
     }
 
     /** @param deadlines whether each row starts with the time at which it expires */
-    Cursor scan(int table, long epoch, long timeMillis, boolean deadlines);
+    default Cursor scan(int table, long epoch, long timeMillis, boolean deadlines) {
+        return scan(table, epoch, timeMillis, deadlines, Long.MAX_VALUE);
+    }
+
+    /** @param expiredAfter expired rows are given too, if their deadline is later than this */
+    Cursor scan(int table, long epoch, long timeMillis, boolean deadlines, long expiredAfter);
 
     /** About that many bytes of the same, from a key's rank on. It keeps no state, and may throw {@link GoneException}. */
     Slice scanFrom(int table, long epoch, long timeMillis, long rank, int bytes);

@@ -11,6 +11,7 @@ import io.tidetable.wire.Limits;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.WatchDates;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -217,13 +218,16 @@ public final class Scans {
         }
         int bytes = context.tuning().chunkBytes();
         // An expired row of a watched table stays until its expiry is reported. A backup needs it, or that report is
-        // lost.
+        // lost. Rows that had expired before the watch are never reported, and may name erased keys.
         boolean withExpired =
                 deadlines && request.table() < scan.catalog.tables().size() && scan.catalog.isWatched(request.table());
-        long liveAtMillis = withExpired ? Long.MIN_VALUE : scan.epoch.timeMillis();
+        long expiredAfter = withExpired
+                ? WatchDates.since(
+                        scan.catalog, scan.catalog.tables().get(request.table()).name())
+                : Long.MAX_VALUE;
         Supplier<Page> next = () -> {
             Rows.Cursor cursor = request.page() == 0 || position == null
-                    ? rows.scan(request.table(), scan.epoch.epoch(), liveAtMillis, deadlines)
+                    ? rows.scan(request.table(), scan.epoch.epoch(), scan.epoch.timeMillis(), deadlines, expiredAfter)
                     : position.cursor;
             return new Page(cursor, cursor.next(bytes));
         };

@@ -39,6 +39,12 @@ public record Plan(
         return false;
     }
 
+    /** The job is told of a table's expiries that have a later deadline than this. */
+    public long reportedAfter(int table) {
+        for (Watch watch : watches) if (watch.table() == table) return watch.sinceMillis();
+        return Long.MAX_VALUE;
+    }
+
     /** Whether a table's rows are records that wait for event time, be it for a stage that the job no longer has. */
     public boolean isHeld(int table) {
         return table < tables.size() && tables.get(table).shape().name().contains(Catalog.HELD_INFIX);

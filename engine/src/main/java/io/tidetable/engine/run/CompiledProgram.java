@@ -9,6 +9,7 @@ import io.tidetable.engine.job.KeyFields;
 import io.tidetable.engine.job.Plan;
 import io.tidetable.engine.job.Timing;
 import io.tidetable.engine.memory.Memory;
+import io.tidetable.engine.table.Partition;
 import io.tidetable.engine.table.Store;
 import io.tidetable.engine.table.UnfiredTimers;
 import io.tidetable.wire.KeyField;
@@ -104,7 +105,12 @@ public final class CompiledProgram implements Program {
         var state = new TaskState(
                 task, epoch, timeMillis, TaskState.Mode.REPLAY, plan.tables().size());
         return inLane(lane -> {
-            state.partition.overwrite(epoch, () -> foldAgain(lane, state, inputs));
+            state.partition.overwrite(epoch, () -> {
+                if (state.partition.hasOutgrownSweep())
+                    state.partition.sweepAll(
+                            updatesMillis(inputs, timeMillis), false, plan::reportedAfter, this::unfired);
+                foldAgain(lane, state, inputs);
+            });
             return state.digests();
         });
     }
@@ -116,17 +122,30 @@ public final class CompiledProgram implements Program {
         return inLane(lane -> {
             boolean open = state.partition.write(() -> {
                 state.partition.dropTimers();
-                long updatesMillis = inputs.isEmpty()
-                        ? timeMillis
-                        : RecordedInput.Preface.of(inputs.getFirst(), timeMillis)
-                                .updatesMillis();
-                state.partition.prepareFor(epoch, updatesMillis, plan::isWatched, this::unfired);
+                state.partition.prepareFor(
+                        epoch, updatesMillis(inputs, timeMillis), plan::reportedAfter, this::unfired);
                 foldAgain(lane, state, inputs);
             });
             if (!open) throw new Rows.GoneException();
             state.partition.noteRecords(state.records);
             return state.digests();
         });
+    }
+
+    @Override
+    public void sweep(Rows rows, long timeMillis) {
+        ((Partition) rows).sweepAll(timeMillis, true, plan::reportedAfter, this::unfired);
+    }
+
+    @Override
+    public void noteExpired(Rows rows, long epoch, long timeMillis) {
+        ((Partition) rows).noteExpired(epoch, timeMillis, plan::reportedAfter, this::unfired);
+    }
+
+    private static long updatesMillis(List<byte[]> inputs, long timeMillis) {
+        return inputs.isEmpty()
+                ? timeMillis
+                : RecordedInput.Preface.of(inputs.getFirst(), timeMillis).updatesMillis();
     }
 
     private void foldAgain(Lane lane, TaskState state, List<byte[]> inputs) {

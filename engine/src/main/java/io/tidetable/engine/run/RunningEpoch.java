@@ -180,7 +180,7 @@ final class RunningEpoch implements EpochRun {
         task.partition.write(() -> {
             if (round == 0) timers.prepare(task, program::unfired);
             if (round == 0)
-                task.partition.prepareFor(epoch, task.updatesMillis, program.plan::isWatched, program::unfired);
+                task.partition.prepareFor(epoch, task.updatesMillis, program.plan::reportedAfter, program::unfired);
             task.inputs.add(lane.folder.run(task, round, input));
         });
         task.busyNanos += System.nanoTime() - start;

@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +46,7 @@ public final class Partition implements Rows {
 
     private long preparedEpoch;
     private boolean tidied;
+    private long sweptBytes;
 
     /** The job version whose timers the tables have queues for. */
     private int timersVersion = NO_TIMERS;
@@ -83,13 +84,13 @@ public final class Partition implements Rows {
     }
 
     @Override
-    public Cursor scan(int table, long epoch, long timeMillis, boolean deadlines) {
-        return new ScanCursor(this, table, epoch, timeMillis, deadlines);
+    public Cursor scan(int table, long epoch, long timeMillis, boolean deadlines, long expiredAfter) {
+        return new ScanCursor(this, table, epoch, timeMillis, deadlines, expiredAfter);
     }
 
     @Override
     public Slice scanFrom(int table, long epoch, long timeMillis, long rank, int bytes) {
-        return new ScanCursor(this, table, epoch, timeMillis, false).slice(rank, bytes);
+        return new ScanCursor(this, table, epoch, timeMillis, false, Long.MAX_VALUE).slice(rank, bytes);
     }
 
     @Override
@@ -187,18 +188,17 @@ public final class Partition implements Rows {
     }
 
     /** The writer's first step in an epoch: frees what is no longer retained, and sweeps a little. Expired rows of watched tables stay. */
-    public void prepareFor(long epoch, long timeMillis, IntPredicate watched, IntFunction<UnfiredTimers> unfired) {
+    public void prepareFor(
+            long epoch, long timeMillis, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {
         store.pool.setRecovering(false);
         Wish wanted = wish;
         freeUnretained();
         tidied = false;
         preparedEpoch = epoch;
         long floor = Math.min(retention.floor(), epoch - 1);
-        List<SweepRules.Rule> rules = new ArrayList<>(tables.length);
-        for (int number = 0; number < tables.length; number++) {
-            var rule = new SweepRules.Rule(
-                    epoch, store.sweepMillis(number, timeMillis), watched.test(number), unfired.apply(number));
-            rules.add(rule);
+        List<SweepRules.Rule> rules = rules(epoch, timeMillis, reportedAfter, unfired);
+        for (int number = 0; number < rules.size(); number++) {
+            SweepRules.Rule rule = rules.get(number);
             VersionedTable table = tables[number];
             if (table == null) continue;
             table.heap.shrink();
@@ -206,6 +206,56 @@ public final class Partition implements Rows {
                     epoch, rule.timeMillis(), floor, wanted.checkpointed, rule.leavesExpired(), rule.unfired());
         }
         sweepRules.add(epoch, rules, retention.oldest());
+    }
+
+    /** Whether a load has added so much since its last {@link #sweepAll} that another costs little beside it. For the writer. */
+    public boolean hasOutgrownSweep() {
+        return pageBytes() > sweptBytes + sweptBytes / 4;
+    }
+
+    /**
+     * For a load, before the rows have readers or older versions: frees at once what the sweepers of epochs would in time.
+     *
+     * @param forgets whether tombstones go too, so that only a base can follow
+     */
+    public void sweepAll(
+            long timeMillis, boolean forgets, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {
+        overwrite(0, () -> {
+            List<SweepRules.Rule> rules = rules(Long.MAX_VALUE, timeMillis, reportedAfter, unfired);
+            for (int number = 0; number < rules.size(); number++) {
+                VersionedTable table = tables[number];
+                if (table != null) table.sweeper.sweepAll(rules.get(number), forgets);
+            }
+            reclaim(retention);
+            for (VersionedTable table : tables) if (table != null) table.sweeper.compact();
+            reclaim(retention);
+            sweptBytes = pageBytes();
+        });
+    }
+
+    /** Has the bases of that committed epoch and later ones leave out what had expired in it. Any thread. */
+    public void noteExpired(
+            long epoch, long timeMillis, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {
+        sweepRules.addIfAbsent(epoch, rules(epoch, timeMillis, reportedAfter, unfired));
+    }
+
+    private List<SweepRules.Rule> rules(
+            long epoch, long timeMillis, IntToLongFunction reportedAfter, IntFunction<UnfiredTimers> unfired) {
+        int count = tables.length;
+        List<SweepRules.Rule> rules = new ArrayList<>(count);
+        for (int number = 0; number < count; number++)
+            rules.add(new SweepRules.Rule(
+                    epoch,
+                    store.sweepMillis(number, timeMillis),
+                    reportedAfter.applyAsLong(number),
+                    unfired.apply(number)));
+        return rules;
+    }
+
+    private long pageBytes() {
+        long bytes = 0;
+        for (int table = 0; table < tables.length; table++) bytes += rowBytes(table);
+        return bytes;
     }
 
     /** For the writer. */

@@ -174,6 +174,13 @@ final class RowHeap {
         }
     }
 
+    /** As {@link #shrink}, but keeps no slots for the next epoch. */
+    void trim() {
+        for (SizeClass size : classes) if (size != null) size.demand = size.takenThisEpoch = 0;
+        settled = false;
+        shrink();
+    }
+
     void close() {
         for (Page page : pages) if (page != null) pool.free(address(page.number << SLOT_BITS), page.bytes);
     }

@@ -13,9 +13,11 @@ final class ScanCursor implements Rows.Cursor {
     private final long epoch;
     private final long timeMillis;
     private final boolean deadlines;
+    private final long expiredAfter;
     private final TableWalk walk;
 
-    ScanCursor(Partition partition, int table, long epoch, long timeMillis, boolean deadlines) {
+    ScanCursor(Partition partition, int table, long epoch, long timeMillis, boolean deadlines, long expiredAfter) {
+        this.expiredAfter = expiredAfter;
         this.deadlines = deadlines;
         this.partition = partition;
         this.table = table;
@@ -48,7 +50,8 @@ final class ScanCursor implements Rows.Cursor {
         return Objects.requireNonNull(partition.readAt(epoch, () -> {
             if (!done())
                 walk.step(partition.existing(table), scratch, bytes, row -> {
-                    if (!partition.store.isLive(table, row, timeMillis)) return;
+                    if (!partition.store.isLive(table, row, timeMillis)
+                            && !Version.isUnexpired(row, Version.form(row), expiredAfter)) return;
                     if (deadlines) addWithDeadline(row, partition.store.layout(table), scratch);
                     else addRow(row, partition.store.layout(table), scratch);
                 });

@@ -7,13 +7,23 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * What a partition's recent epochs allowed its {@link Sweeper}s to remove. A base checkpoint leaves those rows out, whether or
- * not the sweeper has reached them: a load brings back rows that were swept long ago, and an erasure must not save them again.
+ * not the sweeper has reached them: a standby may hold rows that its owner swept long ago, and an erasure must not save them again.
  */
 final class SweepRules {
-    /** What {@link Sweeper#step} was told of one table. */
-    record Rule(long epoch, long timeMillis, boolean leavesExpired, UnfiredTimers unfired) {
+    /**
+     * What {@link Sweeper#step} was told of one table.
+     *
+     * @param reportedAfter the job is told of expiries with a later deadline; {@link Long#MAX_VALUE} if of none
+     */
+    record Rule(long epoch, long timeMillis, long reportedAfter, UnfiredTimers unfired) {
+        boolean leavesExpired() {
+            return reportedAfter != Long.MAX_VALUE;
+        }
+
         boolean removes(long row, int form) {
-            return !leavesExpired && Version.epoch(row) < epoch && !unfired.isLive(row, form, timeMillis);
+            return Version.mark(row, form) <= reportedAfter
+                    && Version.epoch(row) < epoch
+                    && !unfired.isLive(row, form, timeMillis);
         }
     }
 
@@ -24,6 +34,11 @@ final class SweepRules {
         byEpoch.put(epoch, byTable);
         Long needed = byEpoch.floorKey(oldest);
         if (needed != null) byEpoch.headMap(needed).clear();
+    }
+
+    /** For a committed epoch that this copy may not have run. */
+    void addIfAbsent(long epoch, List<Rule> byTable) {
+        byEpoch.putIfAbsent(epoch, byTable);
     }
 
     void abort(long epoch) {

@@ -4,6 +4,7 @@ import io.tidetable.engine.memory.Longs;
 import io.tidetable.engine.memory.Memory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Walks a table a little each epoch, while there is a reason to: it turns expired rows into tombstones, removes
@@ -88,6 +89,55 @@ final class Sweeper {
             if (inspecting) table.index.tidy((int) (next - 1));
             left -= next - position;
             position = next % KeyIndex.HASH_LIMIT;
+        }
+    }
+
+    /**
+     * A whole pass at once, over rows that have no readers and no older versions.
+     *
+     * @param forgets whether tombstones go too, so that only a base can follow
+     */
+    void sweepAll(SweepRules.Rule rule, boolean forgets) {
+        boolean expires = earliestDeadline <= Math.min(rule.timeMillis(), rule.reportedAfter());
+        if (left == 0 && !expires && !(forgets && earliestTombstone != Long.MAX_VALUE)) return;
+        left = 0;
+        earliestDeadline = earliestTombstone = Long.MAX_VALUE;
+        forEachEntry(entry -> sweep(KeyIndex.hash(entry), (int) entry, rule, forgets));
+    }
+
+    private void sweep(int hash, int head, SweepRules.Rule rule, boolean forgets) {
+        long row = table.heap.address(head);
+        int form = Version.form(row);
+        long changed = Version.epoch(row);
+        boolean deleted = Version.isTombstone(form);
+        if (!deleted && !rule.removes(row, form)) {
+            noteDeadline(Version.mark(row, form));
+        } else if (forgets) {
+            forgottenThrough = Math.max(forgottenThrough, changed);
+            table.remove(hash, head);
+        } else if (deleted) {
+            noteTombstone(Version.mark(row, form));
+        } else {
+            table.publishTombstone(hash, head, changed, changed, true);
+        }
+    }
+
+    /** Moves all rows off the pages that the table can do without. */
+    void compact() {
+        table.heap.trim();
+        if (!table.heap.isDraining()) return;
+        forEachEntry(entry -> {
+            if (table.heap.isDraining((int) entry)) move(KeyIndex.hash(entry), (int) entry);
+        });
+    }
+
+    private void forEachEntry(LongConsumer visitor) {
+        Longs entries = new Longs();
+        for (long hash = 0; hash < KeyIndex.HASH_LIMIT; ) {
+            entries.truncate(0);
+            hash = table.index.collect(hash, KeyIndex.HASH_LIMIT, entries);
+            for (int i = 0; i < entries.size(); i++) visitor.accept(entries.get(i));
+            table.index.tidy((int) (hash - 1));
         }
     }
 

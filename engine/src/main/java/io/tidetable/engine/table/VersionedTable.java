@@ -113,6 +113,12 @@ final class VersionedTable {
         limbo.addVersion(head);
     }
 
+    /** Removes a key and leaves no tombstone, unknown to any epoch. */
+    void remove(int hash, int head) {
+        rows -= weight(heap.address(head));
+        swap(hash, head, 0);
+    }
+
     /** Drops the versions of an epoch, if it was the last to write. */
     void abort(long epoch) {
         timers.abort();

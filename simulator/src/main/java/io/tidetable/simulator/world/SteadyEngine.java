@@ -130,6 +130,16 @@ final class SteadyEngine implements Engine {
         }
 
         @Override
+        public void sweep(Rows rows, long timeMillis) {
+            real.sweep(rows, timeMillis);
+        }
+
+        @Override
+        public void noteExpired(Rows rows, long epoch, long timeMillis) {
+            real.noteExpired(rows, epoch, timeMillis);
+        }
+
+        @Override
         public boolean watches(RowUpdate update) {
             return real.watches(update);
         }
