@@ -148,7 +148,10 @@ An open row that names no test has none yet.
 | `import` revives expired rows | fixed | `RestartLifetimesTest` ([files-import-revives-expired-rows](bugs/files-import-revives-expired-rows.md)). |
 | a true resend behind another caller's uncompared post | fixed | `PostsOfTwoCallersTest` ([history-true-resend-gets-409](bugs/history-true-resend-gets-409.md)). |
 | a fault reports expiries from before a watch | fixed in part | `SweptRowsTest` ([operator-restart-reports-old-expiries](bugs/operator-restart-reports-old-expiries.md)). A watch that an earlier release added has no date. |
-| `erase` saves expired rows after a restart | fixed | `SweptRowsTest` ([operator-erase-keeps-reloaded-expired-rows](bugs/operator-erase-keeps-reloaded-expired-rows.md)). A failover between its deletes and its base has not been tried. |
+| `erase` saves expired rows after a restart | fixed | `SweptRowsTest` ([operator-erase-keeps-reloaded-expired-rows](bugs/operator-erase-keeps-reloaded-expired-rows.md)). |
+| `erase` saves expired rows after a long failover | fixed | `SweptRowsTest` ([operator-erase-restart-saves-expired](bugs/operator-erase-restart-saves-expired.md)). |
+| `erase` saves rows that expired before a watch | fixed | `SweptRowsTest` ([operator-erase-watched-keeps-old-rows](bugs/operator-erase-watched-keeps-old-rows.md)). |
+| expired rows keep a restart waiting for room | fixed in part | `LoadsOfGoneRowsTest` ([core-expired-rows-block-restart](bugs/core-expired-rows-block-restart.md)). One partition still needs room for the most that it has held since its base. |
 | a deploy during a backup changes its expired rows | fixed | `DeployDuringBackupTest` ([backup-deploy-changes-expired-rows](bugs/backup-deploy-changes-expired-rows.md)). |
 | an update of a later job's table gets no lifetime | did not repeat | By reading: an update is checked against the current catalog, and is stamped with no epoch before that job's first, so no earlier job runs it. |
 | seed 95373 never levels its disks | fixed | [The check was wrong](bugs/simulator-ticking-clock-never-settles.md). |
