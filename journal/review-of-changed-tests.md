@@ -193,3 +193,19 @@ No mutant and no check in `faults/` changed.
 | `KafkaSourceTest` and `EventTimeTest` were split | As strict: every assertion is kept. | |
 | `RequestLedgerTest`, `ClusterStateTest`, `ManifestTest`, `UptimeStopwatchTest`, `SinkPumpTest`, `PushedBackPartitionTest`, `RetiredAliveTest`, `SmallEpochs` | As strict: only inputs, signatures and helpers changed. | |
 | `bugs/replaced/edges-second-rewind-does-nothing` | As strict. It demands the same count, at every message, and that a refused rewind reads nothing again. Run on `2a61588c`, it showed the bug at the sixth. | It is run by hand. |
+
+Another model read the changes from `bdd41916` to `cf9eae00`. None was wrongly eased. It ran no Java test, and ran each of the eleven deleted bug scripts on `b0a84474`, where ten passed.
+No mutant and no existing check in `faults/` or `.ci` changed.
+
+| change | verdict | what is left |
+| --- | --- | --- |
+| `Settled.disks` and `Trial`, for a clock that ticks after an outage | Looser, but right: the old check demanded idleness of a partition that is written in every epoch. Only that partition is excused, and its checkpoints must still reach the scan's epoch and free what they cover. | That the clock awaits input is the product's word. No seed is known to reach this branch now. |
+| `Fixtures.export` | As strict. It demands `fields` of exactly the lines that have a source, and compares the rest as before. | It does not compare what `fields` holds. |
+| `ClusterStateTest`, `RequestLedgerTest`, `PipelineTest`, `FieldCensusTest`, `PlayedGroup`, `SmallEpochs`, `TimeInPiecesTest`, `SteadyEngine` | As strict: only inputs, signatures and shared methods changed. | |
+| `EditedFilesTest`, `EventFileTest`, `NewerRulesTest`, `RestoredSourcesTest`, `FailoverTest`, `NewLeaderTest`, `CurrentAnswersTest`, `BrokerSurveyTest`, `LogCheckTest`, `RecordDecoderTest`, `OutputFloorsTest`, `SweptRowsTest` | Stricter: they gain cases, and keep every assertion. | |
+| The two scripts of ids through pieces, now `IdsThroughPiecesTest` | Both pass, and the test shows the same. | |
+| The scripts of wide pages and wide reads, now `WidePagesTest` and `WideReadsTest` | Both pass. | The test bounds the reads under way, and does not time other reads. |
+| The two scripts of a restore that is run again, now `UnfinishedRestoreTest` | Both pass, by a refusal. | The test makes a restore's first steps itself, and kills no command. |
+| The script of stranded look-up letters, now `RestoredSourcesTest` and `faults/upgrade` | It passes. | Only `faults/upgrade` resends such letters, and CI does not run it. |
+| The scripts of an add that overflows, imported letters and resends across an upgrade | All pass. `OverflowBesideEventsTest`, `ImportedLettersTest` and `WidenedResendsTest` show the same, and each has an expected failure for what is left. | |
+| `bugs/ingest-two-deploys-drop-good-lines`, now `NewerRulesTest` | **It still fails**, since it also demands that the file is taken. The silent loss has become a refusal, which the test demands and the README lists. | The expected failure shows that refusal after a raised bound, and not after an added key. |
