@@ -12,7 +12,11 @@ It needs a leader that still believes in its lead after an election elsewhere an
 
 **Cost:** after such a silence, or a pause of the controller, leases resume one commit of the control log later.
 
-**Not covered:** an election that does not wait, as after a handover or a refused connection, while a majority's heartbeats are held up for less than 400 ms and the news of the election for longer. No seed has shown that.
+**A second case:** on cf9eae00, seed 25764 had an election that did not wait. Two voters did not hear of it, and with the deposed controller they were a majority, whose leases it went on renewing. Its own node had long followed the successor.
+A controller now grants nothing once its node knows of a later takeover (`itGrantsNoLeaseOnceItsOwnNodeFollowsAnother`).
+
+**Not covered:** the same while the deposed controller hears nothing from its successor either, and a voter that asks to join counts for both. No seed has shown that.
+Renewing leases only by commits of the control log would cover it, at several fsyncs a second, and a slow disk of the voters would then end all leases.
 
 **Considered, and not built:**
 

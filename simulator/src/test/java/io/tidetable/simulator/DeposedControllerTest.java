@@ -24,11 +24,7 @@ class DeposedControllerTest extends SmallEpochs {
     void oldHeartbeatsDoNotLetItVouchForARow() {
         serve();
         Server deposed = leader();
-        Ledger.Key key = IntStream.range(0, 100)
-                .mapToObj(i -> new Ledger.Key(Ledger.ACCOUNTS, "k" + i))
-                .filter(one -> owner(partition(one)).equals(deposed))
-                .findFirst()
-                .orElseThrow();
+        Ledger.Key key = keyOwnedBy(deposed);
         List<Server> others =
                 world.servers.stream().filter(server -> !server.equals(deposed)).toList();
         world.control.delayNewsOfDeposition(10 * SECOND);
@@ -50,5 +46,39 @@ class DeposedControllerTest extends SmallEpochs {
         }
 
         assertThat(replies).noneMatch(reply -> reply instanceof Reply.Row row && row.epoch() < stamp);
+    }
+
+    /** Two voters do not hear of the election, so with the deposed controller they are a majority that renews their leases. */
+    @Test
+    void itGrantsNoLeaseOnceItsOwnNodeFollowsAnother() {
+        serve();
+        Server deposed = leader();
+        world.control.delayNewsOfDeposition(10 * SECOND);
+        do {
+            world.timeline.runFor(SECOND);
+            world.control.depose();
+            world.timeline.runUntil(() -> world.control.leader().isPresent(), 5 * SECOND);
+        } while (leader().equals(deposed));
+        List<Server> deaf = world.servers.stream()
+                .filter(server -> !server.equals(deposed) && !server.equals(leader()))
+                .limit(2)
+                .toList();
+        for (Server server : deaf) world.network.cut(leader(), server);
+        Ledger.Key key = keyOwnedBy(deaf.getFirst());
+        within(5, () -> !deaf.contains(owner(partition(key))) && state.layout().settled());
+        List<Reply> update = addOne(key, 1);
+        within(5, () -> !update.isEmpty());
+        assertThat(update.getFirst()).isInstanceOf(Reply.Saved.class);
+
+        var read = new Request.ReadOwn(new Request.Read(0, 0, key.table(), key.bytes(), 0, false, 100), "");
+        assertThat(answer(deaf.getFirst(), read)).isInstanceOf(Reply.Refused.class);
+    }
+
+    private Ledger.Key keyOwnedBy(Server server) {
+        return IntStream.range(0, 100)
+                .mapToObj(i -> new Ledger.Key(Ledger.ACCOUNTS, "k" + i))
+                .filter(one -> owner(partition(one)).equals(server))
+                .findFirst()
+                .orElseThrow();
     }
 }

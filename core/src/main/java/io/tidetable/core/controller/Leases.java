@@ -132,6 +132,8 @@ final class Leases {
         Roster.Heard heard = roster.latest(peer);
         // A member that has confirmed nothing to this controller may have missed decisions before its takeover.
         if (heard == null || !followedGeneration.containsKey(peer)) return;
+        // The successor waits only for the leases from before its takeover.
+        if (context.superseded()) return;
         long toMemberClock = heard.heartbeat().sentNanos() - heard.nanos();
         long until = Math.min(heard.nanos(), majorityNanos) + Lease.LENGTH.toNanos();
         vouchingUntilNanos.merge(peer, Lease.vouchesUntil(until), Math::max);
