@@ -1,5 +1,6 @@
 package io.tidetable.cli.data;
 
+import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Operator;
 import io.tidetable.client.RefusedException;
@@ -44,17 +45,25 @@ public final class BackupCommand extends DataCommand {
     }
 
     /** Without expiry and timers an idle cluster commits no epochs, so the time of its last says nothing. */
-    private BackupManifest.Clock clock(Catalog catalog) throws IOException {
+    static BackupManifest.Clock clock(Snapshot snapshot, ClientOptions cluster) {
+        Catalog catalog = snapshot.catalog();
         if (!catalog.hasTimers() && catalog.tables().stream().allMatch(table -> table.expiryMillis() == 0))
             return BackupManifest.Clock.UNKNOWN;
-        try (Operator operator = Operator.of(cluster.clientOptions())) {
+        try (Operator operator = Operator.of(cluster)) {
             // A controller that has just taken over knows only the epochs that it has committed itself.
-            long batchMillis = Futures.await(operator.status()).recentEpochs().stream()
+            List<Status.EpochTiming> epochs = Futures.await(operator.status()).recentEpochs();
+            long newest = epochs.stream()
                     .mapToLong(Status.EpochTiming::timeMillis)
                     .max()
                     .orElseThrow(() ->
                             new RefusedException(Refusal.UNAVAILABLE, "the cluster has just changed its controller"));
-            return new BackupManifest.Clock(batchMillis, System.currentTimeMillis());
+            // Rows that are live in the snapshot may have expired since, so the time is that of its epoch.
+            long batchMillis = epochs.stream()
+                    .filter(each -> each.epoch() >= snapshot.epoch())
+                    .mapToLong(Status.EpochTiming::timeMillis)
+                    .min()
+                    .orElse(newest);
+            return new BackupManifest.Clock(batchMillis, System.currentTimeMillis() - (newest - batchMillis));
         }
     }
 
@@ -65,7 +74,7 @@ public final class BackupCommand extends DataCommand {
             throw new IOException("a restore of this cluster has not finished, so its tables are only partly there");
         Files.setPosixFilePermissions(Durably.createFolder(folder), PosixFilePermissions.fromString("rwx------"));
         // Before the long copy, since a restore tells by this time which rows had expired.
-        BackupManifest.Clock clock = clock(snapshot.catalog());
+        BackupManifest.Clock clock = clock(snapshot, cluster.clientOptions());
         List<BackupManifest.Offset> streams = BackupStreams.write(snapshot, folder);
         BackupKeys.write(client, snapshot.epoch(), folder);
         List<BackupManifest.Table> tables = new ArrayList<>();

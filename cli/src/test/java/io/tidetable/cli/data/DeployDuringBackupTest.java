@@ -9,9 +9,11 @@ import io.tidetable.client.EventBatch;
 import io.tidetable.client.Futures;
 import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
+import io.tidetable.wire.Deadlines;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,6 +57,38 @@ class DeployDuringBackupTest {
                 Run.on(cluster, "job", "deploy", jar, "--param", "watched=0").json();
                 assertThat(backedUpRows(snapshot)).isEqualTo(unreported);
             }
+        }
+    }
+
+    @Test
+    void aRowThatExpiresAfterTheSnapshotIsLiveAtItsClock(@TempDir Path folder)
+            throws IOException, InterruptedException {
+        Path jar = LedgerJob.writeJar(Sessions.class, folder.resolve("job.jar"));
+        var options = LocalCluster.Options.DEFAULTS.with("partitions", 2).with("job", jar);
+        try (var cluster = LocalCluster.start(folder.resolve("cluster"), options);
+                Tidetable client = Tidetable.connect(cluster.clientOptions().withTimeout(Duration.ofMinutes(2)));
+                Snapshot snapshot = withALiveRow(client)) {
+            while (client.withSnapshot(DeployDuringBackupTest::liveRows) > 0) Thread.sleep(100);
+
+            long batchMillis =
+                    BackupCommand.clock(snapshot, cluster.clientOptions()).batchMillis();
+            LongAccumulator deadline = new LongAccumulator(Math::max, 0);
+            snapshot.scanWithDeadlines(
+                    "sessions",
+                    2,
+                    page -> page.forEach((_, row) -> deadline.accumulate(row.getLong(Deadlines.FIELD.name()))));
+            assertThat(deadline.get() - batchMillis).isBetween(1L, 1000L);
+        }
+    }
+
+    private static Snapshot withALiveRow(Tidetable client) {
+        for (int offset = 0; ; offset++) {
+            var batch = new EventBatch(client.source("import:sessions"));
+            batch.setString(0, "user").endEvent();
+            Futures.await(client.send("loader", offset, batch));
+            Snapshot snapshot = client.snapshot();
+            if (liveRows(snapshot) > 0) return snapshot;
+            snapshot.close();
         }
     }
 

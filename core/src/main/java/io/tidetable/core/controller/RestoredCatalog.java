@@ -31,7 +31,10 @@ final class RestoredCatalog {
         }
         for (Catalog.Source source : own.sources()) {
             String name = nameOf(source, backup, tables, prefix);
-            sources.put(name, new Catalog.Source(name, source.fields(), false));
+            // By its source the next deploy tells that a timer of an upgraded cluster has a date already.
+            boolean live = name.startsWith(Catalog.TIMER_PREFIX)
+                    && backup.sources().contains(new Catalog.Source(name, source.fields(), true));
+            sources.put(name, new Catalog.Source(name, source.fields(), live));
         }
         for (Catalog.Table table : backup.tables())
             if (!table.name().equals(Catalog.DEAD_LETTERS)) tables.put(table.name(), table);

@@ -7,6 +7,18 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RestoredCatalogTest {
+    /** A deploy gives a timer the date of an upgraded catalog only if its source is live. */
+    @Test
+    void theBackupsTimersAreLiveAlsoIfTheClusterHadThem() {
+        var shared = new Catalog.Source(Catalog.TIMER_PREFIX + "abandon", List.of(), true);
+        var dropped = new Catalog.Source(Catalog.TIMER_PREFIX + "remind", List.of(), true);
+        var backup = new Catalog(9, List.of(), List.of(shared, new Catalog.Source(dropped.name(), List.of(), false)));
+
+        Catalog restored = RestoredCatalog.of(new Catalog(1, List.of(), List.of(shared, dropped)), backup);
+
+        assertThat(restored.sources()).isEqualTo(backup.sources());
+    }
+
     @Test
     void aMarkOfTheClustersOwnJobGoesAndKeepsItsNumber() {
         var mark = new Catalog.Source("replaced:event-time-1", List.of(), false);
