@@ -160,3 +160,6 @@ An open row that names no test has none yet.
 | a cut-off broker that is not yet fenced | fixed | `BrokerSurveyTest` ([clients-kafka-cut-broker-hides-new-leader](bugs/clients-kafka-cut-broker-hides-new-leader.md)). |
 | the only named broker dies | fixed | `BrokerSurveyTest` ([clients-kafka-lost-bootstrap-broker-stalls](bugs/clients-kafka-lost-bootstrap-broker-stalls.md)). |
 | a topic's policy changes under a stopped source | open | It waits for a start, and loses nothing ([kafka-policy-change-stops-source](bugs/kafka-policy-change-stops-source.md)). LogCheckTest.expectedToFailATopicThatWasOnceCompactedIsReadOn. |
+| a backup's clock is later than its epoch | fixed | `DeployDuringBackupTest` ([backup-clock-later-than-its-epoch](bugs/backup-clock-later-than-its-epoch.md)). It can still be later if the controller changes in that moment. |
+| a rollback resets the dates of timers and watches | open | `RollbackDatesTest` ([rollback-resets-dates](bugs/rollback-resets-dates.md)). |
+| a restore under the same job dates timers 0 | fixed | `RestoredCatalogTest` ([restore-same-job-undates-timers](bugs/restore-same-job-undates-timers.md)). |
