@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest heartbeat of each member. It passes on to the {@link Detector} what they show. */
 final class Roster {
-    /** An election follows the predecessor's silence, so this share of its allowance is taken to be used up. */
-    private static final double PREDECESSOR_SILENCE = 0.8;
+    /**
+     * An election follows the predecessor's silence, so this share of its allowance is taken to be used up. By default that is
+     * the 500 ms before which voters back no election. More would blame a pause that any other node may make.
+     */
+    private static final double PREDECESSOR_SILENCE = 5.0 / 7;
 
     record Heard(ToController.Heartbeat heartbeat, long nanos) {}
 
