@@ -15,6 +15,12 @@ def asks_to_accept(problems):
     return any("accept-replay" in problem for problem in problems)
 
 
+def blames_only_dice(problems: list[str], rolled: list[range]) -> bool:
+    """Whether status asks to accept replays, and each of them is of an epoch in which dice may have been rolled."""
+    asked = [re.search(r"table 'accounts', partition \d+, epoch (\d+) ", problem) for problem in problems if asks_to_accept([problem])]
+    return bool(asked) and all(found and any(int(found[1]) in epochs for epochs in rolled) for found in asked)
+
+
 def is_at_memory_limit(problems):
     return any("memory" in problem and "limit" in problem for problem in problems)
 

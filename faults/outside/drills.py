@@ -4,9 +4,10 @@ import json
 import math
 import threading
 import time
+from typing import Any
 
 from .clients import Client, row_path
-from .drill_checks import asks_to_accept, is_at_memory_limit, names_hang
+from .drill_checks import asks_to_accept, blames_only_dice, is_at_memory_limit, names_hang
 from .ledger import EDITIONS
 from .ledger_clients import Auditor
 from .record import OK
@@ -22,15 +23,32 @@ DICE_SECONDS = 45
 DICE_AFTERMATH_COMMITS = 25
 
 
+class OnCall(Client):
+    """Follows the runbook if the lineage of a dice drill is replayed after that drill has ended. Faults can put off its checkpoints."""
+
+    def __init__(self, probe: Any) -> None:
+        super().__init__(probe.recorder, "on-call", has_session=False)
+        self.probe = probe
+        self.rolled: list[range] = []
+
+    def step(self) -> None:
+        if self.rolled:
+            problems = self.http.call(self.any_node(), "/v1/status", timeout=2.0)["answer"].get("problems", [])
+            if blames_only_dice(problems, self.rolled):
+                self.probe.commands.run("accept-replay")
+        time.sleep(1)
+
+
 class Operator(Client):
     def __init__(self, probe, drills, trapper):
         super().__init__(probe.recorder, "operator", has_session=False)
         self.probe, self.drills, self.trapper = probe, drills, trapper
         self._sacks = 0
+        self._on_call = OnCall(probe)
         self._ending = threading.Event()
 
     def start(self):
-        self._thread, = self.run.spawn(self)
+        self._thread, _ = self.run.spawn(self, self._on_call)
 
     def stop(self):
         """Waits until every drill has run once, and the present one has ended."""
@@ -100,6 +118,7 @@ class Operator(Client):
                 self.trapper.write(40, "dice")
 
         self.run.upset = True
+        first = self._epoch()
         self.probe.deploy(self.probe.edition, traps="on")
         problems = self._problems_once(asks_to_accept, roll, DICE_SECONDS)
         self.probe.deploy(self.probe.edition)
@@ -116,6 +135,7 @@ class Operator(Client):
             return commits > DICE_AFTERMATH_COMMITS and self.trapper.send()
 
         self.run.await_("status to stop asking for accept-replay, and input to commit", is_calm)
+        self._on_call.rolled.append(range(first, self._epoch() + 1))
         return {"problems": problems}
 
     def memory(self):
@@ -151,6 +171,17 @@ class Operator(Client):
 
     def _call(self, key, body=None, node=None):
         return self.http.call(node or self.any_node(), row_path(key), body, 2.0)
+
+    def _epoch(self) -> int:
+        """The newest that the controller has committed."""
+        status: dict[str, Any] = {}
+
+        def ask() -> bool:
+            nonlocal status
+            status = self.http.call(self.any_node(), "/v1/status", timeout=2.0)["answer"]
+            return bool(status.get("controller"))
+
+        return status["epoch"] if self.run.await_("a status with a controller", ask) else 0
 
     def _problems(self):
         return self.http.call(self.any_node(), "/v1/status", timeout=2.0)["answer"].get("problems", [])
