@@ -159,7 +159,17 @@ An open row that names no test has none yet.
 | a stop after an output's time was shortened | fixed | `OutputFloorsTest` ([clients-stop-drops-records-of-longer-time](bugs/clients-stop-drops-records-of-longer-time.md)). |
 | a cut-off broker that is not yet fenced | fixed | `BrokerSurveyTest` ([clients-kafka-cut-broker-hides-new-leader](bugs/clients-kafka-cut-broker-hides-new-leader.md)). |
 | the only named broker dies | fixed | `BrokerSurveyTest` ([clients-kafka-lost-bootstrap-broker-stalls](bugs/clients-kafka-lost-bootstrap-broker-stalls.md)). |
+| a deposed controller renews leases | fixed | Seed 25764, and `DeposedControllerTest` ([deposed-controller-trusts-old-heartbeats](bugs/deposed-controller-trusts-old-heartbeats.md)). |
 | a topic's policy changes under a stopped source | open | It waits for a start, and loses nothing ([kafka-policy-change-stops-source](bugs/kafka-policy-change-stops-source.md)). LogCheckTest.expectedToFailATopicThatWasOnceCompactedIsReadOn. |
 | a backup's clock is later than its epoch | fixed | `DeployDuringBackupTest` ([backup-clock-later-than-its-epoch](bugs/backup-clock-later-than-its-epoch.md)). It can still be later if the controller changes in that moment. |
 | a rollback resets the dates of timers and watches | open | `RollbackDatesTest` ([rollback-resets-dates](bugs/rollback-resets-dates.md)). |
 | a restore under the same job dates timers 0 | fixed | `RestoredCatalogTest` ([restore-same-job-undates-timers](bugs/restore-same-job-undates-timers.md)). |
+
+These were seen once or read in the code, and have not been tried:
+
+- Under a job that is not deterministic, a partition that is moving may get [no checkpoint for a minute](bugs/outside-late-replay-not-accepted.md).
+- A deposed controller that [hears nothing from its successor](bugs/deposed-controller-trusts-old-heartbeats.md) may still renew leases.
+- During a drain, seven unmarked reads lacked a new producer's first batch, up to 19 ms past the bound.
+- With the named Kafka broker frozen, readers stalled for up to 28 s, and a sink for about a minute. Reads were marked stale.
+- A change of `isolation.level` by a deploy may stop a sound topic.
+- `restore` can say that rows have expired although paused timers keep them.

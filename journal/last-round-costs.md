@@ -44,3 +44,17 @@ No answer was wrong. Updates take about 1 ms more at p99, and epochs about 20 ms
 
 A third comparison, of 2a61588c and d977a0c1 with added logging, had no stale read in three runs each, and all six held the service levels. The worst freshness was 799, 737 and 762 ms for the release, and 909, 811 and 770 ms with the fixes.
 The slowest epochs came with bursts of the JIT compiler, which may displace the idle-priority workers. That is inferred, and no fix has been tried. `bugs/steady-load-makes-reads-stale` repeats the run.
+
+## Steady load, with all the fixes
+
+The same command, with 2a61588c and 0a0bcaca in turn, three times each. All six runs held the service levels, with no wrong answer and no stale read.
+
+| | 2a61588c | 0a0bcaca |
+| --- | --- | --- |
+| cores used | 5.47, 4.95, 5.61 | 5.24, 5.29, 5.05 |
+| read p99, ms | 7.8, 7.4, 8.6 | 7.8, 7.6, 7.5 |
+| update p99, ms | 17.8, 16.3, 18.9 | 18.7, 17.9, 16.9 |
+| tick to commit, ms | 227, 189, 264 | 199, 200, 218 |
+
+A comparison with cf9eae00 just before it ran on a busy host, which kept the processors waiting for 9 to 99 s in each run. The release missed the service levels in two runs, and the fixes in all three, with 5.27 to 6.08 cores against 6.25 to 6.90.
+The release had 0, 148,365 and 4,250 stale reads, and the fixes 214,080, 139,576 and 687,388. So a busy host is enough to make reads stale in both, and the fixes may have less to spare.

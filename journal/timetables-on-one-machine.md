@@ -21,3 +21,6 @@ The whole run is in PID, mount and network namespaces of its own, so nothing out
 | D | aeac93b4 | 46 s, after a power cut of all | passed |
 | A | 5a0222aa | 37 s | passed |
 | C | 5a0222aa | 79 s | **Failed** `bench`, which gives up after 120 s without a commit of its events. The memory drill, which stops all events on purpose, began 10 s before the pause of three voters, and took 55 s more after it to delete its rows one by one. Every other check that had something to judge held. It has not been run again. |
+| C | cf9eae00 | 78 s | passed |
+| A | 653e29c9 | 21 s | passed |
+| B | 0a0bcaca | from the third minute on | **Failed.** The cluster waited for `accept-replay`, as it should, and [the check never gave it](bugs/outside-late-replay-not-accepted.md). |

@@ -24,7 +24,7 @@ DICE_AFTERMATH_COMMITS = 25
 
 
 class OnCall(Client):
-    """Follows the runbook if the lineage of a dice drill is replayed after that drill has ended. Faults can put off its checkpoints."""
+    """Follows the runbook if the lineage of a dice drill is replayed after that drill has ended. A checkpoint may not cover it yet."""
 
     def __init__(self, probe: Any) -> None:
         super().__init__(probe.recorder, "on-call", has_session=False)
@@ -122,6 +122,7 @@ class Operator(Client):
         self.probe.deploy(self.probe.edition, traps="on")
         problems = self._problems_once(asks_to_accept, roll, DICE_SECONDS)
         self.probe.deploy(self.probe.edition)
+        rolled = range(first, self._epoch() + 1)
         commits = 0
 
         def is_calm():
@@ -135,7 +136,7 @@ class Operator(Client):
             return commits > DICE_AFTERMATH_COMMITS and self.trapper.send()
 
         self.run.await_("status to stop asking for accept-replay, and input to commit", is_calm)
-        self._on_call.rolled.append(range(first, self._epoch() + 1))
+        self._on_call.rolled.append(rolled)
         return {"problems": problems}
 
     def memory(self):
