@@ -32,7 +32,8 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Five node processes and a real broker. Each test has a topic of its own, and each of its partitions a viewer. An event's
+ * Five node processes and a real broker, for all tests of one class. Each test has a topic of its own, and each of its
+ * partitions a viewer. An event's
  * {@code watch_ms} and {@code ts} are its number, so a viewer's row shows a lost, doubled or reordered one.
  */
 abstract class KafkaFixture {

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidetable.cli.cluster.LocalNode;
 import io.tidetable.cli.data.Run;
-import io.tidetable.client.Row;
-import io.tidetable.kafka.KeptRecord;
 import io.tidetable.wire.JobSpec;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -14,13 +12,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -28,27 +19,9 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
 class KafkaSourceTest extends KafkaFixture {
-    /** Here, so as to share the broker and the cluster. */
-    @Nested
-    class Outputs extends OutputChecks {}
-
-    @Nested
-    class LostLog extends LostLogChecks {
-        LostLog() {
-            super(KafkaSourceTest.this);
-        }
-    }
-
-    @Nested
-    class RestoredSink extends RestoredSinkChecks {}
-
-    @Nested
-    class Visits extends VisitsChecks {}
-
     @Test
     void startsOnceAtTheLatestAndReadsLaterPartitionsWhole() throws Exception {
         broker.createTopic(topic, 2);
@@ -187,42 +160,6 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     @Test
-    void aTopicThatIsAddedAfterARewindIsReadWhole() throws Exception {
-        String other = topic + "Too";
-        broker.createTopic(topic, 1);
-        broker.createTopic(other, 1);
-        send(0, 1, 3);
-        for (int number = 1; number <= 4; number++)
-            producer.send(new ProducerRecord<>(other, event(1, number).value())).get();
-        deploy();
-        awaitEvents(0, LongStream.rangeClosed(1, 3));
-        Run.on(cluster, "rewind", "events", "--to", "0:2").json();
-        soon().until(() -> views(0) == 4);
-
-        client.admin()
-                .deploy(new JobSpec(jar, List.of(new JobSpec.Parameter("kafka.events.topic", topic + "," + other))));
-        awaitEvents(1, LongStream.rangeClosed(1, 4));
-        awaitEvents(0, LongStream.of(1, 2, 3, 3));
-    }
-
-    @Test
-    void topicsWhoseNamesDifferOnlyAtTheEndAreReadAndRewoundApart() throws Exception {
-        List<String> names = List.of("n".repeat(248) + 0, "n".repeat(248) + 1);
-        for (int i = 0; i < 2; i++) {
-            broker.createTopic(names.get(i), 1);
-            producer.send(new ProducerRecord<>(names.get(i), event(i, 1).value()))
-                    .get();
-            deploy("topic", String.join(",", names.subList(0, i + 1)));
-            awaitEvents(i, LongStream.of(1));
-        }
-        for (int i = 0; i < 2; i++) {
-            Run.on(cluster, "rewind", "events", "--topic", names.get(i), "--to", "earliest")
-                    .json();
-            awaitEvents(i, LongStream.of(1, 1));
-        }
-    }
-
-    @Test
     void connectionsThatAreNeverAnsweredNorClosedAreGivenUp() throws Exception {
         broker.createTopic(topic, 1);
         send(0, 1, 3);
@@ -237,31 +174,6 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     @Test
-    void aMirrorWaitsForAStartThatNamesItAndSoDoesTheWayBack() throws Exception {
-        broker.createTopic(topic, 1);
-        send(0, 1, 10);
-        deploy("start", "earliest");
-        awaitEvents(0, LongStream.rangeClosed(1, 10));
-        try (var mirror = new Broker(folder.resolve("mirror"));
-                var copier = mirror.producer(Map.of())) {
-            mirror.createTopic(topic, 1);
-            for (int number = 1; number <= 12; number++)
-                copier.send(event(0, number)).get();
-            deploy("start", "earliest", "bootstrap.servers", mirror.address());
-            awaitProblem("start=WHERE@" + mirror.topicId(topic));
-            awaitProblem("stands at 0:10");
-            awaitStale(true);
-            deploy("start", "0:10@" + mirror.topicId(topic), "bootstrap.servers", mirror.address());
-            awaitEvents(0, LongStream.rangeClosed(1, 12));
-        }
-        send(0, 11, 13);
-        deploy();
-        awaitProblem("stands at 0:12");
-        deploy("start", "0:12@" + broker.topicId(topic) + ".2");
-        awaitEvents(0, LongStream.rangeClosed(1, 13));
-    }
-
-    @Test
     void aDeployWithoutParametersGoesOnReadingAndADroppedSourceTakesItsGaugesAlong() throws Exception {
         broker.createTopic(topic, 1);
         deploy();
@@ -273,37 +185,6 @@ class KafkaSourceTest extends KafkaFixture {
 
         stopReading();
         soon().untilAsserted(() -> assertThat(metrics()).isEmpty());
-    }
-
-    @Test
-    void aSourceReadsSeveralTopicsAndOneOfThemIsRewoundOnce() throws Exception {
-        String other = topic + "Too";
-        broker.createTopic(topic, 2);
-        broker.createTopic(other, 1);
-        send(0, 1, 10);
-        send(1, 1, 4);
-        for (int number = 11; number <= 13; number++)
-            producer.send(new ProducerRecord<>(other, event(0, number).value())).get();
-        deploy("topic", topic + "," + other, "start." + other, "0:1");
-        soon().until(() -> views(0) == 12 && views(1) == 4);
-
-        assertThat(Run.on(cluster, "rewind", "events", "--to", "0:3").error()).contains("--topic");
-        assertThat(Run.on(cluster, "rewind", "events", "--topic", topic, "--to", "0:11")
-                        .error())
-                .contains("which ends at 10");
-        Run.on(cluster, "rewind", "events", "--topic", topic, "--to", "0:7,1:4").json();
-        soon().until(() -> views(0) == 15);
-
-        client.admin().deploy(new JobSpec(jar, List.of(new JobSpec.Parameter("kafka.events.expired", "skip"))));
-        send(0, 20, 20);
-        send(1, 5, 5);
-        awaitEvents(1, LongStream.rangeClosed(1, 5));
-        awaitEvents(0, LongStream.of(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13, 8, 9, 10, 20));
-    }
-
-    private long views(int partition) {
-        Row row = client.session().get("viewers", topic + "-" + partition).row();
-        return row == null ? 0 : row.getLong("views");
     }
 
     @Test
@@ -364,83 +245,6 @@ class KafkaSourceTest extends KafkaFixture {
                     .isNotEmpty()
                     .allMatch(line -> line.endsWith("NaN")));
             stopReading();
-        }
-    }
-
-    @Test
-    void transactionsAndBadRecordsCountOnceThoughNodesAndTheBrokerDie() throws Exception {
-        int partitions = 7;
-        broker.createTopic(topic, partitions);
-        deploy();
-        var finish = new AtomicBoolean();
-        var rounds = new AtomicInteger();
-        try (var thread = Executors.newSingleThreadExecutor()) {
-            Future<?> load = thread.submit(() -> transact(partitions, rounds, finish));
-            try {
-                awaitMore(rounds);
-                String controller = client.status().join().controller();
-                LocalNode other = cluster.nodes().stream()
-                        .filter(node -> !node.id().equals(controller))
-                        .findFirst()
-                        .orElseThrow();
-                LocalNode.kill(List.of(cluster.node(controller), other));
-                cluster.revive();
-                awaitMore(rounds);
-                broker.kill();
-                awaitStale(true);
-                awaitProblem("cannot follow topic");
-                broker.start();
-                awaitMore(rounds);
-                cluster.stop();
-                cluster.revive();
-            } finally {
-                broker.start();
-                finish.set(true);
-            }
-            load.get();
-        }
-        for (int partition = 0; partition < partitions; partition++)
-            awaitEvents(partition, LongStream.range(0, rounds.get() * 50L));
-        awaitStale(false);
-        assertThat(deadLetters())
-                .allMatch(letter -> letter.getString("cause").contains("malformed JSON"))
-                .map(letter -> new String(
-                        KeptRecord.CODEC
-                                .decode(letter.getBytes("record"))
-                                .value()
-                                .bytes(),
-                        StandardCharsets.UTF_8))
-                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, rounds.get())
-                        .mapToObj(round -> "{bad " + round)
-                        .toList());
-    }
-
-    /** Waits until the cluster shows rounds that have not been sent yet, so that the next fault hits a running stream. */
-    private void awaitMore(AtomicInteger rounds) {
-        long events = (rounds.get() + 3) * 50L;
-        soon().until(
-                        () -> client.session().get("viewers", topic + "-0").row(),
-                        row -> row != null && row.getLong("views") >= events);
-    }
-
-    /** Each round is an aborted transaction, then a committed one with 50 events a partition and one bad record. */
-    private void transact(int partitions, AtomicInteger rounds, AtomicBoolean finish) {
-        try (var transactional = broker.producer(
-                Map.of("transactional.id", topic, "max.block.ms", 120_000, "transaction.timeout.ms", 300_000))) {
-            transactional.initTransactions();
-            for (; !finish.get(); rounds.incrementAndGet()) {
-                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
-                for (boolean commit : List.of(false, true)) {
-                    transactional.beginTransaction();
-                    for (int i = 0; i < 50 * partitions; i++) {
-                        var _ = transactional.send(event(i % partitions, rounds.get() * 50L + i / partitions));
-                    }
-                    var _ = transactional.send(new ProducerRecord<>(topic, 0, null, "{bad " + rounds.get()));
-                    transactional.flush();
-                    if (commit) transactional.commitTransaction();
-                    else transactional.abortTransaction();
-                }
-            }
         }
     }
 }

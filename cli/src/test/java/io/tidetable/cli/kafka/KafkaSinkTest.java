@@ -1,12 +1,5 @@
 package io.tidetable.cli.kafka;
 
-import static io.tidetable.cli.kafka.KafkaFixture.broker;
-import static io.tidetable.cli.kafka.KafkaFixture.client;
-import static io.tidetable.cli.kafka.KafkaFixture.cluster;
-import static io.tidetable.cli.kafka.KafkaFixture.folder;
-import static io.tidetable.cli.kafka.KafkaFixture.jar;
-import static io.tidetable.cli.kafka.KafkaFixture.metrics;
-import static io.tidetable.cli.kafka.KafkaFixture.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.Main;
@@ -40,8 +33,8 @@ import org.junit.jupiter.api.function.Executable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Tidewater's outputs, as Kafka, the Java client, HTTP and the command get them, on the running {@link KafkaFixture}. */
-abstract class OutputChecks {
+/** Tidewater's outputs, as Kafka, the Java client, HTTP and the command get them. */
+class KafkaSinkTest extends KafkaFixture {
     private static final String TOPIC = "activity";
     private static final String BACKLOG = "tidetable_kafka_sink_backlog_records";
 
@@ -69,7 +62,7 @@ abstract class OutputChecks {
                 killWriterAnd(0);
                 // Only the brokers know whether its last transaction committed, so a sink that has moved cannot count.
                 awaitBacklog("NaN");
-                KafkaFixture.awaitProblem("Kafka sink of output 'activity': cannot write");
+                awaitProblem("Kafka sink of output 'activity': cannot write");
                 soon().untilAsserted(() -> assertThat(metrics())
                         .anyMatch(line -> line.matches("tidetable_kafka_sink_backlog_seconds.* [1-9].*")));
             });
@@ -101,7 +94,7 @@ abstract class OutputChecks {
 
     private static void killWriterAnd(int others) throws Exception {
         LocalNode writer = cluster.node(
-                soon().until(OutputChecks::sinkNode, Optional::isPresent).orElseThrow());
+                soon().until(KafkaSinkTest::sinkNode, Optional::isPresent).orElseThrow());
         LocalNode.kill(Stream.concat(
                         Stream.of(writer),
                         cluster.nodes().stream()

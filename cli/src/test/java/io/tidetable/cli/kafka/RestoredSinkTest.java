@@ -1,8 +1,5 @@
 package io.tidetable.cli.kafka;
 
-import static io.tidetable.cli.kafka.KafkaFixture.broker;
-import static io.tidetable.cli.kafka.KafkaFixture.folder;
-import static io.tidetable.cli.kafka.KafkaFixture.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.cluster.LocalCluster;
@@ -19,8 +16,8 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A sink through a backup and a restore, on clusters of its own and the broker of the running {@link KafkaFixture}. */
-abstract class RestoredSinkChecks {
+/** A sink through a backup and a restore, on clusters of its own. */
+class RestoredSinkTest extends KafkaFixture {
     private static final String TOPIC = "restored";
     private static final String SINK = "kafka.output-activity.";
 
@@ -40,7 +37,7 @@ abstract class RestoredSinkChecks {
                             SINK + "bootstrap.servers",
                             broker.address()));
             send(client, 0, 100);
-            OutputChecks.consume(TOPIC, 100);
+            KafkaSinkTest.consume(TOPIC, 100);
             // A producer with so small a limit refuses every record.
             deploy(client, Map.of(SINK + "max.request.size", "1"));
             send(client, 100, 101);
@@ -65,7 +62,7 @@ abstract class RestoredSinkChecks {
                             SINK + "start",
                             "oldest@%x.0".formatted(client.map().cluster())));
 
-            List<Activity.Seen> seen = OutputChecks.consume(TOPIC, 3100);
+            List<Activity.Seen> seen = KafkaSinkTest.consume(TOPIC, 3100);
             for (int viewer = 0; viewer < 50; viewer++) {
                 String name = "v" + viewer;
                 assertThat(seen.stream()
@@ -86,7 +83,7 @@ abstract class RestoredSinkChecks {
         List<JobSpec.Parameter> parameters = changed.entrySet().stream()
                 .map(each -> new JobSpec.Parameter(each.getKey(), each.getValue()))
                 .toList();
-        client.admin().deploy(new JobSpec(KafkaFixture.jar, parameters), Set.of());
+        client.admin().deploy(new JobSpec(jar, parameters), Set.of());
         client.session().sync();
     }
 

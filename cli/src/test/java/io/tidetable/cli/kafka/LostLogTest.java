@@ -1,14 +1,5 @@
 package io.tidetable.cli.kafka;
 
-import static io.tidetable.cli.kafka.KafkaFixture.awaitProblem;
-import static io.tidetable.cli.kafka.KafkaFixture.awaitStale;
-import static io.tidetable.cli.kafka.KafkaFixture.broker;
-import static io.tidetable.cli.kafka.KafkaFixture.client;
-import static io.tidetable.cli.kafka.KafkaFixture.folder;
-import static io.tidetable.cli.kafka.KafkaFixture.metrics;
-import static io.tidetable.cli.kafka.KafkaFixture.producer;
-import static io.tidetable.cli.kafka.KafkaFixture.soon;
-import static io.tidetable.cli.kafka.KafkaFixture.stopReading;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.client.EventBatch;
@@ -22,42 +13,36 @@ import java.util.stream.LongStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 
-/** A source whose broker loses records or goes back to a snapshot, on the running {@link KafkaFixture}. */
-abstract class LostLogChecks {
-    private final KafkaFixture fixture;
-
-    LostLogChecks(KafkaFixture fixture) {
-        this.fixture = fixture;
-    }
-
+/** A source whose broker loses records or goes back to a snapshot. */
+class LostLogTest extends KafkaFixture {
     /** The first loss meets a consumer that is reading, and the second one that starts from what is committed. */
     @Test
     void recordsThatTakeTheOffsetsOfLostOnesAreReadAndTheLossIsReported() throws Exception {
-        broker.createTopic(fixture.topic, 1);
-        fixture.send(0, 1, 5);
-        long keptBytes = Files.size(broker.firstSegment(fixture.topic, 0));
-        fixture.send(0, 6, 15);
-        fixture.deploy();
-        fixture.awaitEvents(0, LongStream.rangeClosed(1, 15));
+        broker.createTopic(topic, 1);
+        send(0, 1, 5);
+        long keptBytes = Files.size(broker.firstSegment(topic, 0));
+        send(0, 6, 15);
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 15));
 
         crashBroker(keptBytes);
-        fixture.send(0, 16, 40);
-        fixture.awaitEvents(0, LongStream.rangeClosed(1, 40));
+        send(0, 16, 40);
+        awaitEvents(0, LongStream.rangeClosed(1, 40));
 
         stopReading();
         crashBroker(keptBytes);
-        fixture.send(0, 41, 80);
-        fixture.deploy();
-        fixture.awaitEvents(0, LongStream.rangeClosed(1, 80));
+        send(0, 41, 80);
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 80));
         awaitStale(false);
-        assertThat(fixture.deadLetters())
+        assertThat(deadLetters())
                 .map(letter -> letter.getString("cause").replaceFirst(" of topic .* were lost by Kafka.*", ""))
                 .containsExactlyInAnyOrder("offsets 5 to 14", "offsets 5 to 29");
     }
 
     private void crashBroker(long keptBytes) throws Exception {
         whileBrokerIsDown(() -> {
-            try (var segment = FileChannel.open(broker.firstSegment(fixture.topic, 0), StandardOpenOption.WRITE)) {
+            try (var segment = FileChannel.open(broker.firstSegment(topic, 0), StandardOpenOption.WRITE)) {
                 return segment.truncate(keptBytes);
             }
         });
@@ -74,56 +59,56 @@ abstract class LostLogChecks {
     /** Earlier releases stored Kafka's offsets alone. */
     @Test
     void aLossThatNoLeaderEpochLocatesWaitsForAStartThoughTheLogGrowsBack() throws Exception {
-        broker.createTopic(fixture.topic, 1);
-        fixture.send(0, 1, 5);
-        String id = broker.topicId(fixture.topic);
+        broker.createTopic(topic, 1);
+        send(0, 1, 5);
+        String id = broker.topicId(topic);
         var nothing = new EventBatch(client.source("events"));
-        client.send("kafka:" + fixture.topic + ":" + id + ":0", 0, 15, nothing).get();
-        client.send("kafka:" + fixture.topic + ":" + id, 0, 1, nothing).get();
-        fixture.deploy();
+        client.send("kafka:" + topic + ":" + id + ":0", 0, 15, nothing).get();
+        client.send("kafka:" + topic + ":" + id, 0, 1, nothing).get();
+        deploy();
         awaitProblem("start=WHERE@" + id + ".2");
 
         stopReading();
-        fixture.send(0, 6, 30);
-        fixture.deploy();
+        send(0, 6, 30);
+        deploy();
         awaitProblem("stands at 0:15");
         awaitStale(true);
-        fixture.deploy("start", "0:5@" + id + ".2");
-        fixture.awaitEvents(0, LongStream.rangeClosed(6, 30));
+        deploy("start", "0:5@" + id + ".2");
+        awaitEvents(0, LongStream.rangeClosed(6, 30));
     }
 
     /** Each start of the broker raises the leader epoch, so the restored log has an older one than was read. */
     @Test
     void aBrokerThatIsRestoredFromASnapshotWaitsForAStart() throws Exception {
-        broker.createTopic(fixture.topic, 1);
-        fixture.send(0, 1, 5);
+        broker.createTopic(topic, 1);
+        send(0, 1, 5);
         Path snapshot = folder.resolve("snapshot");
         whileBrokerIsDown(() -> PathUtils.copyDirectory(broker.data(), snapshot));
-        fixture.send(0, 6, 10);
+        send(0, 6, 10);
         whileBrokerIsDown(() -> null);
-        fixture.send(0, 11, 15);
-        fixture.deploy();
-        fixture.awaitEvents(0, LongStream.rangeClosed(1, 15));
+        send(0, 11, 15);
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 15));
 
         whileBrokerIsDown(() -> {
             PathUtils.deleteDirectory(broker.data());
             return Files.move(snapshot, broker.data());
         });
-        fixture.send(0, 16, 40);
-        String reading = broker.topicId(fixture.topic) + ".2";
+        send(0, 16, 40);
+        String reading = broker.topicId(topic) + ".2";
         awaitProblem("start=WHERE@" + reading);
         awaitStale(true);
-        fixture.deploy("start", "0:5@" + reading);
-        fixture.awaitEvents(0, LongStream.rangeClosed(1, 40));
+        deploy("start", "0:5@" + reading);
+        awaitEvents(0, LongStream.rangeClosed(1, 40));
     }
 
     /** The broker starts once after the snapshot and once after the restore, so both logs have the same leader epochs. */
     @Test
     void aRestoredLogThatHasCaughtUpUnseenWaitsForAStart() throws Exception {
-        broker.createTopic(fixture.topic, 1);
-        fixture.send(0, 1, 5);
-        fixture.deploy();
-        fixture.awaitEvents(0, LongStream.rangeClosed(1, 5));
+        broker.createTopic(topic, 1);
+        send(0, 1, 5);
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 5));
         Path snapshot = folder.resolve("unseen");
         whileBrokerIsDown(() -> {
             // The nodes without a partition count too, since a new one might have fallen to them.
@@ -134,11 +119,11 @@ abstract class LostLogChecks {
             stopReading();
             return PathUtils.copyDirectory(broker.data(), snapshot);
         });
-        fixture.send(0, 6, 10);
-        fixture.deploy();
-        fixture.awaitEvents(0, LongStream.rangeClosed(1, 10));
-        String id = broker.topicId(fixture.topic);
-        soon().until(() -> client.position("events", "kafka:" + fixture.topic + ":" + id + "#0:mark")
+        send(0, 6, 10);
+        deploy();
+        awaitEvents(0, LongStream.rangeClosed(1, 10));
+        String id = broker.topicId(topic);
+        soon().until(() -> client.position("events", "kafka:" + topic + ":" + id + "#0:mark")
                                 .join()
                         / 900_000
                 == 10);
@@ -148,10 +133,10 @@ abstract class LostLogChecks {
             PathUtils.deleteDirectory(broker.data());
             return Files.move(snapshot, broker.data());
         });
-        fixture.send(0, 11, 30);
-        fixture.deploy();
+        send(0, 11, 30);
+        deploy();
         awaitProblem("start=WHERE@" + id + ".2");
-        fixture.deploy("start", "0:5@" + id + ".2");
-        fixture.awaitEvents(0, LongStream.rangeClosed(1, 30));
+        deploy("start", "0:5@" + id + ".2");
+        awaitEvents(0, LongStream.rangeClosed(1, 30));
     }
 }

@@ -1,13 +1,5 @@
 package io.tidetable.cli.kafka;
 
-import static io.tidetable.cli.kafka.KafkaFixture.awaitProblem;
-import static io.tidetable.cli.kafka.KafkaFixture.broker;
-import static io.tidetable.cli.kafka.KafkaFixture.client;
-import static io.tidetable.cli.kafka.KafkaFixture.folder;
-import static io.tidetable.cli.kafka.KafkaFixture.jar;
-import static io.tidetable.cli.kafka.KafkaFixture.metrics;
-import static io.tidetable.cli.kafka.KafkaFixture.producer;
-import static io.tidetable.cli.kafka.KafkaFixture.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.cli.data.LedgerJob;
@@ -29,8 +21,8 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** {@link VisitsJob} on the running {@link KafkaFixture}. */
-abstract class VisitsChecks {
+/** {@link VisitsJob} with a Kafka source in event time, and a Kafka sink. */
+class VisitsTest extends KafkaFixture {
     private static final String SINK = "kafka.output-flags.";
 
     @AfterEach
@@ -46,7 +38,7 @@ abstract class VisitsChecks {
             slow.beginTransaction();
             slow.send(visit("visits", 0, "ann", 1000)).get();
             producer.send(visit("visits", 1, "bob", 9000)).get();
-            deploy("kafka.visits.topic", "visits", "kafka.visits.bootstrap.servers", broker.address());
+            deployVisits("kafka.visits.topic", "visits", "kafka.visits.bootstrap.servers", broker.address());
             Futures.await(client.refresh());
             soon().until(() -> client.session().get("users:held:count", "bob").row() != null);
             awaitProblem("event time waits for the backlog of [kafka:visits:" + broker.topicId("visits") + ":0]");
@@ -73,7 +65,7 @@ abstract class VisitsChecks {
                 var _ = producer.send(visit("replay", 5, longName + i % users, 100_000 + i));
             }
             producer.send(visit("replay", 5, "last", 900_000)).get();
-            deploy(
+            deployVisits(
                     "kafka.visits.topic", "replay",
                     "kafka.visits.bootstrap.servers", broker.address(),
                     "kafka.visits.readers", "1");
@@ -118,7 +110,7 @@ abstract class VisitsChecks {
     }
 
     private static void loseCursor() throws Exception {
-        deploy();
+        deployVisits();
         soon().until(() -> metrics().stream().noneMatch(line -> line.startsWith("tidetable_kafka_sink")));
         String group = "tidetable-%x-flags".formatted(client.map().cluster());
         // The cursor of the last transaction reaches the group a moment after its records reach the topic.
@@ -162,10 +154,10 @@ abstract class VisitsChecks {
         List<String> all =
                 new ArrayList<>(List.of(SINK + "topic", "flags", SINK + "bootstrap.servers", broker.address()));
         all.addAll(List.of(more));
-        deploy(all.toArray(String[]::new));
+        deployVisits(all.toArray(String[]::new));
     }
 
-    private static void deploy(String... namesAndValues) throws IOException {
+    private static void deployVisits(String... namesAndValues) throws IOException {
         List<JobSpec.Parameter> parameters = new ArrayList<>();
         for (int i = 0; i < namesAndValues.length; i += 2)
             parameters.add(new JobSpec.Parameter(namesAndValues[i], namesAndValues[i + 1]));
