@@ -94,7 +94,7 @@ final class Controller {
             return;
         }
         NodeConfig.Founding founding = context.config().founding();
-        AdminDesk.describe(
+        Deploys.describe(
                 context,
                 founding.job(),
                 null,

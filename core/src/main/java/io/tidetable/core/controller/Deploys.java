@@ -1,0 +1,149 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.JobVersion;
+import io.tidetable.core.upgrade.CatalogUpgrades;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.JobSpec;
+import io.tidetable.wire.Limits;
+import io.tidetable.wire.OutputFloors;
+import io.tidetable.wire.Refusal;
+import io.tidetable.wire.Reply;
+import io.tidetable.wire.Request;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a job that is to replace the running one, and makes the decision that deploys it. */
+final class Deploys {
+    private record Described(@Nullable Catalog catalog, String problem) {}
+
+    private final LeaderContext context;
+    private final CatalogUpgrades upgrades;
+    private final IntToLongFunction lastOutputDeadline;
+    private final Runnable wake;
+
+    Deploys(LeaderContext context, IntToLongFunction lastOutputDeadline, Runnable wake) {
+        this.context = context;
+        this.lastOutputDeadline = lastOutputDeadline;
+        this.wake = wake;
+        upgrades = new CatalogUpgrades(context.state(), context.ports().engine());
+    }
+
+    /** The deploy that a job of an earlier release needs before any other, if it needs one. */
+    Optional<Decision> upgrade() {
+        return upgrades.due();
+    }
+
+    void deploy(AdminCall call, JobSpec given, List<String> dropped) {
+        var change = new ParameterChange(context.state().job().spec().parameters(), given.parameters(), dropped);
+        if (new JobSpec(given.jar(), change.result()).restoring().isPresent())
+            call.refuse(
+                    "a restore has not finished. Run it again, or give it up with --drop-param " + JobSpec.RESTORING);
+        else check(call, given.jar(), change, upgrades.runningCatalog());
+    }
+
+    void changeParameters(AdminCall call, Request.ChangeParameters change) {
+        JobVersion running = context.state().job();
+        if (change.version() != Request.ChangeParameters.ANY && change.version() != running.number())
+            call.refuse("job version " + running.number() + " has been deployed meanwhile: run this again");
+        else deploy(call, new JobSpec(running.spec().jar(), change.parameters()), change.dropped());
+    }
+
+    void restore(AdminCall call, Request.RestoreJob restore) {
+        JobVersion running = context.state().job();
+        var change = new ParameterChange(
+                running.spec().parameters(), restore.job().parameters(), List.of(ParameterChange.ALL));
+        Catalog previous = RestoredCatalog.of(running.catalog(), restore.catalog());
+        check(call, restore.job().jar(), change, () -> previous);
+    }
+
+    private void check(AdminCall call, byte[] jar, ParameterChange change, Supplier<Catalog> previous) {
+        List<String> unknown = change.unknownDrops();
+        if (jar.length > Limits.JAR_BYTES) call.refuse("a jar takes at most " + Limits.JAR_BYTES + " bytes");
+        else if (!unknown.isEmpty()) call.refuse("the running job has no parameter " + unknown + " to drop");
+        else {
+            var job = new JobSpec(jar, change.result());
+            context.after(context.tuning().stallAfter().toNanos() * 5, () -> {
+                if (call.unsent() == null) call.refuse("the job did not finish defining itself");
+                else putOffIfHeld(call);
+            });
+            describe(context, job, previous, problem -> call.refuse(change.explain(problem)), catalog -> {
+                call.propose(new Decision.Deploy(job, catalog));
+                wake.run();
+            });
+        }
+    }
+
+    /** Whether the decision is a deploy that must wait for the last piece of a stored batch. */
+    boolean isHeld(@Nullable Decision decision) {
+        return decision instanceof Decision.Deploy deploy
+                && context.state()
+                        .arrears()
+                        .batch()
+                        .filter(batch -> !batch.suits(context.state().job(), deploy))
+                        .isPresent();
+    }
+
+    /** Gives up a held deploy. Its client tries again for as long as it has time. */
+    void putOffIfHeld(AdminCall call) {
+        if (isHeld(call.unsent()))
+            call.refuse(
+                    Refusal.BUSY,
+                    "a batch of Kafka records is being applied in pieces, and this deploy changes the fields or"
+                            + " Kafka parameters of its source. Deploy when it has ended, or leave those as they are");
+    }
+
+    /** The decision as it is proposed. Only now is it certain that the running job commits no further record. */
+    Decision.Deploy takingEffect(Decision.Deploy deploy) {
+        return new Decision.Deploy(
+                deploy.job(),
+                OutputFloors.raised(context.state().job().catalog(), deploy.catalog(), lastOutputDeadline));
+    }
+
+    void findKeyFields(Request.GetKeyFields get, Consumer<Reply> answer) {
+        JobVersion job = context.state().job();
+        int partitions = context.state().partitions();
+        Supplier<Reply> work = () -> {
+            try {
+                return new Reply.KeyFields(
+                        get.id(),
+                        context.ports()
+                                .engine()
+                                .load(job.spec(), job.catalog(), partitions)
+                                .keyFields());
+            } catch (IllegalArgumentException e) {
+                return new Reply.Refused(get.id(), Refusal.UNAVAILABLE, String.valueOf(e.getMessage()));
+            }
+        };
+        context.ports().workers().runApart(work, context.whileLeading(answer));
+    }
+
+    /** Loads and checks a job, which may be the cure for one that holds all workers. */
+    static void describe(
+            LeaderContext context,
+            JobSpec job,
+            @Nullable Supplier<Catalog> before,
+            Consumer<String> refused,
+            Consumer<Catalog> accepted) {
+        Supplier<Described> work = () -> {
+            try {
+                Catalog previous = before == null ? null : before.get();
+                Catalog catalog = context.ports().engine().describe(job, previous);
+                context.ports().sources().check(job.parameters(), catalog);
+                // A first job's input may be set up after its cluster, and a refusal would halt the node.
+                if (previous != null) context.ports().sources().probe(job.parameters(), catalog);
+                return new Described(catalog, "");
+            } catch (IllegalArgumentException e) {
+                return new Described(null, String.valueOf(e.getMessage()));
+            }
+        };
+        context.ports().workers().runApart(work, context.whileLeading(described -> {
+            if (described.catalog == null) refused.accept(described.problem);
+            else accepted.accept(described.catalog);
+        }));
+    }
+}

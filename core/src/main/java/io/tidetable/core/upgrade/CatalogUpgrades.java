@@ -1,0 +1,54 @@
+package io.tidetable.core.upgrade;
+
+import io.tidetable.core.port.Engine;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import io.tidetable.core.state.JobVersion;
+import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Restoring;
+import io.tidetable.wire.TimerDates;
+import io.tidetable.wire.UnnamedChanges;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Adds the facts that releases up to 0.5.0 did not record to the catalog of a job that they deployed. */
+public final class CatalogUpgrades {
+    private final ClusterState state;
+    private final Engine engine;
+
+    /** The number of the last job that was found to need no upgrade. */
+    private int checkedJob;
+
+    public CatalogUpgrades(ClusterState state, Engine engine) {
+        this.state = state;
+        this.engine = engine;
+    }
+
+    /** The deploy that gives the running job's timers their {@link TimerDates}, if they have none. */
+    public Optional<Decision> due() {
+        JobVersion running = state.job();
+        if (checkedJob == running.number()) return Optional.empty();
+        Optional<Catalog> upgraded = TimerDates.upgraded(running.catalog());
+        if (upgraded.isEmpty()) checkedJob = running.number();
+        return upgraded.map(catalog -> new Decision.Deploy(running.spec(), catalog));
+    }
+
+    /**
+     * The running job's catalog, for a worker to get before a deploy. That is the last moment at which the job's {@link
+     * UnnamedChanges} can be named. They stay unnamed after a restore, because the dead letters that it brought may be
+     * another job's, and their epochs do not tell.
+     */
+    public Supplier<Catalog> runningCatalog() {
+        JobVersion running = state.job();
+        if (running.catalog().sourceIndex(Catalog.DECLARED_ORDER) >= 0
+                || state.streams().stream()
+                        .anyMatch(each -> each.stream().name().startsWith(Restoring.STREAM_PREFIX)))
+            return running::catalog;
+        long firstEpoch = state.jobs().reversed().stream()
+                .takeWhile(job -> job.spec().equals(running.spec()))
+                .toList()
+                .getLast()
+                .firstEpoch();
+        return () -> engine.nameChanges(running.spec(), running.catalog(), firstEpoch);
+    }
+}
