@@ -6,6 +6,7 @@ import io.tidetable.wire.Status;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What the status says of timers, from the owners' reports on an epoch. Each may be as intended, so each is a note. */
@@ -15,7 +16,8 @@ final class TimerNotes {
     private TimerNotes() {}
 
     /** @param missing the streams that had a backlog, and gave the epoch nothing */
-    static List<String> of(Collection<ToController.Prepared> reports, List<StreamId> missing, Alignment alignment) {
+    static List<String> of(
+            Collection<ToController.Prepared> reports, List<StreamId> missing, Predicate<StreamId> pushedBack) {
         long overdueSeconds = TimeUnit.MILLISECONDS.toSeconds(reports.stream()
                 .mapToLong(report -> report.timers().overdueMillis())
                 .max()
@@ -24,11 +26,11 @@ final class TimerNotes {
                 ? Stream.empty()
                 : Stream.of("more is due than an epoch takes, so timers run up to " + overdueSeconds
                         + " s behind their clock");
-        Stream<String> held = naming(
-                "event time waits for the backlog of ", missing.stream().filter(id -> !alignment.pushesBack(id)));
+        Stream<String> held =
+                naming("event time waits for the backlog of ", missing.stream().filter(pushedBack.negate()));
         Stream<String> ahead = naming(
                 "too many records wait for event time, so it must catch up before more is taken of ",
-                missing.stream().filter(alignment::pushesBack));
+                missing.stream().filter(pushedBack));
         return Stream.of(overdue, held, ahead, reports.stream().flatMap(report -> report.timers().notes().stream()))
                 .flatMap(notes -> notes)
                 .distinct()

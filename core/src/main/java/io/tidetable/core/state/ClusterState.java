@@ -121,6 +121,11 @@ public final class ClusterState implements ControlLog.Machine {
         return recent.getLast().epoch();
     }
 
+    /** The batch time of the last commit. */
+    public long committedMillis() {
+        return recent.getLast().timeMillis();
+    }
+
     /** The latest committed epochs, oldest first. */
     public List<CommittedEpoch> recent(int count) {
         return List.copyOf(recent.subList(Math.max(0, recent.size() - count), recent.size()));

@@ -1,0 +1,101 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.message.ToController;
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.core.state.Decision;
+import io.tidetable.wire.Outputs;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Gives each epoch its batch time. It feeds the {@link BatchClock} with the members' reports, and fits that clock to commits. */
+final class EpochTime {
+    private final ClusterState state;
+    private final Restore restore;
+    private final BatchClock clock;
+
+    /** Whether batch time may have passed since the last commit in which no output could be read. */
+    private boolean resumes = true;
+
+    /** Whether an epoch has been given up since the last commit, for the sake of the updates that it left behind. */
+    private boolean wentBack;
+
+    EpochTime(ClusterState state, Restore restore, long nowNanos) {
+        this.state = state;
+        this.restore = restore;
+        clock = new BatchClock(state.committedMillis(), nowNanos);
+    }
+
+    /**
+     * Call with the answers to each tick. Returns whether an epoch can be dated now.
+     *
+     * @param catchingUp whether the epoch does a part of an earlier one's work, so that batch time stands still
+     */
+    boolean read(Reports reports, long tickNanos, boolean catchingUp) {
+        if (catchingUp) {
+            clock.standStill();
+            return true;
+        }
+        // Without a majority's clocks, a first epoch would be dated 1970, or before a stop whose length its commit
+        // would hide.
+        if (!reports.fromMajority())
+            return state.committed() > 0
+                    && clock.hasBeenRead()
+                    && restore.beginning().isEmpty();
+        resumes |= clock.mayLeap();
+        if (!clock.hasBeenRead() && state.timeStoodStill()) clock.standStill();
+        clock.measured(
+                state.committedMillis() + TimeUnit.NANOSECONDS.toMillis(reports.sinceCommitNanos()),
+                reports.sawItAll());
+        clock.follow(reports.wallMillis(), tickNanos, state.job().catalog());
+        restore.beginning().ifPresent(restoring -> clock.goOnFrom(restoring, reports.wallMillis()));
+        return true;
+    }
+
+    /** The batch time of the epoch that opens now. */
+    long nextMillis() {
+        long step = state.arrears().any() || wentBack ? 0 : 1;
+        long earliestMillis = restore.beginning().isPresent() ? 0 : state.committedMillis() + step;
+        return Math.max(earliestMillis, clock.millis());
+    }
+
+    /**
+     * Updates meet the rows that were live in the epoch before theirs. So an epoch that leaves some updates behind must not
+     * move batch time. If this one would, it must be aborted, and the caller must {@link #goBack}.
+     */
+    boolean expiresRowsAheadOfUpdates(long epochMillis, Collection<ToController.Prepared> prepared) {
+        return epochMillis > state.committedMillis()
+                && state.committed() > 0
+                && prepared.stream().anyMatch(ToController.Prepared::updatesLeft)
+                && state.job().catalog().tables().stream()
+                        .anyMatch(table -> table.expiryMillis() != 0 && !Outputs.isLog(table.name()));
+    }
+
+    /** The next epoch gets the batch time of the last commit. */
+    void goBack() {
+        wentBack = true;
+        clock.goBackTo(state.committedMillis());
+    }
+
+    /** What goes before the commit of an epoch with that batch time, if the cluster may have stood still since the last commit. */
+    Optional<Decision> resumption(long epochMillis) {
+        return resumes && state.committed() > 0 && restore.beginning().isEmpty()
+                ? Optional.of(new Decision.Resume(epochMillis))
+                : Optional.empty();
+    }
+
+    /** @param early whether the epoch got its time before its owners had loaded their rows */
+    void committed(boolean early) {
+        resumes = early;
+        wentBack = false;
+    }
+
+    /** An operator says that the clocks are right. */
+    void accept() {
+        clock.accept();
+    }
+
+    Optional<String> problem() {
+        return clock.problem();
+    }
+}

@@ -1,0 +1,25 @@
+package io.tidetable.core.controller;
+
+import io.tidetable.core.state.ClusterState;
+import io.tidetable.wire.Restoring;
+import io.tidetable.wire.Status;
+import java.util.Optional;
+
+/** What a restore that is under way means for epochs. */
+record Restore(ClusterState state) {
+    /** The restore until its first epoch has committed, if its backup says what the batch time was. */
+    Optional<Restoring> beginning() {
+        return state.job().firstEpoch() > state.committed()
+                ? state.job().spec().restoring().filter(restore -> restore.batchMillis() > 0)
+                : Optional.empty();
+    }
+
+    Optional<String> problem() {
+        return state.job()
+                .spec()
+                .restoring()
+                .map(
+                        _ -> Status.NOTE
+                                + "a restore has not finished, so the cluster takes no events or updates. If it was interrupted, run it again");
+    }
+}
