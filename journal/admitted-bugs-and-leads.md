@@ -160,7 +160,7 @@ An open row that names no test has none yet.
 | a cut-off broker that is not yet fenced | fixed | `BrokerSurveyTest` ([clients-kafka-cut-broker-hides-new-leader](bugs/clients-kafka-cut-broker-hides-new-leader.md)). |
 | the only named broker dies | fixed | `BrokerSurveyTest` ([clients-kafka-lost-bootstrap-broker-stalls](bugs/clients-kafka-lost-bootstrap-broker-stalls.md)). |
 | a deposed controller renews leases | fixed | Seed 25764, and `DeposedControllerTest` ([deposed-controller-trusts-old-heartbeats](bugs/deposed-controller-trusts-old-heartbeats.md)). |
-| seed 33779 never recovers a partition | open | `SeedsTest` ([simulator-partition-never-recovers](bugs/simulator-partition-never-recovers.md)). |
+| seed 33779 never recovers a partition | fixed | `LostDrainedNodeTest` ([simulator-partition-never-recovers](bugs/simulator-partition-never-recovers.md)). |
 | a topic's policy changes under a stopped source | open | It waits for a start, and loses nothing ([kafka-policy-change-stops-source](bugs/kafka-policy-change-stops-source.md)). LogCheckTest.expectedToFailATopicThatWasOnceCompactedIsReadOn. |
 | a backup's clock is later than its epoch | fixed | `DeployDuringBackupTest` ([backup-clock-later-than-its-epoch](bugs/backup-clock-later-than-its-epoch.md)). It can still be later if the controller changes in that moment. |
 | a rollback resets the dates of timers and watches | open | `RollbackDatesTest` ([rollback-resets-dates](bugs/rollback-resets-dates.md)). |

@@ -22,12 +22,6 @@ class SeedsTest {
         assertThat(text).contains("disks harmed", "runs that lost data and said so", "writes to a minority");
     }
 
-    /** A seed draws another run once the code changes, so a pass does not show that the bug is gone. */
-    @Test
-    void expectedToFailAPartitionRecoversAfterTwoControllersAreLostInASecond() {
-        assertThat(Run.of(33779, null).failure()).hasMessageContaining("1 partitions are recovering");
-    }
-
     @Test
     void aSeedRepeatsExactlyWithOrWithoutItsTrace() {
         Set<Long> hashes = new HashSet<>();

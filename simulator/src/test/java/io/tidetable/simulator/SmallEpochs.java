@@ -66,6 +66,15 @@ abstract class SmallEpochs extends Script {
     }
 
     private static Setup withSmallEpochs(Setup usual, int epochBytes, Duration keyLifetime) {
+        return withLimits(usual, epochBytes, usual.tuning().backlogBytes(), keyLifetime);
+    }
+
+    static Setup withSmallBacklogs(Setup usual, long backlogBytes) {
+        Tuning was = usual.tuning();
+        return withLimits(usual, was.epochBytes(), backlogBytes, was.keyLifetime());
+    }
+
+    private static Setup withLimits(Setup usual, long epochBytes, long backlogBytes, Duration keyLifetime) {
         Tuning was = usual.tuning();
         var tuning = new Tuning(
                 was.suspectAfter(),
@@ -74,7 +83,7 @@ abstract class SmallEpochs extends Script {
                 was.commitsPerInterval(),
                 was.rangeBytes(),
                 epochBytes,
-                was.backlogBytes(),
+                backlogBytes,
                 was.pendingUpdateBytes(),
                 keyLifetime,
                 was.readableEpochs(),

@@ -173,7 +173,8 @@ final class Admissions {
             if (!gone && !state.retired().contains(member.name())) continue;
             leaving.add(peer);
             // An expulsion aborts the open epoch, which the end of a handover is no reason for.
-            if (member.draining() && canWait.test(peer)) continue;
+            // But an epoch that waits for a recovery may wait for this member too, since a load asks every member.
+            if (member.draining() && state.layout().settled() && canWait.test(peer)) continue;
             context.expel(peer, gone ? "its process is gone" : "it is retired").ifPresent(decisions::add);
         }
         return leaving;

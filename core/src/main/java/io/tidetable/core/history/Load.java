@@ -106,7 +106,13 @@ final class Load {
     void start(Consumer<Result> then) {
         done = then;
         if (local) context.host().execute(this::advance);
+        else if (behindCheckpoint()) context.host().execute(() -> done.accept(Result.NO_CHAIN));
         else askOthers();
+    }
+
+    /** Only lineage can continue a replica that has rows, and no member replays lineage that a checkpoint covers. */
+    private boolean behindCheckpoint() {
+        return replica.head > 0 && replica.head < recorded.newest();
     }
 
     private long batchBytes() {
