@@ -1,5 +1,6 @@
 package io.tidetable.client;
 
+import io.tidetable.wire.StreamState;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -34,7 +35,12 @@ public interface Producer extends AutoCloseable {
     }
 
     /** As {@link #send(EventBatch)}, for a stream with gaps: the batch covers all offsets up to {@code to}. */
-    CompletableFuture<Long> send(EventBatch batch, long to);
+    default CompletableFuture<Long> send(EventBatch batch, long to) {
+        return send(batch, to, StreamState.NONE);
+    }
+
+    /** As {@link #send(EventBatch, long)}, and sets the stream's state in the commit that takes the stream to {@code to}. */
+    CompletableFuture<Long> send(EventBatch batch, long to, StreamState state);
 
     /** Whether sending this batch now would not have to wait. */
     boolean hasRoomFor(EventBatch batch);

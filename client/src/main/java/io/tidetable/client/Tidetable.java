@@ -2,6 +2,7 @@ package io.tidetable.client;
 
 import io.tidetable.client.internal.Client;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.StreamState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -85,10 +86,23 @@ public interface Tidetable extends Operator {
      * is copied before this returns. A gap, or a resend that differs, fails with {@link ConflictException},
      * and one that cannot be compared with {@link OverlapException}.
      */
-    CompletableFuture<Reply.Committed> send(String stream, long from, long to, EventBatch batch);
+    default CompletableFuture<Reply.Committed> send(String stream, long from, long to, EventBatch batch) {
+        return send(stream, from, to, batch, StreamState.NONE);
+    }
+
+    /**
+     * As {@link #send(String, long, long, EventBatch)}, and sets the stream's state in the commit that takes the stream to
+     * {@code to}. If another batch took those offsets first, the stream has that batch's state. The answer says which.
+     */
+    CompletableFuture<Reply.Committed> send(String stream, long from, long to, EventBatch batch, StreamState state);
 
     /** The stream's next offset; 0 for one that has never been sent. */
-    CompletableFuture<Long> position(String source, String stream);
+    default CompletableFuture<Long> position(String source, String stream) {
+        return stream(source, stream).thenApply(Reply.StreamOffset::nextOffset);
+    }
+
+    /** The stream's next offset, and its state at that offset. */
+    CompletableFuture<Reply.StreamOffset> stream(String source, String stream);
 
     /**
      * A page of at most {@code limit} rows that pass the filter. The first page shows everything acknowledged so far. Blocks.

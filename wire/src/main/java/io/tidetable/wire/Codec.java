@@ -7,26 +7,35 @@ import io.netty.buffer.Unpooled;
  * The binary form of records, for messages and stored state.
  *
  * <p>A record is its components in order. Numbers are big-endian and of fixed size. Strings, byte arrays and lists
- * start with a varint count. An enum is its ordinal. A sealed interface adds a two-byte tag made from the record's
- * simple name, so renaming such a record, or reordering components or constants, changes the format.
+ * start with a varint count. An enum is its ordinal. A sealed interface adds the record's {@link Tag}.
+ *
+ * <p>Names are no part of the form, so anything may be renamed. A record grows by a component that is marked {@link Since},
+ * and an enum by a constant at its end. Removing or reordering a component or a constant breaks the earlier formats.
  */
 public final class Codec<T> {
     private final Class<T> type;
     private final Form form;
 
-    private Codec(Class<T> type) {
+    private Codec(Class<T> type, Format format) {
         this.type = type;
-        this.form = Form.of(type).erased();
+        this.form = Form.of(type, format).erased();
     }
 
     /** Slow to make and safe to share: keep it in a constant. */
     public static <T> Codec<T> of(Class<T> type) {
-        return new Codec<>(type);
+        return of(type, Format.CURRENT);
+    }
+
+    /** The form that a release of that format reads and writes. */
+    public static <T> Codec<T> of(Class<T> type, Format format) {
+        return new Codec<>(type, format);
     }
 
     /** What tells a record from the others of its sealed interface. */
     static short tag(Class<?> record) {
-        return (short) record.getSimpleName().hashCode();
+        Tag tag = record.getAnnotation(Tag.class);
+        if (tag == null) throw new IllegalArgumentException(record + " needs a @Tag");
+        return (short) tag.value();
     }
 
     public void write(ByteBuf out, T value) {
@@ -49,7 +58,11 @@ public final class Codec<T> {
     }
 
     public T decode(byte[] bytes) {
-        ByteBuf in = Unpooled.wrappedBuffer(bytes);
+        return readAll(Unpooled.wrappedBuffer(bytes));
+    }
+
+    /** @throws MalformedException if the bytes are not exactly one {@code T} */
+    public T readAll(ByteBuf in) {
         T value = read(in);
         if (in.isReadable()) throw new MalformedException("bytes left over after a " + type.getSimpleName());
         return value;

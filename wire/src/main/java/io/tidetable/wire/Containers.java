@@ -50,11 +50,13 @@ final class Containers {
     /** A record's form is made at its first use, so that a short-lived client pays only for the messages that it sends. */
     static final class OfSealed {
         private final Class<?> type;
+        private final Format format;
         private final Class<?>[] leaves;
         private final short[] tags;
         private final @Nullable Form[] forms;
 
-        OfSealed(Class<?> type) {
+        OfSealed(Class<?> type, Format format) {
+            this.format = format;
             this.type = type;
             leaves = leaves(type).distinct().toArray(Class<?>[]::new);
             forms = new Form[leaves.length];
@@ -62,7 +64,7 @@ final class Containers {
             Set<Short> taken = new HashSet<>();
             for (int i = 0; i < leaves.length; i++) {
                 tags[i] = Codec.tag(leaves[i]);
-                if (!taken.add(tags[i])) throw new IllegalArgumentException("tag clash: rename " + leaves[i]);
+                if (!taken.add(tags[i])) throw new IllegalArgumentException(leaves[i] + " has another record's @Tag");
             }
         }
 
@@ -98,7 +100,7 @@ final class Containers {
         /** Forms are immutable, so a race only makes one twice. */
         private Form form(int leaf) {
             Form form = forms[leaf];
-            if (form == null) forms[leaf] = form = Form.of(leaves[leaf]).erased();
+            if (form == null) forms[leaf] = form = Form.of(leaves[leaf], format).erased();
             return form;
         }
     }

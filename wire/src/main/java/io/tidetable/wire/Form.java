@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -21,18 +23,18 @@ import java.util.List;
 record Form(MethodHandle writer, MethodHandle reader, MethodHandle sizer) {
     private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
 
-    static Form of(Type type) {
+    static Form of(Type type, Format format) {
         try {
             if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
                 return ofObject(
                         new Containers.OfList(
-                                of(list.getActualTypeArguments()[0]).erased()),
+                                of(list.getActualTypeArguments()[0], format).erased()),
                         List.class);
             }
             Class<?> raw = (Class<?>) type;
             if (raw.isEnum()) return ofObject(new Containers.OfEnum(raw.getEnumConstants()), raw);
-            if (raw.isRecord()) return ofRecord(raw);
-            if (raw.isSealed()) return ofObject(new Containers.OfSealed(raw), raw);
+            if (raw.isRecord()) return ofRecord(raw, format);
+            if (raw.isSealed()) return ofObject(new Containers.OfSealed(raw, format), raw);
             return ofScalar(MethodType.methodType(raw).unwrap().returnType()).as(raw);
         } catch (ReflectiveOperationException | ClassCastException e) {
             throw new IllegalArgumentException("no binary form for " + type, e);
@@ -58,7 +60,7 @@ record Form(MethodHandle writer, MethodHandle reader, MethodHandle sizer) {
                 .as(type);
     }
 
-    private static Form ofRecord(Class<?> type) throws ReflectiveOperationException {
+    private static Form ofRecord(Class<?> type, Format format) throws ReflectiveOperationException {
         RecordComponent[] components = type.getRecordComponents();
         MethodHandle sum =
                 LOOKUP.findStatic(Math.class, "addExact", MethodType.methodType(int.class, int.class, int.class));
@@ -67,7 +69,12 @@ record Form(MethodHandle writer, MethodHandle reader, MethodHandle sizer) {
         MethodHandle[] readers = new MethodHandle[components.length];
         // A fold runs its new part first, so the last component is folded in first.
         for (int i = components.length - 1; i >= 0; i--) {
-            Form part = of(components[i].getGenericType());
+            Since since = components[i].getAnnotation(Since.class);
+            if (since != null && since.value().compareTo(format) > 0) {
+                readers[i] = absent(components[i].getType());
+                continue;
+            }
+            Form part = of(components[i].getGenericType(), format);
             var accessor = components[i].getAccessor();
             accessor.setAccessible(true);
             MethodHandle getter = LOOKUP.unreflect(accessor);
@@ -77,16 +84,39 @@ record Form(MethodHandle writer, MethodHandle reader, MethodHandle sizer) {
             sizer = MethodHandles.permuteArguments(both, sizer.type(), 0, 0);
             readers[i] = part.reader;
         }
-        var canonical = type.getDeclaredConstructor(
-                Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
-        canonical.setAccessible(true);
         // Filters run from left to right.
-        MethodHandle reader = MethodHandles.filterArguments(LOOKUP.unreflectConstructor(canonical), 0, readers);
+        MethodHandle reader = MethodHandles.filterArguments(LOOKUP.unreflectConstructor(canonical(type)), 0, readers);
         return new Form(
                 writer,
                 MethodHandles.permuteArguments(
                         reader, MethodType.methodType(type, ByteBuf.class), new int[readers.length]),
                 sizer);
+    }
+
+    private static Constructor<?> canonical(Class<?> record) throws NoSuchMethodException {
+        Constructor<?> canonical = record.getDeclaredConstructor(Arrays.stream(record.getRecordComponents())
+                .map(RecordComponent::getType)
+                .toArray(Class<?>[]::new));
+        canonical.setAccessible(true);
+        return canonical;
+    }
+
+    /** The reader of a component that the format lacks. */
+    private static MethodHandle absent(Class<?> type) throws ReflectiveOperationException {
+        return MethodHandles.dropArguments(MethodHandles.constant(type, zero(type)), 0, ByteBuf.class);
+    }
+
+    private static Object zero(Class<?> type) throws ReflectiveOperationException {
+        if (type.isPrimitive()) return Array.get(Array.newInstance(type, 1), 0);
+        if (type == String.class) return "";
+        if (type == byte[].class) return new byte[0];
+        if (type == List.class) return List.of();
+        if (type.isEnum()) return type.getEnumConstants()[0];
+        if (!type.isRecord()) throw new IllegalArgumentException(type + " has no zero value");
+        RecordComponent[] components = type.getRecordComponents();
+        Object[] zeros = new Object[components.length];
+        for (int i = 0; i < zeros.length; i++) zeros[i] = zero(components[i].getType());
+        return canonical(type).newInstance(zeros);
     }
 
     private Form as(Class<?> type) {

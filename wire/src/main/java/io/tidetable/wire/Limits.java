@@ -2,10 +2,6 @@ package io.tidetable.wire;
 
 /** The stated limits that clients and nodes share. */
 public final class Limits {
-    public static final int WIRE_VERSION = 5;
-    /** Versions since this one have only added messages, so nodes serve their clients too. */
-    public static final int OLDEST_WIRE_VERSION = 1;
-
     public static final int KEY_BYTES = 1024;
     public static final int STREAM_NAME_BYTES = 256;
     public static final int EVENT_BYTES = 1 << 20;

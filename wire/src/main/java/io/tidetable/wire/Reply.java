@@ -8,17 +8,18 @@ public sealed interface Reply {
 
     long id();
 
+    @Tag(0x97a2)
     record Done(long id) implements Reply {}
 
     /** The node's monotonic clock. It welcomes a client, or says that an update came too late and was not logged. */
-    record Clock(long id, long nanos) implements Reply {
-        /** Earlier clients are welcomed with {@link Done}. */
-        public static final int WIRE_VERSION = 5;
-    }
+    @Tag(0xebee)
+    record Clock(long id, long nanos) implements Reply {}
 
+    @Tag(0x1ff6)
     record AtEpoch(long id, long epoch) implements Reply {}
 
     /** @param owners for each partition an index into {@code nodes}, or -1 while it has no owner */
+    @Tag(0xfd22)
     record ClusterMap(
             long id,
             long cluster,
@@ -31,10 +32,8 @@ public sealed interface Reply {
             implements Reply {}
 
     /** The map of a node that is cut off. The cluster may have gone on to other owners, epochs and schemas since. */
+    @Tag(0x22c6)
     record LastMap(ClusterMap map) implements Reply {
-        /** Earlier clients get the bare map, which they need to read stale rows while there is no quorum. */
-        public static final int WIRE_VERSION = 4;
-
         @Override
         public long id() {
             return map.id();
@@ -44,12 +43,15 @@ public sealed interface Reply {
     record Endpoint(String node, String address) {}
 
     /** @param standbys for each partition an index into {@code addresses}, or -1; empty if the cluster keeps none */
+    @Tag(0x8786)
     record Standbys(long id, long generation, List<String> addresses, List<Integer> standbys) implements Reply {}
 
     /** @param row the {@link Packed} fields, if {@code found} */
+    @Tag(0x41ba)
     record Row(long id, long epoch, boolean stale, int catalogVersion, boolean found, byte[] row) implements Reply {}
 
     /** On three disks. It takes effect in the first committed epoch at or after the stamp, in order of position. */
+    @Tag(0x7e67)
     record Saved(long id, long stamp, long position) implements Reply {}
 
     /**
@@ -57,9 +59,8 @@ public sealed interface Reply {
      *
      * @param epochs for how long after the stamp a repeat of the update is recognised
      */
-    record SavedFor(long id, long stamp, long position, long epochs) implements Reply {
-        public static final int WIRE_VERSION = 3;
-    }
+    @Tag(0xa8e2)
+    record SavedFor(long id, long stamp, long position, long epochs) implements Reply {}
 
     /**
      * The answer to a conditional update, or to one whose sum did not fit, once its epoch has committed.
@@ -67,6 +68,7 @@ public sealed interface Reply {
      * @param epoch a committed epoch, no earlier than the one that judged it
      * @param remembered for how many epochs after the stamp a repeat gets this verdict again
      */
+    @Tag(0x604d)
     record Judged(long id, boolean applied, long epoch, long stamp, long position, long remembered) implements Reply {}
 
     /**
@@ -74,8 +76,19 @@ public sealed interface Reply {
      *
      * @param epoch a committed epoch that holds it
      * @param marks the stream's latest commits, oldest first, from which a producer learns each event's epoch
+     * @param state the stream's state at {@code nextOffset}
      */
-    record Committed(long id, long epoch, long nextOffset, List<Mark> marks) implements Reply {}
+    @Tag(0x175c)
+    record Committed(
+            long id,
+            long epoch,
+            long nextOffset,
+            List<Mark> marks,
+            @Since(Format.V6) StreamState state) implements Reply {
+        public Committed(long id, long epoch, long nextOffset, List<Mark> marks) {
+            this(id, epoch, nextOffset, marks, StreamState.NONE);
+        }
+    }
 
     /**
      * The stream covers the whole batch, but the offsets {@code from} up to {@code to} were taken earlier, by events that
@@ -84,10 +97,8 @@ public sealed interface Reply {
      * @param whole first the checksum of all of the stream, with which a sender of all of it can compare, or of none of it if it
      *     has no such checksum. Then those of the ranges at the batch's offsets where either the range or the batch skips some.
      */
+    @Tag(0xa1d8)
     record Uncompared(Committed stream, long from, long to, List<Checksum> whole) implements Reply {
-        /** Earlier clients would take any other answer than {@link Committed} to a true resend for a failure. */
-        public static final int WIRE_VERSION = 3;
-
         @Override
         public long id() {
             return stream.id();
@@ -115,18 +126,22 @@ public sealed interface Reply {
      * @param clockNanos the node's monotonic clock
      * @param windowBytes the producer should send no further batch while this much is unanswered
      */
+    @Tag(0x7814)
     record WantWatermark(long id, long clockNanos, long offset, long windowBytes) implements Reply {}
 
     /** The batch leaves a gap or, if {@code differs}, is not what was committed there. Nothing of it was applied. */
+    @Tag(0x8ff2)
     record Conflict(long id, long nextOffset, boolean differs, String message) implements Reply {}
 
     /** @param rows for each row, a varint length and the key, then a varint length and the {@link Packed} fields */
+    @Tag(0xd6af)
     record Page(long id, byte[] rows, boolean last) implements Reply {}
 
     /**
      * @param rows as in a {@link Page}
      * @param next the rank that the following rows start from; 2 to the 32nd after the last
      */
+    @Tag(0x4d72)
     record Slice(long id, byte[] rows, long next) implements Reply {}
 
     /**
@@ -136,6 +151,7 @@ public sealed interface Reply {
      * @param end the number of the shard's next record
      * @param lostThrough the last epoch with a wanted record that is no longer kept, or 0
      */
+    @Tag(0x54f1)
     record OutputSlice(
             long id,
             long epoch,
@@ -151,18 +167,30 @@ public sealed interface Reply {
     /** @param records a {@link Packed} batch, all of that epoch */
     record OutputBatch(long epoch, long timeMillis, byte[] records) {}
 
+    @Tag(0x38d3)
     record Streams(long id, List<StreamOffset> streams) implements Reply {}
 
-    record StreamOffset(int source, String stream, long nextOffset) {}
+    record StreamOffset(
+            int source,
+            String stream,
+            long nextOffset,
+            @Since(Format.V6) StreamState state) {
+        public StreamOffset(int source, String stream, long nextOffset) {
+            this(source, stream, nextOffset, StreamState.NONE);
+        }
+    }
 
+    @Tag(0x4c70)
     record Checksums(long id, List<StreamChecksums> streams) implements Reply {}
 
     /** Where a stream stands, with all that resends are compared with. */
     record StreamChecksums(StreamOffset position, List<Checksum> checksums) {}
 
     /** @param through the last epoch whose keys are among these */
+    @Tag(0xa214)
     record Keys(long id, UsedKeys used, long through) implements Reply {}
 
+    @Tag(0x27e6)
     record StatusReport(long id, Status status) implements Reply {}
 
     /**
@@ -171,20 +199,27 @@ public sealed interface Reply {
      * @param partitions how many have yet to write a base, before which no node can start
      * @param nodes those, up or down, that have yet to remove their older files
      */
+    @Tag(0xabd8)
     record PurgeProgress(long id, int partitions, List<String> nodes) implements Reply {}
 
+    @Tag(0xa5d8)
     record KeyFields(long id, List<KeyField> fields) implements Reply {}
 
     /** @param takeover tells the controller that gave it out from all others */
+    @Tag(0x572c)
     record Ticket(long id, long takeover, long number) implements Reply {}
 
+    @Tag(0xea15)
     record UsageReport(long id, Usage usage) implements Reply {}
 
+    @Tag(0x23a4)
     record CurrentJob(long id, int version, JobSpec job) implements Reply {}
 
     /** This request changed nothing, and never will. */
+    @Tag(0xbab0)
     record Refused(long id, Refusal reason, String message) implements Reply {}
 
     /** This write may or may not take effect. */
+    @Tag(0x442a)
     record Unknown(long id, String message) implements Reply {}
 }

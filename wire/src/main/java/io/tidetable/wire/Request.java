@@ -18,21 +18,26 @@ public sealed interface Request {
     long id();
 
     /** Answered by {@link Reply.Clock}. The account is empty on a cluster that needs no credentials. */
+    @Tag(0x28b2)
     record Hello(long id, int wireVersion, String account, String secret) implements Request {}
 
     /** The connection's later requests are meant for this cluster, so any other refuses them. Answered by {@link Reply.Done}. */
+    @Tag(0xdd1a)
     record MeantFor(long id, long cluster) implements Request {}
 
     /**
      * The connection's batches are Kafka records, packed in that {@link KafkaFormat}, so no job that has another may get them.
      * Answered by {@link Reply.Done}.
      */
+    @Tag(0x7aea)
     record PackedAs(long id, long kafkaFormat) implements Request {}
 
     /** Answered by {@link Reply.ClusterMap}, or by {@link Reply.LastMap}. */
+    @Tag(0x4246)
     record GetMap(long id) implements Request {}
 
     /** Answered by {@link Reply.Standbys}. */
+    @Tag(0x08bc)
     record GetStandbys(long id) implements Request {}
 
     /** The kinds of read of one row. */
@@ -49,6 +54,7 @@ public sealed interface Request {
      * Answered by {@link Reply.Row}. The node waits up to {@code waitMillis} to reach {@code epoch}, and then reads its
      * newest epoch, or just that one if {@code exact}. A cluster id of another cluster is refused.
      */
+    @Tag(0xcdb6)
     record Read(long id, long cluster, int table, byte[] key, long epoch, boolean exact, int waitMillis)
             implements RowRead {
         @Override
@@ -58,15 +64,18 @@ public sealed interface Request {
     }
 
     /** A read of a hot row that any node answers, from a copy that it borrows from the owner once an epoch. */
+    @Tag(0x264b)
     record ReadCopy(Read read) implements RowRead {}
 
     /**
      * A read at an epoch that holds every update of the row that the account has had acknowledged, through any node. A node
      * that is cut off refuses it.
      */
+    @Tag(0x05f0)
     record ReadOwn(Read read, String account) implements RowRead {}
 
     /** A {@link ReadOwn} that an owner which is cut off answers too, marked stale. It waits for the updates that it knows of. */
+    @Tag(0xff66)
     record ReadOwnOrStale(Read read, String account) implements RowRead {}
 
     /**
@@ -74,6 +83,7 @@ public sealed interface Request {
      *
      * @param own whether it is a {@link ReadOwn} for that account
      */
+    @Tag(0x4417)
     record ReadStandby(Read read, boolean own, String account) implements RowRead {}
 
     /**
@@ -82,6 +92,7 @@ public sealed interface Request {
      * @param born the cluster's epoch when this request id was first sent, or {@link #CALLER_KEY}, or {@link #datedKey}
      * @param body an encoded {@link RowUpdate}
      */
+    @Tag(0x24e9)
     record Update(long id, long cluster, long requestHigh, long requestLow, long born, byte[] body) implements Request {
         /** The request id is a hash of the table, the row's key and a key that the caller chose. */
         public static final long CALLER_KEY = -1;
@@ -101,6 +112,7 @@ public sealed interface Request {
      * An {@link Update} that the node logs only before that moment of its own clock. So a try that its sender has given up
      * cannot turn up later, and overwrite the sender's next update. One that comes too late is answered by {@link Reply.Clock}.
      */
+    @Tag(0x3dc8)
     record UpdateBefore(Update update, long nanos) implements Request {
         @Override
         public long id() {
@@ -117,7 +129,9 @@ public sealed interface Request {
      * cannot be trimmed, so an overlap is a conflict.
      *
      * @param queuedMillis for how long its producer has had the batch, which makes reads stale as a backlog does; or {@link #BULK}
+     * @param state becomes the stream's state if this batch is the one that takes the stream to offset {@code to}
      */
+    @Tag(0x64c0)
     record Produce(
             long id,
             long cluster,
@@ -127,7 +141,8 @@ public sealed interface Request {
             long to,
             int count,
             byte[] events,
-            int queuedMillis)
+            int queuedMillis,
+            @Since(Format.V6) StreamState state)
             implements Request {
         /**
          * The offset of a stream that takes no more batches. An empty batch up to it needs the admin right. If its
@@ -150,6 +165,19 @@ public sealed interface Request {
             this(id, cluster, source, stream, from, to, count, events, 0);
         }
 
+        public Produce(
+                long id,
+                long cluster,
+                int source,
+                String stream,
+                long from,
+                long to,
+                int count,
+                byte[] events,
+                int queuedMillis) {
+            this(id, cluster, source, stream, from, to, count, events, queuedMillis, StreamState.NONE);
+        }
+
         public boolean bulk() {
             return queuedMillis == BULK;
         }
@@ -168,25 +196,30 @@ public sealed interface Request {
      * @param nanos all events that it was given before this moment, by the node's clock, lie below the offset that it was
      *     last asked about. In the first request it means nothing.
      */
+    @Tag(0x8844)
     record Watermark(long id, long cluster, long producer, int source, String stream, boolean bulk, long nanos)
             implements Request {}
 
     /** The producer sends this node no more watermarks, and no other node speaks for its events below that offset. Answered by {@link Reply.Done}. */
+    @Tag(0x5e97)
     record Leave(long id, long producer, long offset) implements Request {}
 
     /** Answered by {@link Reply.AtEpoch} with an epoch that holds everything acknowledged before this request was sent. */
+    @Tag(0x8ebb)
     record Sync(long id, int waitMillis) implements Request {}
 
     /**
      * Answered at once by {@link Reply.AtEpoch} with the newest epoch that this node knows of. It is refused unless the node
      * has that generation and that many members, as the asker's map does.
      */
+    @Tag(0xe6f3)
     record GetEpoch(long id, long generation, int members) implements Request {}
 
     /**
      * Answered by {@link Reply.AtEpoch} with this node's newest epoch, once that is at least the given one, and no former
      * owner that it knows of can still give an earlier one as current.
      */
+    @Tag(0xb4f3)
     record AwaitEpoch(long id, long epoch, int waitMillis) implements Request {}
 
     /**
@@ -194,6 +227,7 @@ public sealed interface Request {
      *
      * @param owners the {@link #digest} of their addresses
      */
+    @Tag(0x2649)
     record AwaitSpread(AwaitEpoch await, long owners) implements Request {
         public static long digest(Collection<String> addresses) {
             CRC32C sum = new CRC32C();
@@ -211,6 +245,7 @@ public sealed interface Request {
      * Keeps a recent committed epoch readable on this node for a scan, or renews that lease, which each page does too.
      * A lease of 0 ends it. Answered by {@link Reply.Done}.
      */
+    @Tag(0x3975)
     record Pin(long id, long scan, long epoch, int leaseMillis) implements Request {
         /** The scan that all listings at that epoch share. Nobody ends it, so a node drops it when it needs the room. */
         public static long ofListings(long epoch) {
@@ -219,6 +254,7 @@ public sealed interface Request {
     }
 
     /** Some of a partition's rows at the scan's epoch, from that {@link Partitioning#rank} on. Answered by {@link Reply.Slice}. */
+    @Tag(0x2fe7)
     record ScanFrom(long id, long scan, int table, int partition, long rank) implements Request {}
 
     /**
@@ -229,6 +265,7 @@ public sealed interface Request {
      * @param records about how many are wanted
      * @param epoch the node waits up to {@code waitMillis} to reach this one
      */
+    @Tag(0x3257)
     record ReadOutput(
             long id,
             long cluster,
@@ -244,9 +281,11 @@ public sealed interface Request {
     }
 
     /** Page 0, 1, 2 ... of a partition at the scan's epoch, asked of its owner one after another. Answered by {@link Reply.Page}. */
+    @Tag(0x3a9d)
     record Scan(long id, long scan, int table, int partition, int page) implements Request {}
 
     /** A {@link Scan} whose rows each start with their {@link Deadlines#FIELD}. */
+    @Tag(0xf6fe)
     record ScanDeadlines(Scan scan) implements Request {
         @Override
         public long id() {
@@ -255,42 +294,53 @@ public sealed interface Request {
     }
 
     /** Asks a partition's owner for keys that were used after one epoch and up to another. It needs the admin right. Answered by {@link Reply.Keys}. */
+    @Tag(0x4631)
     record ScanKeys(long id, int partition, long after, long epoch) implements Request {}
 
     /** Has a partition's owner remember a backup's keys. It needs the admin right. Answered by {@link Reply.Judged}, whose verdict means nothing. */
+    @Tag(0x2582)
     record RestoreKeys(long id, UsedKeys used) implements Request {}
 
     /** Answered by {@link Reply.Streams} with some streams' positions at the scan's epoch, or with none after the last. */
+    @Tag(0x4396)
     record ScanStreams(long id, long scan, int first) implements Request {}
 
     /** As {@link ScanStreams}, but answered by {@link Reply.Checksums}. */
+    @Tag(0xb273)
     record ScanChecksums(long id, long scan, int first) implements Request {}
 
     /** Starts a stream where a backup has it. It needs the admin right, and is answered as an empty {@link Produce} is. */
+    @Tag(0x9b8e)
     record RestoreStream(long id, long cluster, Reply.StreamChecksums stream) implements Request {}
 
     /** What earlier clients send instead of {@link ScanStreams}. Its answer holds every stream, so it may not fit a frame. */
+    @Tag(0xe255)
     record ListStreams(long id, long scan) implements Request {}
 
     /** Answered by {@link Reply.UsageReport}, for the node that is asked. */
+    @Tag(0x880b)
     record GetUsage(long id) implements Request {}
 
     /** Requests that any node passes on to the controller. */
     sealed interface ForController extends Request {}
 
     /** Answered by {@link Reply.StatusReport}: the node's own view if it reaches no controller. */
+    @Tag(0x12c8)
     record GetStatus(long id) implements ForController {}
 
     /** Answered by {@link Reply.PurgeProgress}, for the {@link Purge} of that epoch. It needs the admin right. */
+    @Tag(0x3b15)
     record GetPurge(long id, long epoch) implements ForController {}
 
     /** Answered by {@link Reply.Ticket}. It needs the admin right. */
+    @Tag(0xade2)
     record GetTicket(long id) implements ForController {}
 
     /**
      * An admin request that takes effect at most once, and not after one on the same subject with a later ticket. A ticket of an
      * earlier controller is refused with {@link Refusal#EPOCH_GONE}.
      */
+    @Tag(0x48cb)
     record Ticketed(Admin request, long takeover, long number) implements ForController {
         @Override
         public long id() {
@@ -302,12 +352,15 @@ public sealed interface Request {
     sealed interface Admin extends ForController {}
 
     /** Answered by {@link Reply.KeyFields}, for the running job. */
+    @Tag(0x4b62)
     record GetKeyFields(long id) implements Admin {}
 
     /** Switches to this job at an epoch boundary. The running job's parameters carry over, unless it gives them anew. */
+    @Tag(0x5d07)
     record Deploy(long id, JobSpec job) implements Admin {}
 
     /** A {@link Deploy} that does not carry the named parameters over. A name that ends in {@code *} is a prefix. */
+    @Tag(0x6b08)
     record DeployDropping(long id, JobSpec job, List<String> dropped) implements Admin {}
 
     /**
@@ -315,32 +368,41 @@ public sealed interface Request {
      *
      * @param version the job version from which the parameters were worked out, which must still be running; or {@link #ANY}
      */
+    @Tag(0x19da)
     record ChangeParameters(long id, List<JobSpec.Parameter> parameters, List<String> dropped, int version)
             implements Admin {
         public static final int ANY = 0;
     }
 
     /** Switches to a backup's job, with the backup's tables and sources in place of the cluster's own. */
+    @Tag(0x7a6f)
     record RestoreJob(long id, JobSpec job, Catalog catalog) implements Admin {}
 
     /** Drains a node until it next restarts. A node asks for this before it stops. */
+    @Tag(0x0603)
     record HandOver(long id, String node) implements Admin {}
 
     /** Moves everything off a node and keeps it off, through restarts too, or lets it take partitions again. */
+    @Tag(0x89d8)
     record Drain(long id, String node, boolean draining) implements Admin {}
 
     /** Declares a machine gone for good, so that nothing waits for it. Needs no quorum. */
+    @Tag(0xfc3b)
     record Retire(long id, String node) implements Admin {}
 
     /** Accepts the replayed state of partitions whose replay gave another digest. */
+    @Tag(0x572f)
     record AcceptReplay(long id) implements Admin {}
 
     /** Says that the nodes' clocks are right, so that batch time jumps ahead to them. */
+    @Tag(0xc3c6)
     record AcceptClock(long id) implements Admin {}
 
     /** Starts removing from all disks what they hold of that committed epoch and the earlier ones, but for the rows that were live then. */
+    @Tag(0x408b)
     record Purge(long id, long epoch) implements Admin {}
 
     /** Answered by {@link Reply.CurrentJob}. Parameters may hold secrets, so it needs the admin right. A node that is cut off refuses it. */
+    @Tag(0x38a7)
     record GetJob(long id) implements Admin {}
 }

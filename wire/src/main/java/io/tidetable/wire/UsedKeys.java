@@ -4,7 +4,7 @@ import java.util.List;
 
 /** Idempotency keys that one partition remembers (R7), on their way into a backup or out of it. Backups store this form. */
 public record UsedKeys(int partition, List<Key> keys) {
-    public static final Codec<UsedKeys> CODEC = Codec.of(UsedKeys.class);
+    public static final StoredCodec<UsedKeys> CODEC = StoredCodec.of(UsedKeys.class);
 
     /** In one request to restore them. */
     public static final int MOST = 10_000;

@@ -32,9 +32,9 @@ record BackupManifest(
     /**
      * Format 1 has neither rows' deadlines, idempotency keys nor a catalog. Format 2 lacks {@link BackupChecksums}, batch time, expiries
      * that were yet to be reported, and the bytes of strings that are not UTF-8. Format 3 does not mark the lines
-     * of rows that had expired.
+     * of rows that had expired. Format 4 lacks the streams' states.
      */
-    static final int FORMAT = 4;
+    static final int FORMAT = 5;
 
     static final String JAR = "job.jar";
 

@@ -4,6 +4,7 @@ import io.tidetable.client.Snapshot;
 import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.StreamState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,15 +14,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A backup's streams: their offsets, which the manifest lists, and the checksums that resends are compared with (P2). */
+/** A backup's streams: their offsets, which the manifest lists, their states, and the checksums that resends are compared with (P2). */
 final class BackupStreams {
     private static final String FILE = "checksums.json";
     private static final int STREAMS_AT_ONCE = 1000;
 
-    private record Entry(BackupManifest.Offset offset, List<Reply.Checksum> checksums) {}
+    /** @param state backups before format 5 have none */
+    record Entry(BackupManifest.Offset offset, List<Reply.Checksum> checksums, byte @Nullable [] state) {
+        StreamState streamState() {
+            return state == null ? StreamState.NONE : new StreamState(state);
+        }
+    }
 
     private BackupStreams() {}
 
@@ -34,7 +41,9 @@ final class BackupStreams {
             Catalog.Source source = snapshot.catalog().sources().get(at.source());
             if (!maySendAgain(source, at.stream())) continue;
             offsets.add(new BackupManifest.Offset(source.name(), at.stream(), at.nextOffset()));
-            if (!stream.checksums().isEmpty()) entries.add(new Entry(offsets.getLast(), stream.checksums()));
+            if (!stream.checksums().isEmpty() || !at.state().isEmpty())
+                entries.add(new Entry(
+                        offsets.getLast(), stream.checksums(), at.state().bytes()));
         }
         BackupManifest.writeDurably(dir.resolve(FILE), JsonMapper.shared().writeValueAsBytes(entries));
         return offsets;
@@ -50,15 +59,13 @@ final class BackupStreams {
     }
 
     /** Format 1 has none. */
-    static Map<BackupManifest.Offset, List<Reply.Checksum>> readChecksums(Path dir, BackupManifest manifest)
-            throws IOException {
+    static Map<BackupManifest.Offset, Entry> readChecksums(Path dir, BackupManifest manifest) throws IOException {
         Path file = dir.resolve(FILE);
-        Map<BackupManifest.Offset, List<Reply.Checksum>> checksums = new HashMap<>();
+        Map<BackupManifest.Offset, Entry> checksums = new HashMap<>();
         if (!manifest.hasDeadlinesAndKeys()) return checksums;
         if (!Files.exists(file)) throw new IOException(file + " is missing from the backup");
         try {
-            for (Entry entry : JsonMapper.shared().readValue(file, Entry[].class))
-                checksums.put(entry.offset, entry.checksums);
+            for (Entry entry : JsonMapper.shared().readValue(file, Entry[].class)) checksums.put(entry.offset, entry);
         } catch (JacksonException e) {
             throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
         }
@@ -71,14 +78,14 @@ final class BackupStreams {
     static void restore(
             Tidetable client,
             List<BackupManifest.Offset> offsets,
-            Map<BackupManifest.Offset, List<Reply.Checksum>> checksums,
+            Map<BackupManifest.Offset, Entry> checksums,
             UnaryOperator<String> sourceHere) {
         Catalog catalog = client.map().catalog();
         DataCommand.inGroups(offsets, STREAMS_AT_ONCE, offset -> {
             int source = catalog.sourceIndex(sourceHere.apply(offset.source()));
-            var position = new Reply.StreamOffset(source, offset.stream(), offset.nextOffset());
-            return client.admin()
-                    .restoreStream(new Reply.StreamChecksums(position, checksums.getOrDefault(offset, List.of())));
+            Entry entry = checksums.getOrDefault(offset, new Entry(offset, List.of(), null));
+            var position = new Reply.StreamOffset(source, offset.stream(), offset.nextOffset(), entry.streamState());
+            return client.admin().restoreStream(new Reply.StreamChecksums(position, entry.checksums()));
         });
     }
 }

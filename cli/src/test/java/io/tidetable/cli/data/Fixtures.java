@@ -37,12 +37,12 @@ final class Fixtures {
     static Set<JsonNode> export(LocalCluster cluster, Path scratch, String table) throws IOException {
         Path file = scratch.resolve("export.jsonl");
         Run.on(cluster, "export", table, "-o", file).json();
-        return rows(Files.newInputStream(file)).stream()
+        return lines(Files.newInputStream(file)).stream()
                 .map(line -> PackedRecords.areIn(table) ? withoutFields(line) : line)
                 .collect(Collectors.toSet());
     }
 
-    /** The releases did not say by which fields a record is packed. Today each that has a source must. */
+    /** Releases before 0.6.0 did not say by which fields a record is packed. Today each that has a source must. */
     private static JsonNode withoutFields(JsonNode line) {
         JsonNode source = line.at("/row/source");
         boolean hasSource = source.isMissingNode() || !source.asString().matches("|(undecoded|backup):.*");
@@ -51,6 +51,12 @@ final class Fixtures {
     }
 
     static Set<JsonNode> rows(InputStream export) throws IOException {
+        return lines(export).stream()
+                .<JsonNode>map(line -> line.asObject().without(ExportJson.FIELDS))
+                .collect(Collectors.toSet());
+    }
+
+    private static Set<JsonNode> lines(InputStream export) throws IOException {
         try (export) {
             return new String(export.readAllBytes(), UTF_8)
                     .lines()

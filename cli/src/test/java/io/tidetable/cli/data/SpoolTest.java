@@ -12,6 +12,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.StreamState;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -81,7 +82,7 @@ class SpoolTest {
         }
 
         @Override
-        public CompletableFuture<Long> send(EventBatch batch, long to) {
+        public CompletableFuture<Long> send(EventBatch batch, long to, StreamState state) {
             if (failure != null) last.completeExceptionally(failure);
             last = new CompletableFuture<>();
             if (failure == null || next == options.firstOffset()) {

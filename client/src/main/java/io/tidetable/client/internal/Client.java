@@ -24,6 +24,7 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.StreamState;
 import io.tidetable.wire.Usage;
 import java.time.Duration;
 import java.util.List;
@@ -133,17 +134,20 @@ public final class Client implements Tidetable {
     }
 
     @Override
-    public CompletableFuture<Reply.Committed> send(String stream, long from, long to, EventBatch batch) {
+    public CompletableFuture<Reply.Committed> send(
+            String stream, long from, long to, EventBatch batch, StreamState state) {
         try {
-            return dispatcher.submit(new SendCall(dispatcher, StreamBatch.of(stream, from, to, batch)));
+            return dispatcher.submit(new SendCall(dispatcher, StreamBatch.of(stream, from, to, batch, state)));
         } catch (RefusedException e) {
             return CompletableFuture.failedFuture(e);
         }
     }
 
     @Override
-    public CompletableFuture<Long> position(String source, String stream) {
-        return send(stream, 0, new EventBatch(source(source))).thenApply(Reply.Committed::nextOffset);
+    public CompletableFuture<Reply.StreamOffset> stream(String source, String stream) {
+        Schema schema = source(source);
+        return send(stream, 0, new EventBatch(schema))
+                .thenApply(at -> new Reply.StreamOffset(schema.number(), stream, at.nextOffset(), at.state()));
     }
 
     @Override

@@ -72,7 +72,7 @@ final class ClientAdmin implements Admin {
     @Override
     public CompletableFuture<Reply.Committed> restoreStream(Reply.StreamChecksums stream) {
         Reply.StreamOffset at = stream.position();
-        var skip = new StreamBatch(at.source(), at.stream(), 0, at.nextOffset(), 0, new byte[0]);
+        var skip = new StreamBatch(at.source(), at.stream(), 0, at.nextOffset(), 0, new byte[0], at.state());
         return dispatcher.submit(new SendCall(dispatcher, skip) {
             @Override
             public Request request(long id) {

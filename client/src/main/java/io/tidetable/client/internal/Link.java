@@ -16,6 +16,7 @@ import io.tidetable.client.ClientOptions;
 import io.tidetable.client.Credentials;
 import io.tidetable.client.HomeNode;
 import io.tidetable.client.RefusedException;
+import io.tidetable.wire.Format;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.RemoteClock;
 import io.tidetable.wire.Reply;
@@ -207,7 +208,7 @@ final class Link extends SimpleChannelInboundHandler<ByteBuf> {
     public void channelActive(ChannelHandlerContext context) {
         buffer().writeInt(Request.MAGIC);
         Credentials credentials = options.credentials();
-        write(new Request.Hello(HELLO_ID, Limits.WIRE_VERSION, credentials.account(), credentials.secret()));
+        write(new Request.Hello(HELLO_ID, Format.CURRENT.number(), credentials.account(), credentials.secret()));
     }
 
     @Override

@@ -3,13 +3,15 @@ package io.tidetable.client.internal;
 import io.tidetable.client.EventBatch;
 import io.tidetable.client.RefusedException;
 import io.tidetable.wire.Limits;
+import io.tidetable.wire.MalformedException;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.StreamState;
 import java.nio.charset.StandardCharsets;
 
 /** Packed events at their place in a stream. */
-record StreamBatch(int source, String stream, long from, long to, int count, byte[] events) {
+record StreamBatch(int source, String stream, long from, long to, int count, byte[] events, StreamState state) {
     /** @throws RefusedException if a node would refuse it for its form */
-    static StreamBatch of(String stream, long from, long to, EventBatch batch) {
+    static StreamBatch of(String stream, long from, long to, EventBatch batch, StreamState state) {
         checkName(stream);
         if (from < 0 || to < from || to - from < batch.count())
             throw RefusedException.invalid(
@@ -17,7 +19,12 @@ record StreamBatch(int source, String stream, long from, long to, int count, byt
         if (batch.sizeBytes() > Limits.BATCH_BYTES)
             throw RefusedException.invalid(
                     "a batch takes at most " + Limits.BATCH_BYTES + " bytes, not " + batch.sizeBytes());
-        return new StreamBatch(batch.source().number(), stream, from, to, batch.count(), batch.toBytes());
+        try {
+            state.check(to - from);
+        } catch (MalformedException e) {
+            throw RefusedException.invalid(String.valueOf(e.getMessage()));
+        }
+        return new StreamBatch(batch.source().number(), stream, from, to, batch.count(), batch.toBytes(), state);
     }
 
     static void checkName(String stream) {
@@ -37,6 +44,6 @@ record StreamBatch(int source, String stream, long from, long to, int count, byt
     }
 
     Request request(long id, long cluster, int queuedMillis) {
-        return new Request.Produce(id, cluster, source, stream, from, to, count, events, queuedMillis);
+        return new Request.Produce(id, cluster, source, stream, from, to, count, events, queuedMillis, state);
     }
 }

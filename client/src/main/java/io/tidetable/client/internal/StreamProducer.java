@@ -8,6 +8,7 @@ import io.tidetable.client.RefusedException;
 import io.tidetable.client.Schema;
 import io.tidetable.client.TidetableException;
 import io.tidetable.wire.Refusal;
+import io.tidetable.wire.StreamState;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -58,11 +59,11 @@ final class StreamProducer implements Producer {
     }
 
     @Override
-    public CompletableFuture<Long> send(EventBatch batch, long to) {
+    public CompletableFuture<Long> send(EventBatch batch, long to, StreamState state) {
         if (batch.source().number() != source.number())
             throw RefusedException.invalid("this producer sends to '" + source.name() + "', not '"
                     + batch.source().name() + "'");
-        StreamBatch packed = StreamBatch.of(options.stream(), nextOffset, to, batch);
+        StreamBatch packed = StreamBatch.of(options.stream(), nextOffset, to, batch, state);
         int charge = charge(batch);
         if (dispatcher.loop().inEventLoop() && !hasRoomFor(batch))
             throw new IllegalStateException("a send on the client's network thread cannot wait for room");

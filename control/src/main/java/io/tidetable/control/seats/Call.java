@@ -1,6 +1,7 @@
 package io.tidetable.control.seats;
 
 import io.tidetable.core.port.SnapshotPart;
+import io.tidetable.wire.Tag;
 import java.util.List;
 
 /**
@@ -11,14 +12,18 @@ import java.util.List;
 public record Call(Seat from, long cluster, List<String> retired, Request request) {
     public sealed interface Request {}
 
+    @Tag(0xd790)
     public record Probe() implements Request {}
 
     /** Asks for a durable promise to a new group. It is valid only for the id under which the node reported. */
+    @Tag(0xff49)
     public record Plan(long seat, View group, View known) implements Request {}
 
     /** Every witness has promised: the group starts from this state, once its last part has come. */
+    @Tag(0xd442)
     public record Start(long seat, SnapshotPart part) implements Request {}
 
     /** The leader is about to add this seat to the committed configuration. */
+    @Tag(0x1b29)
     public record Invite(long seat, View known) implements Request {}
 }

@@ -7,6 +7,7 @@ import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
+import io.tidetable.wire.StreamState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -66,6 +67,7 @@ record Manifest(
             Span whole = state.stream(stream.getKey()).whole();
             long next = whole.to();
             List<Span> spans = new ArrayList<>();
+            StreamState streamState = StreamState.NONE;
             List<Offer> passedOver = new ArrayList<>(0);
             stream.getValue().sort(BY_OFFSET);
             Peer reader = furthestReader(stream.getValue(), next, admissible);
@@ -77,6 +79,7 @@ record Manifest(
                     ranges.add(offer.range);
                     spans.addAll(offer.range.parts());
                     spans.add(offer.range.span());
+                    streamState = streamState.then(offer.range.state());
                     events += offer.range.events();
                     whole = whole.followedBy(offer.range.span(), offer.range.bytes());
                     next = whole.to();
@@ -92,7 +95,7 @@ record Manifest(
             }
             if (spans.isEmpty()) continue;
             if (whole.checked() && !whole.equals(spans.getLast())) spans.add(whole);
-            consumed.add(new Decision.Consumed(stream.getKey(), spans));
+            consumed.add(new Decision.Consumed(stream.getKey(), spans, streamState));
         }
         return new Manifest(attempts, ranges, consumed, events, leftBehind, leftOut, discarded);
     }

@@ -5,6 +5,7 @@ import io.tidetable.core.port.Routing;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
+import io.tidetable.wire.StreamState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -81,6 +82,13 @@ final class Attempt {
             sources.removeLast();
             to = sources.isEmpty() ? from : sources.getLast().to();
         }
+    }
+
+    /** What the last of its batches that carries a state sets. */
+    StreamState state() {
+        StreamState state = StreamState.NONE;
+        for (Submission source : sources) state = state.then(source.request().state());
+        return state;
     }
 
     int batches() {

@@ -248,7 +248,8 @@ final class Reporter {
                     attempt.bytes,
                     now - attempt.arrivalNanos,
                     attempt.batches(),
-                    attempt.stores));
+                    attempt.stores,
+                    attempt.state()));
         }
     }
 }

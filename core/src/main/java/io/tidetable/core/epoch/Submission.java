@@ -119,7 +119,7 @@ final class Submission {
 
     /** Its stream has passed its end. That is no proof that these were the events which took the offsets (P2). */
     void covered(long epoch, StreamPosition position) {
-        var committed = new Reply.Committed(request.id(), epoch, position.next(), position.marks());
+        var committed = new Reply.Committed(request.id(), epoch, position.next(), position.marks(), position.state());
         reply(overlap.uncompared()
                 .<Reply>map(span -> new Reply.Uncompared(committed, span.from(), span.to(), evidence(position)))
                 .orElse(committed));

@@ -3,7 +3,7 @@ package io.tidetable.core.history;
 import io.tidetable.core.message.LogEntry;
 import io.tidetable.core.port.Piece;
 import io.tidetable.core.port.PieceId;
-import io.tidetable.wire.Codec;
+import io.tidetable.wire.StoredCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  * of the last part of a lineage, and the inputs are all other sections, in order. It holds the epoch's updates, so the update log can forget them.
  */
 public record Lineage(int jobVersion, long timeMillis, List<LogEntry> updates, List<Long> digests) {
-    private static final Codec<Lineage> CODEC = Codec.of(Lineage.class);
+    private static final StoredCodec<Lineage> CODEC = StoredCodec.of(Lineage.class);
 
     public Piece toPiece(PieceId id, List<byte[]> inputs) {
         List<byte[]> sections = new ArrayList<>(inputs.size() + 1);
@@ -35,7 +35,8 @@ public record Lineage(int jobVersion, long timeMillis, List<LogEntry> updates, L
 
     /** Reads only that field, which is the first. */
     static int jobVersion(Piece piece) {
-        return ByteBuffer.wrap(piece.sections().getFirst()).getInt();
+        byte[] section = piece.sections().getFirst();
+        return ByteBuffer.wrap(section).getInt(StoredCodec.headBytes(section));
     }
 
     static List<byte[]> inputs(Piece piece) {

@@ -11,7 +11,7 @@ import java.util.List;
 /** A {@link JournalRecord.Entries} in the making, as bytes, so that an entry can join several for the price of a copy. */
 final class EncodedEntries {
     private static final Codec<ToLog.Appended> ENTRY = Codec.of(ToLog.Appended.class);
-    /** The record's tag, and a count of zero in one byte. */
+    /** The record's format and tag, and a count of zero in one byte. */
     private static final byte[] EMPTY = JournalRecord.CODEC.encode(new JournalRecord.Entries(List.of()));
     /** A buffer that large updates have grown beyond this is not kept. */
     private static final int KEPT_BYTES = 256 << 10;
@@ -36,9 +36,9 @@ final class EncodedEntries {
     }
 
     byte[] toRecord() {
-        int tagBytes = EMPTY.length - 1;
-        byte[] record = Arrays.copyOf(EMPTY, tagBytes + Packed.varintSize(count) + bytes.writerIndex());
-        bytes.getBytes(0, record, Packed.putVarint(record, tagBytes, count), bytes.writerIndex());
+        int headBytes = EMPTY.length - 1;
+        byte[] record = Arrays.copyOf(EMPTY, headBytes + Packed.varintSize(count) + bytes.writerIndex());
+        bytes.getBytes(0, record, Packed.putVarint(record, headBytes, count), bytes.writerIndex());
         return record;
     }
 }

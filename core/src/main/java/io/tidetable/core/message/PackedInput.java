@@ -6,8 +6,10 @@ import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.core.state.StreamPosition;
 import io.tidetable.wire.PackedReader;
+import io.tidetable.wire.StreamState;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -15,7 +17,7 @@ import java.util.List;
  * every node for every busy stream, so it leaves out what that state tells: names and starting offsets.
  *
  * <pre>
- * stream: its number + 1, or 0, source and name | count of spans | spans
+ * stream: its number + 1, or 0, source and name | count of spans | spans | length of its new state | state
  * span:   its overlap with what came before | length | checksum + 1
  * </pre>
  */
@@ -35,6 +37,7 @@ final class PackedInput {
                 out.add(next - span.from()).add(span.to() - span.from()).add(span.checksum() + 1);
                 next = span.to();
             }
+            out.add(consumed.state().bytes());
         }
         return out.toBytes();
     }
@@ -53,14 +56,19 @@ final class PackedInput {
                 next = from + in.varint();
                 spans.add(new Span(from, next, in.varint() - 1));
             }
-            input.add(new Decision.Consumed(position.stream(), spans));
+            input.add(new Decision.Consumed(position.stream(), spans, new StreamState(counted(in, bytes))));
         }
         return input;
     }
 
     private static StreamId newStream(PackedReader in, byte[] bytes) {
         int source = (int) in.varint();
+        return new StreamId(source, new String(counted(in, bytes), StandardCharsets.UTF_8));
+    }
+
+    private static byte[] counted(PackedReader in, byte[] bytes) {
         int length = in.length();
-        return new StreamId(source, new String(bytes, in.skip(length), length, StandardCharsets.UTF_8));
+        int start = in.skip(length);
+        return Arrays.copyOfRange(bytes, start, start + length);
     }
 }

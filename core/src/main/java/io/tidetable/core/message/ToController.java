@@ -10,6 +10,8 @@ import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
+import io.tidetable.wire.StreamState;
+import io.tidetable.wire.Tag;
 import java.util.List;
 
 /** Messages for the controller. A node that is not the controller drops them. */
@@ -20,11 +22,14 @@ public sealed interface ToController extends Message {
      * @param cluster the cluster that its disk belongs to, or 0
      * @param retiring machines that an operator retired through this node
      */
+    @Tag(0x514a)
     record Join(Member member, long cluster, boolean diskFull, List<String> retiring) implements ToController {}
 
     /** The sender has acted on all decisions up to that generation. */
+    @Tag(0xd2c2)
     record Follows(long generation) implements ToController {}
 
+    @Tag(0x2c41)
     record WantState() implements ToController {}
 
     /**
@@ -33,6 +38,7 @@ public sealed interface ToController extends Message {
      * @param warm partitions that it is ready to take over
      * @param knocking the nodes that have lately asked it how to join
      */
+    @Tag(0x90dc)
     record Heartbeat(
             long sentNanos,
             Vitals vitals,
@@ -54,6 +60,7 @@ public sealed interface ToController extends Message {
     record Producers(long own, long total) {}
 
     /** A heartbeat that goes with an epoch's message. Its lease can wait for the barrier's answer to that message. */
+    @Tag(0x3514)
     record Alongside(Heartbeat heartbeat) implements ToController {}
 
     /**
@@ -104,6 +111,7 @@ public sealed interface ToController extends Message {
      * @param sinceCommitNanos how long before the tick the last commit was at least
      * @param stopwatchEpoch that of its machine's stopwatch, or {@link #UNMEASURED} if it has measured only since the node started
      */
+    @Tag(0x4154)
     record Report(
             long tick,
             List<Range> ranges,
@@ -136,6 +144,7 @@ public sealed interface ToController extends Message {
      *
      * @param nanos how long before the tick a producer was given the oldest event that the report's ranges lack
      */
+    @Tag(0x2972)
     record Lag(long tick, long nanos) implements ToController {
         public static final long FOLLOWS = -1;
     }
@@ -156,13 +165,15 @@ public sealed interface ToController extends Message {
             long bytes,
             long ageNanos,
             int batches,
-            boolean stores) {}
+            boolean stores,
+            StreamState state) {}
 
     /**
      * The first round is done. Its timing shows who is slow.
      *
      * @param waitedNanos how much of it went on waiting for relays, which is not the sender's fault
      */
+    @Tag(0x3fff)
     record Ran(long epoch, long waitedNanos) implements ToController {}
 
     /**
@@ -174,6 +185,7 @@ public sealed interface ToController extends Message {
      * @param dueLeft whether its allowance has left timers, or records in event time, to a later epoch
      * @param applied how far it has got in the logs that it took updates from, if the epoch may be a partial one
      */
+    @Tag(0xf85d)
     record Prepared(
             long epoch,
             List<Touched> touched,
@@ -190,25 +202,32 @@ public sealed interface ToController extends Message {
             implements ToController {}
 
     /** A round has made or brought more than the epoch allows, so the sender has stopped running it. */
+    @Tag(0xa441)
     record Overflowed(long epoch) implements ToController {}
 
     /** The sender will not prepare the epoch, since an update that it has answered meanwhile must go before its events. */
+    @Tag(0x9506)
     record GaveWay(long epoch) implements ToController {}
 
     record Touched(int partition, long records) {}
 
+    @Tag(0xe9b1)
     record Activated(List<Decision.Activate> segments) implements ToController {}
 
+    @Tag(0x7447)
     record Checkpointed(Decision.Checkpoint checkpoint) implements ToController {}
 
     /** The sender has removed its files of that epoch and the earlier ones. It repeats this until the control log has it. */
+    @Tag(0xd139)
     record Purged(long epoch) implements ToController {}
 
     /** The sender counts as a whole copy of these, and is none. It repeats this until each has a new term. */
+    @Tag(0x7062)
     record CopiesDamaged(List<DamagedCopy> copies) implements ToController {}
 
     record DamagedCopy(int partition, long term) {}
 
     /** A client's request, passed on. */
+    @Tag(0x2aa5)
     record Forward(long ticket, String account, Request.ForController request) implements ToController {}
 }

@@ -1,5 +1,6 @@
 package io.tidetable.core.message;
 
+import io.tidetable.wire.Tag;
 import java.util.List;
 
 /** The update log's messages between an owner and its trios. Each carries many partitions. */
@@ -15,26 +16,32 @@ public sealed interface ToLog extends Message {
      * @param roundNanos how soon the next append should follow, or 0 if the sender is not in rounds
      * @param record the entries as the journal keeps them
      */
+    @Tag(0xbb3a)
     record Append(long newestStamp, long roundNanos, byte[] record) implements ToCopy {}
 
     record Appended(long term, LogEntry entry) {}
 
     /** The oldest unanswered append is on disk, but for the entries of the fenced partitions. */
+    @Tag(0xd89a)
     record Synced(List<Integer> fenced) implements ToOwner {}
 
     /** R12: accept nothing below these terms, and give the tails of the active segments. */
+    @Tag(0x0011)
     record Fence(List<Takeover> takeovers) implements ToCopy {}
 
     record Takeover(int partition, long term, long activeTerm) {}
 
     /** @param lacking takeovers whose active segment this node does not have */
+    @Tag(0x0273)
     record Fenced(List<Held> held, List<Takeover> lacking) implements ToOwner {}
 
     record Held(Takeover takeover, Tail tail) {}
 
     /** R8: new segments, each beginning with the tail of the one before. */
+    @Tag(0xd442)
     record Start(List<Tail> segments) implements ToCopy {}
 
+    @Tag(0xd861)
     record Started(List<Ready> segments) implements ToOwner {}
 
     /** @param whole whether the member holds the partition's whole history */

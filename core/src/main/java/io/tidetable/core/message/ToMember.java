@@ -4,20 +4,25 @@ import io.tidetable.core.port.SnapshotPart;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Proposal;
 import io.tidetable.wire.Reply;
+import io.tidetable.wire.Tag;
 import java.util.List;
 
 /** Messages about a node's place in the cluster. */
 public sealed interface ToMember extends Message {
     /** Hailed: where the controller was, as of that version of the state. */
+    @Tag(0x1b29)
     record Invite(long version, String address) implements ToMember {}
 
     /** Hailed: that incarnation is no longer a member. */
+    @Tag(0xa427)
     record Expelled(long incarnation) implements ToMember {}
 
     /** Hailed: that node will never be admitted. */
+    @Tag(0x4bbe)
     record Barred(long incarnation, String reason) implements ToMember {}
 
     /** A committed record that took effect. The input of its commit, if it has one, travels as a {@link PackedInput}. */
+    @Tag(0x89dc)
     record Decided(Proposal proposal, byte[] input) implements ToMember {
         /** @param before the state of the proposal's base version */
         public static Decided of(Proposal proposal, ClusterState before) {
@@ -30,6 +35,7 @@ public sealed interface ToMember extends Message {
     }
 
     /** The parts of one version follow one another, in order. */
+    @Tag(0xd471)
     record State(long version, SnapshotPart part) implements ToMember {}
 
     /**
@@ -40,8 +46,10 @@ public sealed interface ToMember extends Message {
      * @param freshNanos the same, counting the input that nodes fetch from outside
      * @param allProducers the total of {@link ToController.Producers}
      */
+    @Tag(0x5e3a)
     record Lease(long untilNanos, long epoch, long horizonNanos, long freshNanos, long allProducers)
             implements ToMember {}
 
+    @Tag(0x2bde)
     record Answer(long ticket, Reply reply) implements ToMember {}
 }

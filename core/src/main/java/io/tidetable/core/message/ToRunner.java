@@ -5,6 +5,7 @@ import io.tidetable.core.port.EpochRun;
 import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.CommittedEpoch;
 import io.tidetable.core.state.StreamId;
+import io.tidetable.wire.Tag;
 import java.util.List;
 
 /** The messages of an epoch. Each counts only in the generation of its envelope. */
@@ -16,6 +17,7 @@ public sealed interface ToRunner extends Message {
      * @param ahead the streams whose batches are to be refused until the next tick, so that event time can catch up with them
      * @param only if there are any, memory is at its limit, and these streams alone are taken, since event time waits for them
      */
+    @Tag(0xc5bd)
     record Tick(
             long tick,
             long version,
@@ -36,6 +38,7 @@ public sealed interface ToRunner extends Message {
             Portion portion) {}
 
     /** An {@link Open} on its way, with a {@link PackedManifest}. */
+    @Tag(0xed38)
     record Opening(
             long version,
             CommittedEpoch epoch,
@@ -83,19 +86,24 @@ public sealed interface ToRunner extends Message {
     record Origin(long attempt, StreamId stream, long from) {}
 
     /** One owner's large part of a read task's output. */
+    @Tag(0xd46d)
     record Block(Origin origin, byte[] records) implements Records {}
 
     /** What read tasks made for the receiver's column. */
+    @Tag(0xb9a6)
     record Blocks(List<TaskParcel> parcels) implements Records {}
 
     record TaskParcel(Origin origin, Parcel parcel) {}
 
     /** One owner's large input to a round, from another. Only a piece of a stored batch comes so in the first round. */
+    @Tag(0xded9)
     record Shuffle(long epoch, int round, byte[] records) implements Records {}
 
     /** What an owner made for a later round of the receiver's column. */
+    @Tag(0xfcba)
     record Shuffles(long epoch, int round, Parcel parcel) implements Records {}
 
     /** The receiver's input to a round, from all tasks that the sender relays for. */
+    @Tag(0x46d0)
     record Relayed(long epoch, int round, Parcel parcel) implements Records {}
 }

@@ -22,14 +22,6 @@ public interface Caller {
     }
 
     /**
-     * Whether the client notices by itself that a restore has given a table another number. If it asks for the old number, it
-     * then means the rows that the restore put aside. On the thread that brought the request.
-     */
-    default boolean noticesRestores() {
-        return false;
-    }
-
-    /**
      * Runs work that copies rows into a reply, on the connection's own thread and once it has room to send one. Thousands
      * of reads may wait for one commit, and their copies together would not fit in memory. Any thread.
      */

@@ -90,7 +90,6 @@ public final class FrontDoor {
             if (request instanceof Request.RowRead row) {
                 RowUpdate.checkKey(
                         view.catalog(), row.read().table(), row.read().key());
-                if (!caller.noticesRestores()) checkNotReplaced(row.read().table(), view);
             }
             if (request instanceof Request.Read read) {
                 reads.read(read, caller);
@@ -158,16 +157,16 @@ public final class FrontDoor {
             }
             case Request.Leave leave -> () -> intake.leave(leave, caller);
             case Request.ScanFrom scan -> {
-                checkScan(scan.table(), scan.partition(), view, caller);
+                checkPlace(scan.table(), scan.partition(), view);
                 require(scan.rank() >>> Integer.SIZE == 0, "a rank has 32 bits");
                 yield () -> scans.slice(scan, caller);
             }
             case Request.Scan scan -> {
-                checkScan(scan.table(), scan.partition(), view, caller);
+                checkPlace(scan.table(), scan.partition(), view);
                 yield () -> scans.page(scan, false, caller);
             }
             case Request.ScanDeadlines(Request.Scan scan) -> {
-                checkScan(scan.table(), scan.partition(), view, caller);
+                checkPlace(scan.table(), scan.partition(), view);
                 yield () -> scans.page(scan, true, caller);
             }
             case Request.ScanKeys scan -> {
@@ -265,6 +264,7 @@ public final class FrontDoor {
                         && batch.to() >= batch.from()
                         && batch.to() - batch.from() >= batch.count(),
                 "a batch needs an offset for each event");
+        batch.state().check(batch.to() - batch.from());
         require(!batch.closes() || batch.count() == 0, "a batch that closes a stream has no events");
         require(
                 Packed.skipRecords(
@@ -280,7 +280,8 @@ public final class FrontDoor {
     /** A batch that covers offsets but holds no events moves its stream on. */
     private Runnable restoring(Request.RestoreStream restore, View view, Caller caller) {
         Reply.StreamOffset at = restore.stream().position();
-        var skip = new Request.Produce(restore.id(), 0, at.source(), at.stream(), 0, at.nextOffset(), 0, new byte[0]);
+        var skip = new Request.Produce(
+                restore.id(), 0, at.source(), at.stream(), 0, at.nextOffset(), 0, new byte[0], 0, at.state());
         check(skip, view.catalog());
         List<Span> spans = restore.stream().checksums().stream().map(Span::of).toList();
         require(
@@ -296,11 +297,6 @@ public final class FrontDoor {
     private static void checkNotReplaced(int table, View view) {
         checkNumber(table, view);
         if (view.replaced(table)) throw new ReplacedTable();
-    }
-
-    private static void checkScan(int table, int partition, View view, Caller caller) {
-        checkPlace(table, partition, view);
-        if (!caller.noticesRestores()) checkNotReplaced(table, view);
     }
 
     private static void checkPlace(int table, int partition, View view) {

@@ -1,12 +1,12 @@
 package io.tidetable.core.state;
 
-import io.tidetable.wire.Codec;
+import io.tidetable.wire.StoredCodec;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** A record of the control log. It takes effect only on the state of the version that it was made for. */
 public record Proposal(long baseVersion, long nonce, List<Decision> decisions) {
-    public static final Codec<Proposal> CODEC = Codec.of(Proposal.class);
+    public static final StoredCodec<Proposal> CODEC = StoredCodec.of(Proposal.class);
 
     /** The input of its commit. It has one at most. */
     public List<Decision.Consumed> input() {

@@ -2,8 +2,8 @@ package io.tidetable.core.state;
 
 import io.tidetable.core.port.OutputClock;
 import io.tidetable.core.port.Peer;
-import io.tidetable.wire.Codec;
 import io.tidetable.wire.MalformedException;
+import io.tidetable.wire.StoredCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,13 +40,15 @@ record StateImage(
         List<StoredBatch> stored,
         List<OutputClock.Stop> stops,
         List<UncountedEpochs.Gap> uncounted) {
+    /** The last of the formats in which the image counted its own growth. It now grows as any stored record does. */
     static final int FORMAT = 8;
+
     static final int FORMAT_WITH_MOVES = 4;
 
     /** By format, from 1 on: how many lists at the end it lacks. An empty list is one zero. */
     private static final int[] LISTS_LACKING = {10, 8, 5, 4, 3, 2, 1, 0};
 
-    private static final Codec<StateImage> CODEC = Codec.of(StateImage.class);
+    private static final StoredCodec<StateImage> CODEC = StoredCodec.of(StateImage.class);
 
     static StateImage of(ClusterState state) {
         return new StateImage(
@@ -106,6 +108,7 @@ record StateImage(
     }
 
     static StateImage decode(byte[] bytes) {
+        if (StoredCodec.headBytes(bytes) > 0) return CODEC.decode(bytes);
         int format = ByteBuffer.wrap(bytes).getInt();
         if (format < 1 || format > FORMAT)
             throw new MalformedException(

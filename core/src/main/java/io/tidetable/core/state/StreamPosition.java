@@ -1,7 +1,10 @@
 package io.tidetable.core.state;
 
+import io.tidetable.wire.Format;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.Since;
+import io.tidetable.wire.StreamState;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,8 +14,17 @@ import java.util.List;
  * @param marks its latest commits, so that a producer that lost its acknowledgements still learns their epochs
  * @param spans what resends are compared with, oldest first: its first event, its first batch or range, all of it up to
  *     each of its latest commits, its latest ranges, and the latest parts of ranges, each before its range
+ * @param states the states that it has had since the start of its oldest mark, oldest first
  */
-public record StreamPosition(StreamId stream, long next, List<Reply.Mark> marks, List<Span> spans) {
+public record StreamPosition(
+        StreamId stream,
+        long next,
+        List<Reply.Mark> marks,
+        List<Span> spans,
+        @Since(Format.V6) List<StateAt> states) {
+    /** The state that the stream has had from that offset on. */
+    public record StateAt(long offset, StreamState state) {}
+
     /** How many marks and ranges are kept, and how many parts. */
     public static final int REMEMBERED = 16;
 
@@ -22,17 +34,20 @@ public record StreamPosition(StreamId stream, long next, List<Reply.Mark> marks,
     private static final int WHOLE_SPANS = 4;
 
     static StreamPosition start(StreamId stream) {
-        return new StreamPosition(stream, 0, List.of(), List.of());
+        return new StreamPosition(stream, 0, List.of(), List.of(), List.of());
     }
 
-    StreamPosition advance(long epoch, List<Span> admitted) {
+    StreamPosition advance(long epoch, List<Span> admitted, StreamState state) {
         long end = admitted.getLast().to();
         List<Reply.Mark> newMarks = new ArrayList<>(marks);
         newMarks.add(new Reply.Mark(epoch, next, end));
         List<Span> newSpans = new ArrayList<>(spans);
         newSpans.addAll(admitted);
+        List<StateAt> newStates = new ArrayList<>(states);
+        if (!state.isEmpty()) newStates.add(new StateAt(end, state));
         // A node knows that its attempt has won by finding its range, so none of this epoch's is left out.
-        return new StreamPosition(stream, end, newMarks, newSpans).keeping(REMEMBERED, REMEMBERED, admitted.size());
+        return new StreamPosition(stream, end, newMarks, newSpans, newStates)
+                .keeping(REMEMBERED, REMEMBERED, admitted.size());
     }
 
     public boolean closed() {
@@ -74,7 +89,24 @@ public record StreamPosition(StreamId stream, long next, List<Reply.Mark> marks,
             if (wanted || kept.size() < newest) kept.add(span);
         }
         List<Reply.Mark> latest = marks.subList(Math.max(0, marks.size() - ranges), marks.size());
-        return new StreamPosition(stream, next, List.copyOf(latest), List.copyOf(kept.reversed()));
+        int outdated = 0;
+        while (outdated + 1 < states.size()
+                && states.get(outdated + 1).offset() <= latest.getFirst().from()) outdated++;
+        return new StreamPosition(
+                stream,
+                next,
+                List.copyOf(latest),
+                List.copyOf(kept.reversed()),
+                List.copyOf(states.subList(outdated, states.size())));
+    }
+
+    public StreamState state() {
+        return stateAt(next);
+    }
+
+    private StreamState stateAt(long offset) {
+        for (StateAt state : states.reversed()) if (state.offset() <= offset) return state.state();
+        return StreamState.NONE;
     }
 
     public boolean movedAfter(long epoch) {
@@ -92,7 +124,8 @@ public record StreamPosition(StreamId stream, long next, List<Reply.Mark> marks,
     }
 
     public Reply.StreamOffset offsetAt(long epoch) {
-        return new Reply.StreamOffset(stream.source(), stream.name(), nextAt(epoch));
+        long offset = nextAt(epoch);
+        return new Reply.StreamOffset(stream.source(), stream.name(), offset, stateAt(offset));
     }
 
     public Reply.StreamChecksums checksumsAt(long epoch) {

@@ -8,6 +8,7 @@ import io.tidetable.core.port.Peer;
 import io.tidetable.core.state.ClusterState;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
+import io.tidetable.wire.StreamState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,8 @@ class ManifestTest {
                 0,
                 1000 + attempt,
                 1,
-                false);
+                false,
+                StreamState.NONE);
     }
 
     private static Manifest manifest(List<ToController.Range> fromA, List<ToController.Range> fromB) {

@@ -11,6 +11,7 @@ import io.tidetable.core.state.Decision;
 import io.tidetable.core.state.Proposal;
 import io.tidetable.core.state.Span;
 import io.tidetable.core.state.StreamId;
+import io.tidetable.wire.StreamState;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,8 @@ class PackingTest {
                 .mapToObj(i -> new Decision.Consumed(
                         new StreamId(i % 2, "a producer with a long name, né " + i),
                         List.of(new Span(
-                                from, from + 1000, i < 2 ? Span.uncheckedWith(i * 0xffff_ffffL) : 0xffff_ffffL - i))))
+                                from, from + 1000, i < 2 ? Span.uncheckedWith(i * 0xffff_ffffL) : 0xffff_ffffL - i)),
+                        i == 5 ? new StreamState(new byte[] {1, 2}) : StreamState.NONE))
                 .toList();
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidetable.core.port.Peer;
 import io.tidetable.wire.Codec;
+import io.tidetable.wire.Format;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
@@ -87,7 +88,7 @@ AAAAAAMBAAAAAAAAAAAAAAAAAAAAAwAAAAAAAAAE
     @Test
     void aMoveThatAnOlderFormatDidNotRecordNeedsEveryNode() {
         moveAHeirFromN3ToN4();
-        byte[] newest = state.snapshot();
+        byte[] newest = Codec.of(StateImage.class, Format.V5).encode(StateImage.of(state));
         int moveBytes =
                 Codec.of(Moves.Move.class).size(state.partitions.moves.all().getFirst());
         byte[] older = Arrays.copyOf(newest, newest.length - 5 - moveBytes);

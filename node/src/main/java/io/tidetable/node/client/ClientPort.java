@@ -10,7 +10,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import io.tidetable.core.port.Caller;
 import io.tidetable.core.port.Lookups;
 import io.tidetable.node.net.SparseLog;
-import io.tidetable.wire.Limits;
+import io.tidetable.wire.Format;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Request;
 import java.time.Duration;
@@ -113,10 +113,8 @@ public final class ClientPort implements AutoCloseable {
     }
 
     private Greeting greet(Request.Hello hello, Channel channel, boolean encrypted, boolean room) {
-        if (hello.wireVersion() < Limits.OLDEST_WIRE_VERSION || hello.wireVersion() > Limits.WIRE_VERSION)
-            return new Greeting.TurnedAway(
-                    Refusal.INVALID,
-                    "this node speaks wire version " + Limits.WIRE_VERSION + ", not " + hello.wireVersion());
+        if (Format.numbered(hello.wireVersion()).isEmpty())
+            return new Greeting.TurnedAway(Refusal.INVALID, Dialect.unsupported(hello.wireVersion()));
         if (policy.tls().isPresent() && !encrypted)
             return new Greeting.TurnedAway(Refusal.UNAUTHENTICATED, "this node takes only TLS connections");
         if (!room)

@@ -51,7 +51,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     private volatile long kafkaFormat;
     private boolean turnedAway;
     private boolean mayRead;
-    private int wireVersion;
+    private Dialect dialect = Dialect.CURRENT;
     private int inFlight;
     private boolean resuming;
     /** The request that is being handled on this thread, until it is answered. */
@@ -110,11 +110,6 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     @Override
-    public boolean noticesRestores() {
-        return wireVersion >= Reply.LastMap.WIRE_VERSION;
-    }
-
-    @Override
     public Optional<String> forbids(Request.Produce batch, String source) {
         return builtInInput.forbids(Objects.requireNonNull(account), batch, source);
     }
@@ -126,10 +121,7 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     @Override
     public void saved(long id, long stamp, long position, long remembered) {
-        reply(
-                wireVersion >= Reply.SavedFor.WIRE_VERSION
-                        ? new Reply.SavedFor(id, stamp, position, remembered)
-                        : new Reply.Saved(id, stamp, position));
+        reply(new Reply.SavedFor(id, stamp, position, remembered));
     }
 
     @Override
@@ -148,6 +140,11 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     }
 
     @Override
+    public Dialect dialect() {
+        return dialect;
+    }
+
+    @Override
     public boolean takeUndecoded(ByteBuf in, int at, int length) {
         // Reads left over from a pause go first, or a client that reads slowly would add to them after each reply.
         answerReads();
@@ -158,7 +155,6 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
     public void request(Request request) {
         if (turnedAway) return;
         Account caller = account;
-        if (caller == null && request instanceof Request.Hello hello) wireVersion = hello.wireVersion();
         if (caller == null) greet(request);
         else if (request instanceof Request.Hello) refuse(request.id(), Refusal.INVALID, "hello was said already");
         else if (request instanceof Request.MeantFor meant) {
@@ -255,10 +251,8 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
             case Greeting.Welcomed(Account known) -> {
                 account = known;
                 mayRead = known.may(Right.READ);
-                write(
-                        wireVersion >= Reply.Clock.WIRE_VERSION
-                                ? new Reply.Clock(request.id(), System.nanoTime())
-                                : new Reply.Done(request.id()));
+                dialect = Dialect.of(((Request.Hello) request).wireVersion());
+                write(new Reply.Clock(request.id(), System.nanoTime()));
             }
         }
     }
@@ -306,12 +300,6 @@ final class ClientSession extends ChannelInboundHandlerAdapter implements Caller
 
     private void write(Reply reply) {
         port.meters().count(reply);
-        replies.add(
-                switch (reply) {
-                    case Reply.Uncompared uncompared
-                    when wireVersion < Reply.Uncompared.WIRE_VERSION -> uncompared.stream();
-                    case Reply.LastMap last when wireVersion < Reply.LastMap.WIRE_VERSION -> last.map();
-                    default -> reply;
-                });
+        replies.add(reply, dialect);
     }
 }

@@ -33,11 +33,11 @@ final class ReplyWriter {
         this.budget = budget;
     }
 
-    void add(Reply reply) {
+    void add(Reply reply, Dialect dialect) {
         if (!channel.isActive()) return;
         ByteBuf out = buffer(1024);
         int start = out.writerIndex();
-        Reply.CODEC.write(out.writeInt(0), reply);
+        dialect.write(out.writeInt(0), reply);
         out.setInt(start, out.writerIndex() - start - Integer.BYTES);
         if (out.writerIndex() >= WRITE_BYTES) flush();
     }

@@ -28,6 +28,8 @@ final class RequestDecoder extends ByteToMessageDecoder {
 
         /** Whether the client has said who it is. Until then it may send little. */
         boolean isKnown();
+
+        Dialect dialect();
     }
 
     /** A length, a tag and an id. */
@@ -120,8 +122,7 @@ final class RequestDecoder extends ByteToMessageDecoder {
     private void read(ByteBuf frame, long id) {
         Request request;
         try {
-            request = Request.CODEC.read(frame);
-            if (frame.isReadable()) throw new MalformedException("bytes are left over after the request");
+            request = listener.dialect().read(frame);
         } catch (MalformedException e) {
             listener.refuse(id, Refusal.INVALID, String.valueOf(e.getMessage()));
             return;

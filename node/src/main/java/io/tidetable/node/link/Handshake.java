@@ -25,7 +25,7 @@ import java.util.Optional;
  */
 final class Handshake {
     /** Of the messages between nodes. Those of clients have a version of their own. */
-    static final int VERSION = 8;
+    static final int VERSION = 9;
 
     static final int MAGIC = 0x54545031;
     /** In place of the listener's incarnation, for a hail. */

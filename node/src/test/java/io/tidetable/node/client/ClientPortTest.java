@@ -9,11 +9,13 @@ import io.tidetable.gateway.access.Right;
 import io.tidetable.node.Station;
 import io.tidetable.node.security.SecretsFolder;
 import io.tidetable.node.security.Tls;
+import io.tidetable.wire.Format;
 import io.tidetable.wire.Limits;
 import io.tidetable.wire.ReadFrames;
 import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
+import io.tidetable.wire.StreamState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -149,27 +151,21 @@ class ClientPortTest {
     }
 
     @Test
-    void anotherWireVersionIsNamed() throws IOException {
-        assertRefused(connect().call(new Request.Hello(1, 99, "", "")), Refusal.INVALID, "not 99");
+    void aClientThatIsTooOldOrTooNewIsToldWhatToUpgrade() throws IOException {
+        assertRefused(connect().call(new Request.Hello(1, 4, "", "")), Refusal.INVALID, "upgrade the client");
+        assertRefused(connect().call(new Request.Hello(1, 99, "", "")), Refusal.INVALID, "upgrade the nodes");
     }
 
     @Test
-    void aClientOfTheLastReleaseGetsOnlyRepliesThatItKnows() throws IOException {
-        var committed = new Reply.Committed(2, 7, 1, List.of());
-        var uncompared = new Reply.Uncompared(committed, 0, 1, List.of());
-        setup.node = (request, caller) -> {
-            if (request instanceof Request.Update) caller.saved(request.id(), 5, 6, 120);
-            else caller.reply(uncompared);
-        };
+    void aClientOfTheLastReleaseIsReadAndAnsweredInItsFormat() throws IOException {
+        var committed = new Reply.Committed(2, 7, 1, List.of(), new StreamState(new byte[] {9}));
+        setup.node = (_, caller) -> caller.reply(committed);
         var batch = new Request.Produce(2, 0, 0, "s", 0, 1, 1, new byte[1]);
-        RawClient current = anonymous();
         RawClient released = connect();
-        released.call(new Request.Hello(0, 2, "", ""));
+        released.helloIn(Format.V5);
 
-        assertThat(released.call(update(1, 1))).isEqualTo(new Reply.Saved(1, 5, 6));
-        assertThat(released.call(batch)).isEqualTo(committed);
-        assertThat(current.call(update(1, 1))).isEqualTo(new Reply.SavedFor(1, 5, 6, 120));
-        assertThat(current.call(batch)).isEqualTo(uncompared);
+        assertThat(released.call(batch)).isEqualTo(new Reply.Committed(2, 7, 1, List.of()));
+        assertThat(anonymous().call(batch)).isEqualTo(committed);
     }
 
     @Test

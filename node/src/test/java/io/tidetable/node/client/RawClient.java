@@ -1,6 +1,7 @@
 package io.tidetable.node.client;
 
-import io.tidetable.wire.Limits;
+import io.tidetable.wire.Codec;
+import io.tidetable.wire.Format;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.BufferedInputStream;
@@ -16,6 +17,8 @@ final class RawClient implements AutoCloseable {
     final DataOutputStream out;
     private final Socket socket;
     private final DataInputStream in;
+    private Codec<Request> requests = Request.CODEC;
+    private Codec<Reply> replies = Reply.CODEC;
 
     RawClient(int port) throws IOException {
         socket = new Socket(InetAddress.getLoopbackAddress(), port);
@@ -25,11 +28,18 @@ final class RawClient implements AutoCloseable {
     }
 
     Reply hello(String account, String secret) throws IOException {
-        return call(new Request.Hello(0, Limits.WIRE_VERSION, account, secret));
+        return call(new Request.Hello(0, Format.CURRENT.number(), account, secret));
+    }
+
+    /** Goes on as an anonymous client of that format. */
+    Reply helloIn(Format format) throws IOException {
+        requests = Codec.of(Request.class, format);
+        replies = Codec.of(Reply.class, format);
+        return call(new Request.Hello(0, format.number(), "", ""));
     }
 
     void send(Request request) throws IOException {
-        sendFrame(Request.CODEC.encode(request));
+        sendFrame(requests.encode(request));
     }
 
     void sendFrame(byte[] frame) throws IOException {
@@ -44,7 +54,7 @@ final class RawClient implements AutoCloseable {
 
     Reply receive() throws IOException {
         out.flush();
-        return Reply.CODEC.decode(in.readNBytes(in.readInt()));
+        return replies.decode(in.readNBytes(in.readInt()));
     }
 
     boolean isHungUpOn() throws IOException {

@@ -1,0 +1,54 @@
+package io.tidetable.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class GrowthTest {
+    record Before(int number, List<Item> items) {
+        record Item(String name) {}
+    }
+
+    record After(
+            int number, List<Item> items, @Since(Format.V6) Extra extra) {
+        record Item(@Since(Format.V6) long size, String name) {}
+
+        record Extra(boolean on, String text, List<Integer> numbers, FieldType type, StreamState state) {}
+    }
+
+    private static final Before BEFORE = new Before(3, List.of(new Before.Item("a")));
+    private static final After AFTER = new After(
+            3,
+            List.of(new After.Item(7, "a")),
+            new After.Extra(true, "t", List.of(1), FieldType.values()[1], new StreamState(new byte[] {1})));
+
+    @Test
+    void aRecordThatWasStoredBeforeItGrewHasZeroValues() {
+        byte[] stored = Codec.of(Before.class).encode(BEFORE);
+
+        assertThat(StoredCodec.of(After.class).decode(stored))
+                .isEqualTo(new After(
+                        3,
+                        List.of(new After.Item(0, "a")),
+                        new After.Extra(false, "", List.of(), FieldType.values()[0], StreamState.NONE)));
+    }
+
+    @Test
+    void anEarlierFormatLeavesOutWhatItsReadersDoNotKnow() {
+        assertThat(Codec.of(Before.class)
+                        .decode(Codec.of(After.class, Format.V5).encode(AFTER)))
+                .isEqualTo(BEFORE);
+    }
+
+    @Test
+    void aStoredRecordComesBackWholeUnlessALaterReleaseWroteIt() {
+        StoredCodec<After> codec = StoredCodec.of(After.class);
+        byte[] stored = codec.encode(AFTER);
+        assertThat(codec.decode(stored)).isEqualTo(AFTER);
+
+        stored[1]++;
+        assertThatThrownBy(() -> codec.decode(stored)).hasMessageContaining("a later release");
+    }
+}
