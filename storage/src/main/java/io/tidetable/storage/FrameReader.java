@@ -53,6 +53,13 @@ final class FrameReader implements AutoCloseable {
         return take(numbers.array(), Long.BYTES) ? numbers.getLong(0) : 0;
     }
 
+    /** Between the steps of a scan: the first multiple of eight from that one on whose word is not 0, or else the end. */
+    long skipZeros(long from) throws IOException {
+        for (position = from; load() && window.remaining() >= Long.BYTES; position += Long.BYTES)
+            if (window.getLong() != 0) break;
+        return position;
+    }
+
     /** Null if it is damaged. The frame lies before {@code end}, and what else does is read along with it. */
     @Nullable
     Frame read(long offset, long end) throws IOException {

@@ -21,15 +21,23 @@ record SegmentScan(Segment segment, List<Place> places, boolean holes, boolean b
         List<Place> places = new ArrayList<>();
         boolean holes = false;
         long expected = 0;
+        long groupStarts = 0;
+        long longestPadding = 0;
         try (var reader = new FrameReader(folder.buffers(), segment.file(), segment.marker)) {
-            for (long at = 0; at < size; ) {
+            for (long at = 0, padding = 0; at < size; ) {
                 int before = places.size();
                 at = reader.scan(at, at + 1, size, frame -> places.add(Place.of(frame, kind, segment)));
                 if (places.size() == before) continue;
                 holes |= places.getLast().offset() != expected;
-                boolean endsGroup = reader.wordAt(at) == 0;
-                expected = endsGroup ? Frame.roundUp(at, folder.disk().blockBytes()) : at;
+                if (padding > 0) groupStarts |= expected;
+                longestPadding = Math.max(longestPadding, padding);
+                expected = reader.skipZeros(at);
+                padding = expected - at;
+                at = expected;
             }
+            // The file may have been written on another file system, so its own groups tell the block size: each starts
+            // at a multiple of it. A whole block of zeros is no padding, but a lost write.
+            holes |= longestPadding > 0 && longestPadding >= Long.lowestOneBit(groupStarts);
             segment.diskBytes = size;
             segment.end = places.isEmpty() ? 0 : places.getLast().end();
             segment.frames = places.size();

@@ -1,0 +1,56 @@
+package io.tidetable.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidetable.core.port.Piece;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A folder is copied from a file system with blocks of 64 bytes to another. */
+class BlockSizeTest {
+    private static final int WRITTEN_BLOCK_BYTES = 64;
+    private static final int GROUP_BYTES = 3 * WRITTEN_BLOCK_BYTES;
+    private static final int PIECES = 9;
+    private static final Sizes SIZES = new Sizes(1 << 20, 1 << 20, 1024);
+
+    @ParameterizedTest
+    @ValueSource(ints = {16, 64, 1024})
+    void paddingIsNoDamage(int blockBytes) throws IOException {
+        Rig moved = open(written(), blockBytes);
+
+        assertThat(moved.damage.count()).isZero();
+        assertThat(moved.read(moved.held(1))).hasSize(PIECES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {16, 64, 1024})
+    void aGroupThatHasTurnedToZerosIsDamage(int blockBytes) throws IOException {
+        NavigableMap<String, byte[]> files = written();
+        Arrays.fill(files.lastEntry().getValue(), GROUP_BYTES, 2 * GROUP_BYTES, (byte) 0);
+
+        Rig moved = open(files, blockBytes);
+
+        assertThat(moved.damage.latest()).contains("some pieces in lineage-");
+        assertThat(moved.held(1)).hasSize(PIECES - 1);
+    }
+
+    private static NavigableMap<String, byte[]> written() throws IOException {
+        var rig = new Rig(1, WRITTEN_BLOCK_BYTES, SIZES);
+        for (int epoch = 1; epoch <= PIECES; epoch++) {
+            rig.storage.pieces().put(List.of(new Piece(Rig.lineage(0, epoch), List.of(new byte[80]))), () -> {});
+            rig.settle();
+        }
+        assertThat(rig.disk.contents().lastEntry().getValue()).hasSize(PIECES * GROUP_BYTES);
+        return rig.disk.contents();
+    }
+
+    private static Rig open(NavigableMap<String, byte[]> files, int blockBytes) throws IOException {
+        var rig = new Rig(2, blockBytes, SIZES);
+        rig.reopenAfter(own -> own.putAll(files));
+        return rig;
+    }
+}
