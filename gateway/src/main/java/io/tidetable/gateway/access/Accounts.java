@@ -1,5 +1,6 @@
 package io.tidetable.gateway.access;
 
+import java.util.Arrays;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -59,8 +60,36 @@ public final class Accounts {
      * @throws IOException naming the line, if the file is not an {@link AccountsFile}; nothing then changes
      */
     public synchronized Set<String> reload(Path file) throws IOException {
+        return change(AccountsFile.read(file));
+    }
+
+    /**
+     * Follows a file that cannot be trusted, as far as it takes access away. An account goes if the file does not name it
+     * or gives it another secret, and loses the rights that the file leaves out. An account whose only line is faulty stays.
+     *
+     * @return the names of the accounts that are gone or changed
+     * @throws IOException if the file is missing or lacks its header; nothing then changes
+     */
+    public synchronized Set<String> revokeBy(Path file) throws IOException {
+        AccountsFile.Contents contents = AccountsFile.readLeniently(file);
+        Map<String, AccountsFile.Entry> kept = new HashMap<>();
+        entries.forEach((name, entry) -> {
+            AccountsFile.Entry listed = contents.entries().get(name);
+            if (listed == null) {
+                if (contents.faults().containsKey(name)) kept.put(name, entry);
+            } else if (Arrays.equals(listed.hash(), entry.hash())) {
+                Set<Right> rights = entry.account().rights().stream()
+                        .filter(listed.account()::may)
+                        .collect(Collectors.toSet());
+                kept.put(name, new AccountsFile.Entry(new Account(name, rights), entry.hash()));
+            }
+        });
+        return change(kept);
+    }
+
+    private Set<String> change(Map<String, AccountsFile.Entry> listed) {
         Map<String, AccountsFile.Entry> before = entries;
-        replace(AccountsFile.read(file));
+        replace(listed);
         Set<String> changed = Stream.concat(before.keySet().stream(), entries.keySet().stream())
                 .filter(name -> !Objects.equals(before.get(name), entries.get(name)))
                 .collect(Collectors.toCollection(TreeSet::new));

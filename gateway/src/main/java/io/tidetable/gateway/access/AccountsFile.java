@@ -1,5 +1,7 @@
 package io.tidetable.gateway.access;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -42,6 +44,9 @@ public final class AccountsFile {
         }
     }
 
+    /** @param faults what is wrong with each line that cannot be used, by the line's first word */
+    record Contents(Map<String, Entry> entries, SequencedMap<String, String> faults) {}
+
     private AccountsFile() {}
 
     /**
@@ -66,23 +71,33 @@ public final class AccountsFile {
         return secret;
     }
 
+    /** @throws IOException naming the first line that is wrong */
     static Map<String, Entry> read(Path file) throws IOException {
-        List<String> lines = Files.readAllLines(file);
+        Contents contents = readLeniently(file);
+        if (!contents.faults().isEmpty())
+            throw new IOException(contents.faults().firstEntry().getValue());
+        return contents.entries();
+    }
+
+    /** @throws IOException if the file is missing or lacks the header, and so says nothing of any account */
+    static Contents readLeniently(Path file) throws IOException {
+        List<String> lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
         if (lines.isEmpty() || !lines.getFirst().strip().equals(HEADER))
             throw new IOException(file + " does not start with '" + HEADER + "'");
         Map<String, Entry> entries = new HashMap<>();
+        SequencedMap<String, String> faults = new LinkedHashMap<>();
         for (int i = 1; i < lines.size(); i++) {
             String line = lines.get(i).strip();
             if (line.isEmpty() || line.startsWith("#")) continue;
+            String[] words = line.split("\\s+", -1);
             try {
-                Entry entry = parse(line);
-                if (entries.put(entry.account().name(), entry) != null)
+                if (entries.putIfAbsent(words[0], parse(words)) != null)
                     throw new IllegalArgumentException("the account is listed twice");
             } catch (IllegalArgumentException e) {
-                throw new IOException(file + ", line " + (i + 1) + ": " + e.getMessage(), e);
+                faults.putIfAbsent(words[0], file + ", line " + (i + 1) + ": " + e.getMessage());
             }
         }
-        return Map.copyOf(entries);
+        return new Contents(entries, faults);
     }
 
     static byte[] hash(String secret) {
@@ -93,8 +108,7 @@ public final class AccountsFile {
         }
     }
 
-    private static Entry parse(String line) {
-        String[] words = line.split("\\s+", -1);
+    private static Entry parse(String[] words) {
         if (words.length != 3 || words[2].length() != 64)
             throw new IllegalArgumentException("expected a name, rights and a SHA-256 hash");
         checkName(words[0]);

@@ -35,14 +35,22 @@ public final class AccountsWatcher implements AutoCloseable {
             if (!changed.isEmpty()) AUDIT.info("accounts added, changed or removed: {}", changed);
             trouble = "";
         } catch (IOException e) {
-            // An account that the operator has just removed still works, which a line in the log alone would not bring
-            // to notice.
             if (!e.toString().equals(trouble)) {
-                AUDIT.warn("the accounts stay as they were: {}", e.toString());
-                damage.found(
-                        DamageLog.Kind.ACCOUNTS, "the accounts file cannot be used, so the accounts stay as they were");
+                AUDIT.warn("the accounts file grants nothing new until it is mended: {}", e.toString());
+                damage.found(DamageLog.Kind.ACCOUNTS, "the accounts file is faulty, so it grants nothing new");
             }
             trouble = e.toString();
+            revoke();
+        }
+    }
+
+    /** An operator who removes an account and slips elsewhere in the same edit has still removed it. */
+    private void revoke() {
+        try {
+            Set<String> changed = accounts.revokeBy(file);
+            if (!changed.isEmpty()) AUDIT.info("accounts removed or left with fewer rights: {}", changed);
+        } catch (IOException _) {
+            // The file is missing or is no accounts file, which has been reported.
         }
     }
 

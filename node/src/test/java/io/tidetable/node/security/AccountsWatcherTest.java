@@ -1,5 +1,13 @@
 package io.tidetable.node.security;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.Files;
+import java.util.Set;
+import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import io.tidetable.gateway.access.Account;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.core.port.DamageLog;
@@ -26,6 +34,35 @@ class AccountsWatcherTest {
             PrivateFiles.write(file, "half a line");
 
             await().atMost(Duration.ofSeconds(30)).until(() -> damage.count(DamageLog.Kind.ACCOUNTS) == 1);
+        }
+    }
+
+    @Test
+    @SuppressWarnings("try")
+    void aFileThatIsOpenToOthersAndHasFaultyLinesTakesAccessAwayAndGrantsNone(@TempDir Path folder) throws Exception {
+        Path file = folder.resolve("accounts");
+        Map<String, String> secrets = new HashMap<>();
+        for (String name : List.of("leaver", "rotated", "demoted", "mistyped", "steady"))
+            secrets.put(name, AccountsFile.add(file, name, EnumSet.of(Right.READ, Right.UPDATE)));
+        Accounts accounts = Accounts.load(file, false);
+        Files.writeString(file, Files.readString(file).replaceAll("(leaver|rotated) .*\n", ""));
+        AccountsFile.add(file, "rotated", EnumSet.of(Right.READ));
+        secrets.put("joiner", AccountsFile.add(file, "joiner", EnumSet.of(Right.READ)));
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replace("demoted read,update", "demoted read,admin")
+                        .replace("mistyped read", "mistyped raed"));
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+
+        try (var watcher = new AccountsWatcher(accounts, file, new DamageLog())) {
+            await().atMost(Duration.ofSeconds(10))
+                    .untilAsserted(() -> assertThat(secrets.keySet().stream()
+                                    .flatMap(name -> accounts.authenticate(name, secrets.get(name)).stream()))
+                            .containsExactlyInAnyOrder(
+                                    new Account("demoted", Set.of(Right.READ)),
+                                    new Account("mistyped", Set.of(Right.READ, Right.UPDATE)),
+                                    new Account("steady", Set.of(Right.READ, Right.UPDATE))));
         }
     }
 }
