@@ -78,6 +78,11 @@ public final class Gateway implements AutoCloseable {
         return posted;
     }
 
+    /** The protocols whose ports have their limit of connections. */
+    public List<String> fullPorts() {
+        return listener.fullPorts();
+    }
+
     Budgets budgets() {
         return budgets;
     }

@@ -17,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
@@ -110,6 +111,10 @@ public final class TestGateway implements AutoCloseable {
 
     public PostedBatches posted() {
         return gateway.posted();
+    }
+
+    public List<String> fullPorts() {
+        return gateway.fullPorts();
     }
 
     public Budgets budgets() {

@@ -6,13 +6,17 @@ import io.tidetable.kafka.KafkaSinks;
 import io.tidetable.wire.Catalog;
 import io.tidetable.wire.JobSpec;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
  * All input that this process sends in as a producer: what it fetches, and what is posted to its HTTP port.
  * Its sinks are shared out by the same plan.
+ *
+ * @param fullPorts the names of the ports that take no more connections
  */
-record NodeSources(Sources fetched, PostedBatches port, KafkaSinks sinks) implements Sources {
+record NodeSources(Sources fetched, PostedBatches port, KafkaSinks sinks, Supplier<List<String>> fullPorts)
+        implements Sources {
     @Override
     public void check(List<JobSpec.Parameter> parameters, Catalog catalog) {
         fetched.check(parameters, catalog);
@@ -52,7 +56,11 @@ record NodeSources(Sources fetched, PostedBatches port, KafkaSinks sinks) implem
 
     @Override
     public List<String> problems() {
-        return Stream.concat(fetched.problems().stream(), sinks.problems().stream())
+        List<String> ofPorts = fullPorts.get().stream()
+                .map(name -> "its " + name + " port has its limit of connections, and turns further clients away")
+                .toList();
+        return Stream.of(fetched.problems(), sinks.problems(), ofPorts)
+                .flatMap(List::stream)
                 .toList();
     }
 }

@@ -25,6 +25,8 @@ import io.tidetable.node.security.Tls;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -72,7 +74,7 @@ public final class Server {
                         registry,
                         config.folder().root())) {
             LOG.info("node {} listens at {}{}", config.id(), config.advertised(), tls.isPresent() ? " with TLS" : "");
-            var sources = new NodeSources(kafka, gateway.posted(), sinks);
+            var sources = new NodeSources(kafka, gateway.posted(), sinks, () -> fullPorts(gateway));
             var around = new Incarnation.Surroundings(
                     config,
                     trust,
@@ -94,6 +96,13 @@ public final class Server {
         if (serving.isPresent() && handover.isPositive())
             new Handover(config.id(), serving.get()::handle, handover).run();
         stopped.complete(null);
+    }
+
+    private List<String> fullPorts(Gateway gateway) {
+        List<String> full = new ArrayList<>(gateway.fullPorts());
+        if (current().map(Incarnation::connections).orElse(0)
+                >= config.clients().connections()) full.add("client");
+        return full;
     }
 
     private Optional<Incarnation> current() {

@@ -1,10 +1,10 @@
 package io.tidetable.gateway.access;
 
-import java.util.Arrays;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

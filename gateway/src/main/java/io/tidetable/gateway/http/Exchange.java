@@ -83,6 +83,8 @@ final class Exchange implements Call {
     }
 
     void checkBodySize(long bytes) {
+        if (bytes > 0 && !head.method().equals(HttpMethod.POST))
+            throw Failure.Kind.INVALID.because("this call takes no body");
         int limit = route().mostBodyBytes();
         if (bytes > limit) throw Failure.Kind.TOO_LARGE.because("this call's body takes at most " + limit + " bytes");
     }

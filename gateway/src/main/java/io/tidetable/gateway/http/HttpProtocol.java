@@ -17,18 +17,16 @@ import io.tidetable.gateway.serve.GatewayLimits;
 import io.tidetable.gateway.serve.HeavyWork;
 import io.tidetable.gateway.serve.Protocol;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** HTTP/1.1, as docs/http.md describes it. */
 public final class HttpProtocol implements Protocol {
     private final Admission admission;
-    private final StatusEndpoints status;
     private final Endpoints endpoints;
 
     public HttpProtocol(Accounts accounts, Clients clients, HeavyWork work, NodeView node, PostedBatches posted) {
         admission = new Admission(accounts);
-        status = new StatusEndpoints(work, node);
+        var status = new StatusEndpoints(work, node);
         endpoints = new Endpoints(clients, new DataEndpoints(work, posted, new SharedSums(), node), status);
     }
 
@@ -41,23 +39,24 @@ public final class HttpProtocol implements Protocol {
     public List<ChannelHandler> handlers(Channel channel, Budget uploads) {
         return List.of(
                 new IdleStateHandler(0, 0, GatewayLimits.HTTP_IDLE.toSeconds(), TimeUnit.SECONDS),
-                new HttpRequestDecoder(new HttpDecoderConfig()
-                        .setMaxInitialLineLength(GatewayLimits.HEADER_BYTES)
-                        .setMaxHeaderSize(GatewayLimits.HEADER_BYTES)),
-                new RequestReader(admission, endpoints, uploads));
+                decoder(),
+                new RequestReader(admission, endpoints, uploads, null));
     }
 
     @Override
-    public Optional<Probe> probe() {
-        return Optional.of(new Probe("GET /healthz ", asLast(status.health())));
+    public List<ChannelHandler> probeHandlers(Budget uploads, Failure full) {
+        return List.of(decoder(), new RequestReader(admission, endpoints, uploads, full));
+    }
+
+    private static HttpRequestDecoder decoder() {
+        return new HttpRequestDecoder(new HttpDecoderConfig()
+                .setMaxInitialLineLength(GatewayLimits.HEADER_BYTES)
+                .setMaxHeaderSize(GatewayLimits.HEADER_BYTES));
     }
 
     @Override
     public byte[] turnAway(Failure failure) {
-        return asLast(Response.of(failure));
-    }
-
-    private static byte[] asLast(Response response) {
+        Response response = Response.of(failure);
         byte[] head = response.head()
                 .add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
                 .toBytes();

@@ -10,13 +10,10 @@ import io.tidetable.client.Tidetable;
 import io.tidetable.client.json.OutputJson;
 import io.tidetable.gateway.serve.Failure;
 import io.tidetable.gateway.serve.HeavyWork;
-import io.tidetable.gateway.serve.Listings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,23 +28,18 @@ final class OutputEndpoint {
 
     private OutputEndpoint() {}
 
-    /** A parameter that is not understood could be a misspelt cursor, without which records would be read twice. */
-    static Route route(String output, Map<String, String> query) {
-        if (!Set.of("from", "cursor", "limit", "wait").containsAll(query.keySet())
-                || (query.containsKey("from") && query.containsKey("cursor")))
-            throw Failure.Kind.INVALID.because(
-                    "an output takes ?from=oldest|now|EPOCH or ?cursor=C, and &limit=N&wait=SECONDS, each optional");
-        long limit = Listings.number(query.getOrDefault("limit", "" + DEFAULT_RECORDS), "limit");
-        long wait = Listings.number(query.getOrDefault("wait", "0"), "wait");
+    static Route route(String output, Query query) {
+        Optional<String> from = query.get("from");
+        Optional<String> cursor = query.get("cursor");
+        if (from.isPresent() && cursor.isPresent())
+            throw Failure.Kind.INVALID.because("an output takes ?from=oldest|now|EPOCH or ?cursor=C, but not both");
+        long limit = query.number("limit", DEFAULT_RECORDS);
+        long wait = query.number("wait", 0);
         if (limit < 1 || limit > MOST_RECORDS) throw Failure.Kind.INVALID.because("limit is 1 to " + MOST_RECORDS);
         if (wait > LONGEST_WAIT_SECONDS)
             throw Failure.Kind.INVALID.because("wait is at most " + LONGEST_WAIT_SECONDS + " seconds");
         return new Route.ReadOutput(
-                output,
-                query.getOrDefault("from", "oldest"),
-                Optional.ofNullable(query.get("cursor")).map(OutputCursor::parse),
-                (int) limit,
-                Duration.ofSeconds(wait));
+                output, from.orElse("oldest"), cursor.map(OutputCursor::parse), (int) limit, Duration.ofSeconds(wait));
     }
 
     /** The session moves on to the last record's epoch, so that a row which is read next shows what the record told of. */

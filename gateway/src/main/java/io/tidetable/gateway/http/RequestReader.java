@@ -35,6 +35,10 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private final Admission admission;
     private final Endpoints endpoints;
     private final Budget uploads;
+
+    /** The refusal of all but monitoring, if this connection is past the port's limit. */
+    private final @Nullable Failure portFull;
+
     private final PostOrder postOrder = new PostOrder();
 
     /** Null between requests, and while a refused body is dropped. */
@@ -43,7 +47,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private boolean keepAlive;
     private boolean ended;
 
-    RequestReader(Admission admission, Endpoints endpoints, Budget uploads) {
+    RequestReader(Admission admission, Endpoints endpoints, Budget uploads, @Nullable Failure portFull) {
+        this.portFull = portFull;
         this.admission = admission;
         this.endpoints = endpoints;
         this.uploads = uploads;
@@ -53,7 +58,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
         if (ended) return;
         if (part instanceof HttpRequest head) {
-            keepAlive = HttpUtil.isKeepAlive(head);
+            keepAlive = portFull == null && HttpUtil.isKeepAlive(head);
             arriving = new Exchange(head, context.channel(), uploads, endpoints, postOrder);
         }
         boolean last = part instanceof LastHttpContent;
@@ -93,6 +98,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private void admit(HttpRequest head, Exchange exchange) {
         HttpHeaders headers = head.headers();
         Route route = Router.route(head.method(), head.uri());
+        if (portFull != null && !route.isMonitoring()) throw portFull;
         admission.refuseOtherSites(headers, route);
         exchange.setRoute(route);
         if (!route.isProbe()) {

@@ -63,6 +63,10 @@ sealed interface Route {
         return this == Fixed.HEALTH || this == Fixed.READINESS;
     }
 
+    default boolean isMonitoring() {
+        return isProbe() || this == Fixed.METRICS || this == Fixed.STATUS;
+    }
+
     default int mostBodyBytes() {
         return this instanceof SendEvents ? GatewayLimits.EVENTS_BYTES : GatewayLimits.REQUEST_BYTES;
     }

@@ -7,10 +7,9 @@ import io.tidetable.gateway.serve.Failure;
 import io.tidetable.gateway.serve.Listings;
 import io.tidetable.gateway.serve.Utf8;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -39,6 +38,13 @@ final class Router {
      * @throws Failure or {@link RefusedException}, naming what is wrong
      */
     static Route route(HttpMethod method, String target) {
+        Query query = Query.of(target);
+        Route route = route(method, target, query);
+        query.refuseUnread();
+        return route;
+    }
+
+    private static Route route(HttpMethod method, String target, Query query) {
         String path = pathOf(target);
         int endOfTable = path.startsWith(TABLES) ? path.indexOf('/', TABLES.length()) : -1;
         if (endOfTable > 0 && path.startsWith(ROWS, endOfTable)) {
@@ -46,23 +52,22 @@ final class Router {
             RowKey row = new RowKey(
                     text(path.substring(TABLES.length(), endOfTable)),
                     unescape(path.substring(endOfTable + ROWS.length())));
-            if (method.equals(HttpMethod.POST)) return updateRow(row, target);
+            if (method.equals(HttpMethod.POST)) return new Route.UpdateRow(row);
             return only(isGet(method), target, new Route.GetRow(row));
         }
         if (isListing(path))
-            return only(isGet(method), target, listRows(text(path.substring(TABLES.length(), endOfTable)), target));
+            return only(isGet(method), target, listRows(text(path.substring(TABLES.length(), endOfTable)), query));
         if (path.equals("/v1/read")) return only(method.equals(HttpMethod.POST), target, new Route.ReadRows());
-        if (path.equals("/v1/erasures")) return only(method.equals(HttpMethod.POST), target, erase(target));
+        if (path.equals("/v1/erasures")) return only(method.equals(HttpMethod.POST), target, new Route.Erase());
         Matcher erasure = ERASURE.matcher(path);
         if (erasure.matches())
             return only(isGet(method), target, new Route.GetErasure(Long.parseLong(erasure.group(1))));
         Matcher output = OutputEndpoint.PATH.matcher(path);
-        if (output.matches())
-            return only(isGet(method), target, OutputEndpoint.route(text(output.group(1)), query(target)));
+        if (output.matches()) return only(isGet(method), target, OutputEndpoint.route(text(output.group(1)), query));
         Matcher events = EVENTS.matcher(path);
         if (events.matches()) {
             if (!method.equals(HttpMethod.POST)) throw wrongMethod(target);
-            return sendEvents(text(events.group(1)), target);
+            return sendEvents(text(events.group(1)), query);
         }
         Route fixed = READ_ONLY.get(path);
         if (fixed == null)
@@ -80,52 +85,24 @@ final class Router {
         return READ_ONLY.containsKey(path) ? "GET, HEAD" : "POST";
     }
 
-    /** A query is a condition that would go unheeded, or the end of a key, without which another row would change. */
-    private static Route updateRow(RowKey row, String target) {
-        if (target.contains("?"))
-            throw Failure.Kind.INVALID.because("an update takes no query; a ? in a key is written %3F");
-        return new Route.UpdateRow(row);
-    }
-
-    /** A query could ask for a trial run, which would go unheeded. */
-    private static Route erase(String target) {
-        if (target.contains("?")) throw Failure.Kind.INVALID.because("an erasure takes no query");
-        return new Route.Erase();
-    }
-
     private static boolean isListing(String path) {
         return LISTING.matcher(path).matches();
     }
 
-    /** A parameter that is not understood could be a filter, without which the wrong rows would be listed. */
-    private static Route listRows(String table, String target) {
-        Map<String, String> query = query(target);
-        String where = query.getOrDefault("where", "");
-        boolean understood = Set.of("where", "limit", "cursor").containsAll(query.keySet());
-        if (!understood || (query.containsKey("where") && where.indexOf(':') < 1))
+    private static Route listRows(String table, Query query) {
+        Optional<String> where = query.get("where");
+        if (where.isPresent() && where.get().indexOf(':') < 1)
             throw Failure.Kind.INVALID.because("a listing takes ?where=FIELD:VALUE&limit=N&cursor=C, each optional");
         return new Route.ListRows(
                 table,
-                where,
-                Listings.number(query.getOrDefault("limit", "" + Listings.DEFAULT_ROWS), "limit"),
-                Listings.number(query.getOrDefault("cursor", "" + Listing.NO_CURSOR), "cursor"));
+                where.orElse(""),
+                query.number("limit", Listings.DEFAULT_ROWS),
+                query.number("cursor", Listing.NO_CURSOR));
     }
 
-    private static Map<String, String> query(String target) {
-        Map<String, String> query = new HashMap<>();
-        for (String pair : target.substring(pathOf(target).length()).split("^\\?|&", -1)) {
-            if (pair.isEmpty()) continue;
-            String[] parts = pair.split("=", 2);
-            if (query.put(parts[0], parts.length == 2 ? text(parts[1].replace('+', ' ')) : "") != null)
-                throw Failure.Kind.INVALID.because("a query parameter is given twice");
-        }
-        return query;
-    }
-
-    private static Route sendEvents(String source, String target) {
-        Map<String, String> query = query(target);
-        String stream = query.getOrDefault("stream", "");
-        String offset = query.getOrDefault("offset", "");
+    private static Route sendEvents(String source, Query query) {
+        String stream = query.get("stream").orElse("");
+        String offset = query.get("offset").orElse("");
         if (stream.isEmpty() || !OFFSET.matcher(offset).matches())
             throw Failure.Kind.INVALID.because("events need ?stream=NAME&offset=N, where N counts the stream's earlier"
                     + " events and is 0 for a new stream; they make a resend safe");
@@ -150,7 +127,7 @@ final class Router {
         return query < 0 ? target : target.substring(0, query);
     }
 
-    private static String text(String escaped) {
+    static String text(String escaped) {
         return Utf8.text(unescape(escaped), "a name in the address");
     }
 

@@ -8,7 +8,8 @@ public record Budgets(
         Budget unread,
         Budget waitingReplies,
         Budget readAhead,
-        Budget wideReads) {
+        Budget wideReads,
+        Budget pipelined) {
     public Budgets() {
         this(
                 new Budget(GatewayLimits.IN_FLIGHT),
@@ -17,7 +18,8 @@ public record Budgets(
                 new Budget(GatewayLimits.UNREAD_BYTES),
                 new Budget(GatewayLimits.WAITING_REPLIES),
                 new Budget(GatewayLimits.READ_AHEAD_BYTES),
-                new Budget(GatewayLimits.WIDE_READS));
+                new Budget(GatewayLimits.WIDE_READS),
+                new Budget(GatewayLimits.PIPELINED_BYTES));
     }
 
     static Failure tooManyReplies() {

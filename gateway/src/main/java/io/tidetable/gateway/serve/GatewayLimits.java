@@ -7,7 +7,7 @@ public final class GatewayLimits {
     /** For each of the two ports. */
     public static final int CONNECTIONS = 4096;
 
-    /** So many more may be open for a moment, in case they are probes of the node's health. */
+    /** So many more may be open for a moment, in case they are probes or ask for metrics or the status. */
     public static final int PROBE_CONNECTIONS = 64;
 
     public static final int KEYS_PER_READ = 1000;
@@ -54,6 +54,9 @@ public final class GatewayLimits {
 
     /** For all replies together that their clients are not reading. */
     public static final long UNREAD_BYTES = 64L << 20;
+
+    /** For all requests together that clients have sent on while they read no replies. */
+    public static final long PIPELINED_BYTES = 64L << 20;
 
     /** How long a client may take to send a large request, to authenticate, or to make room for replies. */
     public static final Duration PATIENCE = Duration.ofSeconds(30);

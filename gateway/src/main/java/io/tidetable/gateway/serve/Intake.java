@@ -5,16 +5,28 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds a decoder in small slices, and stops at once when paused. One socket read can hold thousands of tiny requests,
  * which take far more memory once decoded.
+ *
+ * <p>A pause leaves further requests in the socket. But a client that writes a whole pipeline before it reads would then
+ * wait for ever, so while its replies are stuck, its bytes are read on and held here undecoded.
  */
 final class Intake extends ChannelDuplexHandler {
     private static final int SLICE_BYTES = 2048;
 
+    /** The event that ends the input when requests were dropped. Its bytes follow the last answer. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Farewell(byte[] bytes) {}
+
     private final ArrayDeque<ByteBuf> held = new ArrayDeque<>();
+    private final Budget budget;
+    private long charged;
     private boolean paused;
+    private boolean repliesStuck;
+    private @Nullable Farewell farewell;
     private boolean feeding;
 
     /** The socket has given its last byte. With epoll, to read it again would close it, with answers still to be sent. */
@@ -22,9 +34,22 @@ final class Intake extends ChannelDuplexHandler {
 
     private boolean endPassedOn;
 
+    Intake(Budget budget) {
+        this.budget = budget;
+    }
+
     @Override
-    public void channelRead(ChannelHandlerContext context, Object bytes) {
-        held.add((ByteBuf) bytes);
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf bytes = (ByteBuf) message;
+        if (farewell != null) {
+            bytes.release();
+            return;
+        }
+        held.add(bytes);
+        if (repliesStuck) {
+            budget.take(bytes.capacity());
+            charged += bytes.capacity();
+        }
         feed(context);
     }
 
@@ -41,13 +66,14 @@ final class Intake extends ChannelDuplexHandler {
     /** Decoders ask for more whenever they lack a whole message, paused or not. */
     @Override
     public void read(ChannelHandlerContext context) {
-        if (!paused && !inputEnded) context.read();
+        if (!inputEnded && wantsBytes()) context.read();
     }
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
         held.forEach(ByteBuf::release);
         held.clear();
+        giveBack(charged);
     }
 
     void setPaused(ChannelHandlerContext context, boolean pause) {
@@ -56,19 +82,49 @@ final class Intake extends ChannelDuplexHandler {
         feed(context);
     }
 
+    void setRepliesStuck(ChannelHandlerContext context, boolean stuck) {
+        repliesStuck = stuck;
+        feed(context);
+    }
+
+    /** Of the requests that came while replies were stuck. */
+    long heldBytes() {
+        return charged;
+    }
+
+    boolean lacksRoom() {
+        return paused && !inputEnded && !wantsBytes();
+    }
+
+    /** Reads and drops all further bytes, so that the client can finish writing and then read its answers. */
+    void dropTheRest(ChannelHandlerContext context, Farewell last) {
+        farewell = last;
+        feed(context);
+    }
+
+    private boolean wantsBytes() {
+        return !paused || farewell != null || (repliesStuck && !budget.isSpent());
+    }
+
+    private void giveBack(long bytes) {
+        budget.giveBack(bytes);
+        charged -= bytes;
+    }
+
     private void feed(ChannelHandlerContext context) {
         if (feeding) return;
         feeding = true;
         while (!paused && !held.isEmpty()) {
             ByteBuf first = held.getFirst();
-            context.fireChannelRead(
-                    first.readableBytes() > SLICE_BYTES ? first.readRetainedSlice(SLICE_BYTES) : held.removeFirst());
+            boolean whole = first.readableBytes() <= SLICE_BYTES;
+            if (whole && charged > 0) giveBack(Math.min(charged, first.capacity()));
+            context.fireChannelRead(whole ? held.removeFirst() : first.readRetainedSlice(SLICE_BYTES));
         }
         feeding = false;
-        if (!inputEnded) context.channel().config().setAutoRead(!paused);
-        else if (held.isEmpty() && !endPassedOn) {
+        if (!inputEnded) context.channel().config().setAutoRead(wantsBytes());
+        if ((inputEnded || farewell != null) && held.isEmpty() && !endPassedOn) {
             endPassedOn = true;
-            context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+            context.fireUserEventTriggered(farewell != null ? farewell : ChannelInputShutdownEvent.INSTANCE);
         }
     }
 }

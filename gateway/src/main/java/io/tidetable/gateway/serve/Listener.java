@@ -8,6 +8,7 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
@@ -21,9 +22,12 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 
 /** Opens the gateway's ports, which share its threads and its budgets. */
@@ -37,6 +41,7 @@ public final class Listener {
     private final MeterRegistry registry;
     private final Budgets budgets;
     private final ChannelGroup ports = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    private final Map<String, Budget> connectionsByPort = new ConcurrentSkipListMap<>();
     private final Map<EventLoop, Rounds> rounds = new ConcurrentHashMap<>();
 
     public Listener(
@@ -57,12 +62,14 @@ public final class Listener {
         gauge("reply.bytes", "Memory held by large replies", budgets.largeReplies());
         gauge("replies.waiting", "Replies that wait behind an earlier request", budgets.waitingReplies());
         gauge("unread.bytes", "Memory held by replies that clients are not reading", budgets.unread());
+        gauge("pipelined.bytes", "Memory held by requests whose clients read no replies", budgets.pipelined());
     }
 
     /** Returns the address that was bound. */
     public InetSocketAddress listen(InetSocketAddress address, Protocol protocol) throws IOException {
         Budget connections = new Budget(GatewayLimits.CONNECTIONS);
         gauge("connections", "Open connections", connections, "protocol", protocol.name());
+        connectionsByPort.put(protocol.name(), connections);
         Budget probes = new Budget(GatewayLimits.PROBE_CONNECTIONS);
         RequestMeters meters = new RequestMeters(registry, protocol.name());
         ChannelFuture bound = new ServerBootstrap()
@@ -76,10 +83,9 @@ public final class Listener {
                     protected void initChannel(Channel channel) {
                         if (connections.tryTake(1)) {
                             channel.closeFuture().addListener(_ -> connections.giveBack(1));
-                            serve(channel, protocol, meters);
+                            serve(channel, protocol, protocol.handlers(channel, budgets.uploads()), meters);
                         } else {
-                            meters.failed(Failure.Kind.BUSY);
-                            turnAway(channel, protocol, probes);
+                            turnAway(channel, protocol, probes, meters);
                         }
                     }
                 })
@@ -94,17 +100,25 @@ public final class Listener {
         return (InetSocketAddress) bound.channel().localAddress();
     }
 
+    /** The protocols whose ports have their limit of connections. Any thread. */
+    public List<String> fullPorts() {
+        return connectionsByPort.entrySet().stream()
+                .filter(port -> port.getValue().isSpent())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** Call it before the threads end, or Netty logs a stack trace for a connection that it can hand to none. */
     public void stopAccepting() {
         ports.close().awaitUninterruptibly(2, TimeUnit.SECONDS);
     }
 
-    private void serve(Channel channel, Protocol protocol, RequestMeters meters) {
+    private void serve(Channel channel, Protocol protocol, List<ChannelHandler> decoders, RequestMeters meters) {
         ChannelPipeline handlers = channel.pipeline();
-        Intake intake = new Intake();
+        Intake intake = new Intake(budgets.pipelined());
         tls.ifPresent(context -> handlers.addLast(context.newHandler(channel.alloc())));
-        handlers.addLast(new UnreadReplies(budgets.unread()), intake);
-        protocol.handlers(channel, budgets.uploads()).forEach(handlers::addLast);
+        handlers.addLast(new UnreadReplies(budgets.unread(), intake, protocol), intake);
+        decoders.forEach(handlers::addLast);
         Rounds turns = rounds.computeIfAbsent(channel.eventLoop(), this::newRounds);
         handlers.addLast(new Pipeline(intake, turns, budgets, meters));
     }
@@ -115,16 +129,18 @@ public final class Listener {
     }
 
     /** Under TLS only those that may be probes get a message, since a handshake is the cost that the limit is there to spare. */
-    private void turnAway(Channel channel, Protocol protocol, Budget probes) {
-        byte[] full = protocol.turnAway(
-                Failure.Kind.BUSY.because("this port has its limit of " + GatewayLimits.CONNECTIONS + " connections"));
-        Optional<Protocol.Probe> probe = protocol.probe();
-        if (probe.isPresent() && probes.tryTake(1)) {
+    private void turnAway(Channel channel, Protocol protocol, Budget probes, RequestMeters meters) {
+        Failure full =
+                Failure.Kind.BUSY.because("this port has its limit of " + GatewayLimits.CONNECTIONS + " connections");
+        List<ChannelHandler> decoders = new ArrayList<>(protocol.probeHandlers(budgets.uploads(), full));
+        if (!decoders.isEmpty() && probes.tryTake(1)) {
             channel.closeFuture().addListener(_ -> probes.giveBack(1));
-            tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
-            channel.pipeline().addLast(new ProbeOnly(probe.get(), full));
+            decoders.add(new ProbeDeadline(protocol.turnAway(full), meters));
+            serve(channel, protocol, decoders, meters);
         } else {
-            channel.writeAndFlush(tls.isPresent() ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(full))
+            meters.failed(full.kind());
+            channel.writeAndFlush(
+                            tls.isPresent() ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(protocol.turnAway(full)))
                     .addListener(ChannelFutureListener.CLOSE);
         }
     }

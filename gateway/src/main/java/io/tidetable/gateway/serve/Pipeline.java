@@ -1,5 +1,6 @@
 package io.tidetable.gateway.serve;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a connection's {@link Call}s side by side where their footprints allow, and writes the answers in the order of
- * the requests. While one waits to start, as when the client does not read, nothing more is taken from the socket,
+ * the requests. While one waits to start, as when the client does not read, no more requests are decoded,
  * except by {@link ReadAhead}. A {@link ChannelInputShutdownEvent} closes the connection after the last answer.
  */
 final class Pipeline extends ChannelInboundHandlerAdapter {
@@ -35,6 +36,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
     private boolean advancing;
     private boolean inputEnded;
     private boolean closing;
+    private ByteBuf lastBytes = Unpooled.EMPTY_BUFFER;
 
     private static final class Slot {
         final Call call;
@@ -96,10 +98,10 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof ChannelInputShutdownEvent || event instanceof IdleStateEvent) {
-            inputEnded = true;
-            advance(context);
-        }
+        if (event instanceof Intake.Farewell farewell) lastBytes = Unpooled.wrappedBuffer(farewell.bytes());
+        else if (!(event instanceof ChannelInputShutdownEvent || event instanceof IdleStateEvent)) return;
+        inputEnded = true;
+        advance(context);
     }
 
     @Override
@@ -116,7 +118,7 @@ final class Pipeline extends ChannelInboundHandlerAdapter {
         } while (startNext(context) || firstIsAnswered());
         if (inputEnded && !closing && started.isEmpty() && waiting.isEmpty()) {
             closing = true;
-            context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+            context.writeAndFlush(lastBytes).addListener(ChannelFutureListener.CLOSE);
         }
         while (closing && !waiting.isEmpty()) takeWaiting().call.release();
         advancing = false;

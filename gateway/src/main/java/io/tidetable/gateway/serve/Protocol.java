@@ -3,18 +3,17 @@ package io.tidetable.gateway.serve;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import java.util.List;
-import java.util.Optional;
 
 /** What a {@link Listener} needs to know of HTTP or the Redis protocol. */
 public interface Protocol {
-    /** How the request for a sign of life begins, and the bytes that answer it. */
-    record Probe(String start, byte[] answer) {}
-
     String name();
 
-    /** The request that is answered even at the limit on connections, since a supervisor ends a node that fails it. */
-    default Optional<Probe> probe() {
-        return Optional.empty();
+    /**
+     * The handlers for a connection past the limit, or none if the protocol has no probes. They take one request, and
+     * refuse it as {@code full} unless it asks how the node is: a supervisor ends a node that does not say.
+     */
+    default List<ChannelHandler> probeHandlers(Budget uploads, Failure full) {
+        return List.of();
     }
 
     /** The handlers that turn a new connection's bytes into {@link Call}s, and its {@link Answer}s into bytes. */

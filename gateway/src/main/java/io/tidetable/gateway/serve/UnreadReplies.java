@@ -8,18 +8,24 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Disconnects a client that leaves its replies unread: after {@link GatewayLimits#PATIENCE} without progress, or at
- * the next check if the budget for unread replies has no room for them.
+ * Watches a client that leaves its replies unread. The client may still be writing a pipeline, so the {@link Intake} reads
+ * on. The client is disconnected after {@link GatewayLimits#PATIENCE} in which it has neither read nor written, or at the
+ * next check if the budget for unread replies has no room for them.
  */
 final class UnreadReplies extends ChannelInboundHandlerAdapter {
     private static final long CHECK_MILLIS = 250;
 
     private final Budget budget;
+    private final Intake intake;
+    private final Protocol protocol;
     private long charged;
+    private long heldRequestBytes;
     private long stuckMillis;
     private @Nullable ScheduledFuture<?> checks;
 
-    UnreadReplies(Budget budget) {
+    UnreadReplies(Budget budget, Intake intake, Protocol protocol) {
+        this.intake = intake;
+        this.protocol = protocol;
         this.budget = budget;
     }
 
@@ -30,6 +36,7 @@ final class UnreadReplies extends ChannelInboundHandlerAdapter {
         if (!channel.isWritable() && channel.isActive())
             checks = context.executor()
                     .scheduleWithFixedDelay(() -> check(channel), CHECK_MILLIS, CHECK_MILLIS, TimeUnit.MILLISECONDS);
+        else tellIntake(channel, false);
         context.fireChannelWritabilityChanged();
     }
 
@@ -40,12 +47,31 @@ final class UnreadReplies extends ChannelInboundHandlerAdapter {
 
     private void check(Channel channel) {
         long unread = channel.bytesBeforeWritable();
-        stuckMillis = unread < charged ? 0 : stuckMillis + CHECK_MILLIS;
+        boolean reads = unread < charged;
+        boolean writes = intake.heldBytes() > heldRequestBytes;
+        heldRequestBytes = intake.heldBytes();
+        stuckMillis = reads || writes ? 0 : stuckMillis + CHECK_MILLIS;
         if (stuckMillis < GatewayLimits.PATIENCE.toMillis() && channel.isActive() && budget.tryTake(unread - charged)) {
             charged = unread;
+            tellIntake(channel, !reads);
         } else {
             var _ = channel.close();
         }
+    }
+
+    private void tellIntake(Channel channel, boolean stuck) {
+        ChannelHandlerContext gate = channel.pipeline().context(intake);
+        if (gate == null) return;
+        intake.setRepliesStuck(gate, stuck);
+        if (stuck && intake.lacksRoom() && stuckMillis >= GatewayLimits.DEADLINE.toMillis())
+            intake.dropTheRest(
+                    gate,
+                    new Intake.Farewell(
+                            protocol.turnAway(
+                                    Failure.Kind.TOO_LARGE.because(
+                                            "a node holds at most " + GatewayLimits.PIPELINED_BYTES
+                                                    + " bytes of requests whose clients read no"
+                                                    + " replies, so no request from here on was run; send shorter pipelines, or read while writing"))));
     }
 
     private void stopChecking() {
@@ -54,5 +80,6 @@ final class UnreadReplies extends ChannelInboundHandlerAdapter {
         budget.giveBack(charged);
         charged = 0;
         stuckMillis = 0;
+        heldRequestBytes = 0;
     }
 }

@@ -51,4 +51,31 @@ class DemandsTest {
                 .isTrue();
         assertThat(gateway.get(ROW, "If-Match", "\"1\"").status()).isEqualTo(400);
     }
+
+    @Test
+    void everyCallRefusesAParameterThatItDoesNotKnow() throws IOException {
+        String row = "/v1/tables/viewers/rows/a";
+        for (String path : List.of(
+                row,
+                "/v1/tables/viewers/rows",
+                "/v1/outputs/o",
+                "/v1/erasures/1",
+                "/v1/status",
+                "/v1/tables",
+                "/metrics",
+                "/healthz",
+                "/readyz",
+                "/")) assertUnknown(gateway.get(path + "?epoch=2"));
+        for (String path :
+                List.of(row + "?", "/v1/read?", "/v1/erasures?", "/v1/sources/events/events?stream=s&offset=0&"))
+            assertUnknown(gateway.post(path + "epoch=2", ""));
+        assertThat(TestGateway.talk(gateway.httpPort(), "GET " + row + "? HTTP/1.1\r\n\r\n"))
+                .contains("%3F");
+        assertThat(gateway.send("GET", row, "{\"epoch\": 2}").body()).contains("takes no body");
+    }
+
+    private static void assertUnknown(TestGateway.Reply reply) {
+        assertThat(reply.status()).isEqualTo(400);
+        assertThat(reply.body()).contains("unknown query parameter 'epoch'");
+    }
 }

@@ -69,7 +69,7 @@ class HttpCallsTest {
         "a/rows/b/,a/rows/b/",
         "a+b,a+b",
         "a%20b%25%3F%23,a b%?#",
-        "%F0%9F%8C%8A?x=1,🌊",
+        "%F0%9F%8C%8A,🌊",
         "..,..",
         "a;b,a;b"
     })

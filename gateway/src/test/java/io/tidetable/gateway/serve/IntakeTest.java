@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class IntakeTest {
     private final List<Object> seen = new ArrayList<>();
-    private final Intake intake = new Intake();
+    private final Intake intake = new Intake(new Budget(0));
 
     private final class Socket extends ChannelOutboundHandlerAdapter {
         @Override

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 class LimitsTest {
     private static final String ROW = "/v1/tables/viewers/rows/a";
     private static final String EVENTS = "/v1/sources/events/events?stream=s&offset=0";
+    private static final String ECHOED = "x".repeat(1000);
     private static final Duration LONG = Duration.ofSeconds(25);
 
     @AutoClose
@@ -36,9 +37,9 @@ class LimitsTest {
     void everyBudgetIsGivenBack() throws IOException {
         for (Socket socket : sockets) socket.close();
         await().atMost(LONG)
-                .untilAsserted(
-                        () -> assertThat(Stream.of("upload.bytes", "reply.bytes", "unread.bytes", "requests.in.flight"))
-                                .allMatch(budget -> gateway.gauge(budget) == 0));
+                .untilAsserted(() -> assertThat(Stream.of(
+                                "upload.bytes", "reply.bytes", "unread.bytes", "pipelined.bytes", "requests.in.flight"))
+                        .allMatch(budget -> gateway.gauge(budget) == 0));
     }
 
     @Test
@@ -183,8 +184,34 @@ class LimitsTest {
                 .startsWith("HTTP/1.1 503")
                 .contains("4096 connections");
         assertThat(gateway.get(ROW).status()).isEqualTo(503);
-        assertThat(gateway.get("/healthz").status()).isEqualTo(200);
+        for (String path : List.of("/healthz", "/readyz", "/metrics", "/v1/status"))
+            assertThat(gateway.get(path).status()).as(path).isEqualTo(200);
+        gateway.ready = false;
+        assertThat(gateway.get("/readyz").body()).contains("does not serve");
+        assertThat(gateway.fullPorts()).containsExactly("http");
         assertThat(TestGateway.talk(gateway.respPort(), "PING\r\n")).isEqualTo("+PONG\r\n");
+    }
+
+    @Test
+    void aPipelineThatIsWrittenWholeBeforeAnyReplyIsReadIsAnswered() throws IOException {
+        assertThat(echoes(30_000)).hasSize(30_000).allMatch(reply -> reply.equals(ECHOED));
+    }
+
+    @Test
+    void aPipelinePastTheLimitIsAnsweredAsFarAsItWasHeldAndThenRefused() throws IOException {
+        List<String> replies = echoes(120_000);
+
+        assertThat(replies.getLast()).startsWith("-ERR").contains("no request from here on was run");
+        assertThat(replies.subList(0, replies.size() - 1))
+                .hasSizeBetween(30_000, 119_000)
+                .allMatch(reply -> reply.equals(ECHOED));
+    }
+
+    private List<String> echoes(int count) throws IOException {
+        return TestGateway.talk(gateway.respPort(), resp("ECHO", ECHOED).repeat(count))
+                .lines()
+                .filter(line -> !line.startsWith("$"))
+                .toList();
     }
 
     @Test

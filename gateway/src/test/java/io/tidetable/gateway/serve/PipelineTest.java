@@ -20,8 +20,9 @@ class PipelineTest {
             new Budget(0),
             new Budget(5),
             new Budget(0),
+            new Budget(0),
             new Budget(0));
-    private final Intake intake = new Intake();
+    private final Intake intake = new Intake(budgets.pipelined());
     private final EmbeddedChannel channel = new EmbeddedChannel(
             intake, new Pipeline(intake, new AtOnce(), budgets, new RequestMeters(new SimpleMeterRegistry(), "test")));
     private final List<String> written = new ArrayList<>();

@@ -1,22 +1,22 @@
 package io.tidetable.node.security;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.Files;
-import java.util.Set;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
-import io.tidetable.gateway.access.Account;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidetable.core.port.DamageLog;
+import io.tidetable.gateway.access.Account;
 import io.tidetable.gateway.access.Accounts;
 import io.tidetable.gateway.access.AccountsFile;
 import io.tidetable.gateway.access.Right;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

@@ -1,0 +1,65 @@
+package io.tidetable.gateway.http;
+
+import io.tidetable.gateway.serve.Failure;
+import io.tidetable.gateway.serve.Listings;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The parameters of a request. A call takes those that it asks for, and any other is refused: it could be a filter, a
+ * condition or a misspelt cursor, without which the answer would be wrong.
+ */
+final class Query {
+    private static final Query NONE = new Query(Map.of(), false);
+
+    private final Map<String, String> unread;
+    private final List<String> known = new ArrayList<>();
+    private final boolean present;
+
+    private Query(Map<String, String> parameters, boolean present) {
+        this.unread = parameters;
+        this.present = present;
+    }
+
+    /** @param target one character for each byte of the request line */
+    static Query of(String target) {
+        int start = target.indexOf('?');
+        if (start < 0) return NONE;
+        Map<String, String> parameters = new LinkedHashMap<>();
+        for (String pair : target.substring(start + 1).replace('+', ' ').split("&", -1)) {
+            if (pair.isEmpty()) continue;
+            String[] parts = pair.split("=", 2);
+            String name = Router.text(parts[0]);
+            if (parameters.put(name, parts.length == 2 ? Router.text(parts[1]) : "") != null)
+                throw Failure.Kind.INVALID.because("the query parameter '" + name + "' is given twice");
+        }
+        return new Query(parameters, true);
+    }
+
+    /** Ask once for each parameter that the call takes. */
+    Optional<String> get(String name) {
+        if (!present) return Optional.empty();
+        known.add(name);
+        return Optional.ofNullable(unread.remove(name));
+    }
+
+    long number(String name, long otherwise) {
+        return get(name).map(text -> Listings.number(text, name)).orElse(otherwise);
+    }
+
+    /** A call without parameters refuses even a bare question mark, which may be the end of a key. */
+    void refuseUnread() {
+        if (!present || (unread.isEmpty() && !known.isEmpty())) return;
+        String unknown = unread.keySet().stream()
+                .findFirst()
+                .map(name -> "unknown query parameter '" + name + "': ")
+                .orElse("");
+        throw Failure.Kind.INVALID.because(unknown
+                + (known.isEmpty()
+                        ? "this call takes no query; a ? in a key is written %3F"
+                        : "this call takes " + String.join(", ", known)));
+    }
+}
