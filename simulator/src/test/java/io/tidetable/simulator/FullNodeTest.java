@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidetable.simulator.job.Ledger;
 import io.tidetable.simulator.world.Server;
 import io.tidetable.wire.Catalog;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import java.io.ByteArrayOutputStream;
@@ -19,6 +20,29 @@ import org.junit.jupiter.api.Test;
 class FullNodeTest extends Script {
     FullNodeTest() {
         super(Mode.FAULTS, setup(7, 140, 2, true));
+    }
+
+    @Test
+    void everyNodeRefusesNewEventsByNameUntilThereIsRoomAndStillAnswersResends() {
+        serve();
+        List<Reply> first = ask(leader(), move(0));
+        within(5, () -> !first.isEmpty());
+        Server full = world.servers.getLast();
+        full.handicaps.memoryPressure = 1;
+        world.timeline.runFor(2 * SECOND);
+
+        for (Server server : world.servers)
+            assertThat(answer(server, move(1))).isInstanceOfSatisfying(Reply.Refused.class, refused -> {
+                assertThat(refused.reason()).isEqualTo(Refusal.BUSY);
+                assertThat(refused.message()).contains("memory is at its limit", full.name);
+            });
+        assertThat(answer(leader(), move(0))).isInstanceOf(Reply.Committed.class);
+
+        full.handicaps.memoryPressure = 0;
+        world.timeline.runFor(3 * SECOND);
+        List<Reply> second = ask(leader(), move(1));
+        within(5, () -> !second.isEmpty());
+        assertThat(second).singleElement().isInstanceOf(Reply.Committed.class);
     }
 
     @Test
@@ -41,7 +65,7 @@ class FullNodeTest extends Script {
         world.timeline.every(10 * MILLI, () -> heir.handicaps.memoryPressure = (double) owned(heir) / inherited);
         world.timeline.runFor(SECOND);
 
-        List<Reply> replies = ask(leader(), move(0));
+        List<Reply> replies = produce(leader(), move(0));
         within(8, () -> !replies.isEmpty());
         assertThat(replies).singleElement().isInstanceOf(Reply.Committed.class);
         assertThat(state.passedOver(absent.name)).isTrue();
@@ -74,7 +98,7 @@ class FullNodeTest extends Script {
                 () -> world.servers.forEach(server -> server.handicaps.memoryPressure = owned(server) / 30.0));
         world.timeline.runFor(SECOND);
 
-        List<Reply> replies = ask(leader(), move(0));
+        List<Reply> replies = produce(leader(), move(0));
         within(20, () -> !replies.isEmpty());
         assertThat(replies).singleElement().isInstanceOf(Reply.Committed.class);
         assertThat(state.passedOver(absent.name)).isTrue();
@@ -93,7 +117,9 @@ class FullNodeTest extends Script {
                 () -> small.handicaps.memoryPressure = (double) rowBytes(small) * small.handicaps.pressurePerByte);
         world.timeline.runFor(SECOND);
 
-        assertThat(answer(leader(), move(0))).isInstanceOf(Reply.Committed.class);
+        List<Reply> replies = produce(leader(), move(0));
+        within(10, () -> !replies.isEmpty());
+        assertThat(replies).singleElement().isInstanceOf(Reply.Committed.class);
         assertThat(world.timeline.runUntil(() -> small.handicaps.memoryPressure >= 1, 30 * SECOND))
                 .isFalse();
         assertThat(owned(small)).isPositive();
@@ -104,7 +130,7 @@ class FullNodeTest extends Script {
         serve();
         world.servers.forEach(server -> server.handicaps.memoryPressure = 1);
         world.timeline.runFor(3 * SECOND);
-        List<Reply> other = ask(leader(), move(0));
+        List<Reply> other = produce(leader(), move(0));
         int source = state.job().catalog().sourceIndex(Catalog.LETTER_SOURCE);
         String stream = Catalog.RESEND_STREAM + "-again";
 

@@ -18,6 +18,7 @@ import io.tidetable.simulator.world.Watcher;
 import io.tidetable.simulator.world.World;
 import io.tidetable.storage.Sizes;
 import io.tidetable.wire.Partitioning;
+import io.tidetable.wire.Refusal;
 import io.tidetable.wire.Reply;
 import io.tidetable.wire.Request;
 import io.tidetable.wire.Status;
@@ -103,6 +104,20 @@ abstract class Script {
             }
         });
         return replies;
+    }
+
+    /** Sends the batch again for as long as the node is busy, as a producer does. */
+    List<Reply> produce(Server server, Request.Produce batch) {
+        List<Reply> last = new ArrayList<>();
+        List<List<Reply>> tries = new ArrayList<>(List.of(ask(server, batch)));
+        world.timeline.every(50 * MILLI, () -> {
+            if (!last.isEmpty() || tries.getLast().isEmpty()) return;
+            Reply reply = tries.getLast().getFirst();
+            if (reply instanceof Reply.Refused refused && refused.reason() == Refusal.BUSY)
+                tries.add(ask(server, batch));
+            else last.add(reply);
+        });
+        return last;
     }
 
     Reply answer(Server server, Request request) {

@@ -149,8 +149,8 @@ class ShuffleLimitTest extends SmallEpochs {
     @Test
     void theBacklogsOfAllNodesForOneKeyDoNotPileUpAtItsOwner() {
         Server owner = owner(partition(ACCOUNT));
+        // The batches come before a tick has told of that, since later ones are refused.
         owner.handicaps.memoryPressure = 1;
-        world.timeline.runFor(SECOND);
         List<List<Reply>> answers = new ArrayList<>();
         for (Server server : world.servers)
             for (int stream = 0; stream < 10; stream++) answers.add(ask(server, batch(server.name + stream, 10)));

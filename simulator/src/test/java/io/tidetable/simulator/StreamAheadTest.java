@@ -148,7 +148,7 @@ class StreamAheadTest extends Script {
         world.servers.forEach(server -> server.handicaps.memoryPressure = 1.06);
         world.timeline.runFor(2 * SECOND);
         List<Reply> answers =
-                ask(taker, new Request.Produce(0, 0, source, "slow", 2, 3, 1, event("slow2", ACCOUNT, END)));
+                produce(taker, new Request.Produce(0, 0, source, "slow", 2, 3, 1, event("slow2", ACCOUNT, END)));
         sendFast(5, () -> {});
         assertThat(answers).isEmpty();
 

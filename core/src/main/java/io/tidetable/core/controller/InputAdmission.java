@@ -55,7 +55,8 @@ final class InputAdmission {
                 sizer.shares(),
                 allowances.inputQuota(),
                 alignment.pushedBack(),
-                alignment.only());
+                alignment.only(),
+                full);
     }
 
     /** Call with the answers to each tick. Returns whether memory keeps the next piece of work, and so any epoch, from running. */

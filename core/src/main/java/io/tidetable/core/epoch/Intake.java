@@ -47,6 +47,9 @@ public final class Intake {
     /** While memory is at its limit, the only streams that are taken. Otherwise none. */
     private Set<EpochRun.StreamHash> only = Set.of();
 
+    /** The nodes whose memory limit keeps all new events out. None while {@link #only} lets some in. */
+    private List<String> full = List.of();
+
     private long generation = -1;
     private long version = -1;
     private long heldBytes;
@@ -76,7 +79,7 @@ public final class Intake {
         var submission = new Submission(
                 request, caller, sequence, arrivalNanos, context.host().stalledNanos());
         submission.restored = restored;
-        Optional<Reply.Refused> refusal = refusal(request, position, stream);
+        Optional<Reply.Refused> refusal = refusal(request, position, stream, submission.queuedNanos());
         // Behind any other refused batch this one leaves a gap. Behind one at committed offsets it might not.
         if (refusal.isEmpty() && request.from() != sequence.to && sequence.to < position.next())
             refusal = Optional.of(submission.turnedBack());
@@ -111,11 +114,15 @@ public final class Intake {
 
     /** Such a stream may still ask where it stands, send again what is committed, skip offsets, and be closed. */
     private boolean mustWait(Request.Produce request, StreamPosition position) {
-        return request.to() > Math.max(request.from(), position.next())
-                && request.events().length > 0
-                && !request.closes()
+        return hasNewEvents(request, position)
                 && (yieldsToSlowest(position.stream())
                         || (!ahead.isEmpty() && ahead.contains(hash(position.stream()))));
+    }
+
+    private static boolean hasNewEvents(Request.Produce request, StreamPosition position) {
+        return request.to() > Math.max(request.from(), position.next())
+                && request.events().length > 0
+                && !request.closes();
     }
 
     private boolean yieldsToSlowest(StreamId stream) {
@@ -199,7 +206,8 @@ public final class Intake {
         answer();
     }
 
-    private Optional<Reply.Refused> refusal(Request.Produce request, StreamPosition position, Backlog stream) {
+    private Optional<Reply.Refused> refusal(
+            Request.Produce request, StreamPosition position, Backlog stream, long queuedNanos) {
         Optional<String> why = unavailable();
         if (why.isPresent()) return Optional.of(new Reply.Refused(request.id(), Refusal.UNAVAILABLE, why.get()));
         if (position.closed() && !request.closes())
@@ -212,6 +220,17 @@ public final class Intake {
                     request.id(),
                     Refusal.INVALID,
                     "the cluster has " + ClusterState.MOST_STREAMS + " streams: reuse one, or run close-streams"));
+        // Held here, the batch could still commit after its sender had given up, so the sender would learn no outcome.
+        if (!full.isEmpty()
+                && hasNewEvents(request, position)
+                && !position.stream().resendsLetters(state.job().catalog())) {
+            lag.pushedBack(position.stream(), queuedNanos);
+            return Optional.of(new Reply.Refused(
+                    request.id(),
+                    Refusal.BUSY,
+                    "no events are taken, because memory is at its limit on " + full
+                            + ". Add nodes, delete rows, or raise memory-limit"));
+        }
         // The last quarter is kept for streams that lack their share, or other streams could hold all the room.
         boolean lacksShare = stream.idle() || (reporter.shares().calmTicks() == 0 && !stream.hasShare());
         double room = lacksShare && stream.continuedBy(request) ? 1 : 0.75;
@@ -258,6 +277,7 @@ public final class Intake {
     public void tick(ToRunner.Tick tick) {
         ahead = Set.copyOf(tick.ahead());
         only = Set.copyOf(tick.only());
+        full = only.isEmpty() ? tick.full() : List.of();
         // The others' batches would hold the backlog, the read tasks and the part of an epoch that the slowest need.
         streams.forEach((id, stream) -> {
             if (stream.idle() || stream.heldBytes() == 0 || !yieldsToSlowest(id)) return;

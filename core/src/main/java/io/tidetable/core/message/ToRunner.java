@@ -16,6 +16,7 @@ public sealed interface ToRunner extends Message {
      *
      * @param ahead the streams whose batches are to be refused until the next tick, so that event time can catch up with them
      * @param only if there are any, memory is at its limit, and these streams alone are taken, since event time waits for them
+     * @param full the nodes that were at their memory limit at the last tick
      */
     @Tag(0xc5bd)
     record Tick(
@@ -25,7 +26,8 @@ public sealed interface ToRunner extends Message {
             Shares shares,
             InputQuota quota,
             List<EpochRun.StreamHash> ahead,
-            List<EpochRun.StreamHash> only)
+            List<EpochRun.StreamHash> only,
+            List<String> full)
             implements ToRunner {}
 
     /** @param manifest the admitted attempts, in the order in which their records are folded */
