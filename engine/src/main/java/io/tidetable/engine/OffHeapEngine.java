@@ -1,5 +1,6 @@
 package io.tidetable.engine;
 
+import io.tidetable.engine.run.LoadedVersions;
 import io.tidetable.api.Job;
 import io.tidetable.core.port.Engine;
 import io.tidetable.core.port.Lookups;
@@ -37,8 +38,11 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
             Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
     private final TimerCounts timers = new TimerCounts();
 
+    /** Null if the jobs come from no jar, and so cannot be loaded again. */
+    private final @Nullable LoadedVersions versions;
+
     public OffHeapEngine() {
-        this(JarLoader::instantiate, CHECK_EVERY);
+        this(JarLoader::instantiate, CHECK_EVERY, new LoadedVersions());
     }
 
     /**
@@ -48,6 +52,11 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
      * @param checkEvery one in how many records is folded twice, to see that the fold is deterministic
      */
     public OffHeapEngine(Function<JobSpec, Job> jobs, int checkEvery) {
+        this(jobs, checkEvery, null);
+    }
+
+    private OffHeapEngine(Function<JobSpec, Job> jobs, int checkEvery, @Nullable LoadedVersions versions) {
+        this.versions = versions;
         this.jobs = jobs;
         this.watchdog = new Watchdog(checkEvery);
     }
@@ -78,6 +87,12 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
     @Override
     public Program load(JobSpec job, Catalog catalog, int partitions) {
         store.learn(catalog);
+        return versions == null
+                ? compile(job, catalog, partitions)
+                : versions.load(catalog.version(), () -> compile(job, catalog, partitions));
+    }
+
+    private CompiledProgram compile(JobSpec job, Catalog catalog, int partitions) {
         Plan plan = Planner.plan(Definition.of(job, jobs, catalog), catalog);
         var program = new CompiledProgram(plan, partitions, job.restoring().isPresent(), store, watchdog, timers);
         programs.add(program);
@@ -109,9 +124,9 @@ public final class OffHeapEngine implements Engine, AutoCloseable {
         return timers;
     }
 
-    /** Lets go of the large buffers that past work has left, and returns whether a collection would now free any. Any thread. */
+    /** Lets go of the large buffers and the replaced jobs that past work has left, and returns whether a collection would now free any. Any thread. */
     public boolean shrinkBuffers() {
-        boolean any = false;
+        boolean any = versions != null && versions.unloadIdle();
         for (CompiledProgram program : List.copyOf(programs)) any |= program.shrinkBuffers();
         return any;
     }

@@ -34,7 +34,7 @@ final class Rig implements AutoCloseable {
 
     record Lineage(Program program, long epoch, List<byte[]> updates, EpochRun.Outcome outcome) {}
 
-    final OffHeapEngine engine = new OffHeapEngine(_ -> this.job, 4096);
+    final OffHeapEngine engine;
     final Rows[] rows;
     final List<Lineage> lineage = new ArrayList<>();
     final List<EpochRun.Result> results = new ArrayList<>();
@@ -55,7 +55,16 @@ final class Rig implements AutoCloseable {
     private final List<RowUpdate> updates = new ArrayList<>();
     private Job job;
 
+    /** Runs the job of a jar, on one partition. */
+    Rig(JobSpec jar) {
+        engine = new OffHeapEngine();
+        rows = new Rows[] {engine.create(0)};
+        routing = new Routing(new int[1], 1);
+        deploy(jar);
+    }
+
     Rig(Job job, int partitions, int nodes) {
+        engine = new OffHeapEngine(_ -> this.job, 4096);
         rows = IntStream.range(0, partitions).mapToObj(engine::create).toArray(Rows[]::new);
         routing = new Routing(IntStream.range(0, partitions).map(p -> p % nodes).toArray(), nodes);
         deploy(job);
@@ -67,8 +76,12 @@ final class Rig implements AutoCloseable {
 
     void deploy(Job next) {
         job = next;
-        catalog = TimerDates.dated(engine.describe(NO_PARAMETERS, catalog), time(committed));
-        program = engine.load(NO_PARAMETERS, catalog, rows.length);
+        deploy(NO_PARAMETERS);
+    }
+
+    void deploy(JobSpec spec) {
+        catalog = TimerDates.dated(engine.describe(spec, catalog), time(committed));
+        program = engine.load(spec, catalog, rows.length);
     }
 
     Rig send(String source, byte[]... events) {

@@ -1,5 +1,7 @@
 package io.tidetable.engine;
 
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,61 +84,87 @@ class StaticFieldsTest {
         }
     }
 
-    public static final class LoggedScores implements Job {
-        private static final System.Logger LOG = System.getLogger("scores");
-        private static final long[] MODEL = new long[1000];
-        private static final Map<String, Integer> DEFAULTS = new HashMap<>();
+    /** Loads a library of the JDK that any program may load, as a job loads its own. */
+    public static final class NativeFees implements Job {
+        static {
+            String library = System.getProperty("java.home") + "/lib/libsyslookup.so";
+            for (int time = 0; time < 2; time++) {
+                if (time == 0) System.load(library);
+                else Runtime.getRuntime().load(library);
+            }
+        }
 
         @Override
         public void define(JobBuilder job) {
-            long[] ends = {MODEL[0], MODEL[999]};
-            LOG.log(System.Logger.Level.DEBUG, "{0} to {1}", ends[0], ends[1]);
-            job.intParameter("threshold", DEFAULTS.getOrDefault("threshold", 1));
+            int fee = job.intParameter("fee", 1);
+            Payments.charge(job, () -> fee);
         }
     }
 
-    public static final class Scores implements Job {
-        private static final long[] MODEL = new long[1000];
+    /** Stands for a job with a large constant. It tells the test of each copy of its classes. */
+    public static final class WatchedFees implements Job {
+        static final String COPIES = "tidetable.test.copies";
 
         @Override
+        @SuppressWarnings("unchecked")
         public void define(JobBuilder job) {
-            job.intParameter("threshold", MODEL.length);
-        }
-    }
-
-    public static final class NativeScores implements Job {
-        private static int threshold;
-
-        static native int score(int threshold);
-
-        @Override
-        public void define(JobBuilder job) {
-            threshold = job.intParameter("threshold", threshold);
+            ((List<Object>) System.getProperties().get(COPIES)).add(new WeakReference<>(getClass()));
+            int fee = job.intParameter("fee", 1);
+            Payments.charge(job, () -> fee);
         }
     }
 
     @ParameterizedTest
-    @ValueSource(classes = {Scores.class, LoggedScores.class, NativeScores.class})
-    void theVersionsOfAJarShareItsConstantsAndItsNativeLibrary(Class<?> job) throws IOException {
-        byte[] jar = Jars.of(job, job.getName());
-        Job first = JarLoader.instantiate(new JobSpec(jar, List.of()));
-        Job second = JarLoader.instantiate(new JobSpec(jar, List.of(new JobSpec.Parameter("threshold", "2"))));
-
-        assertThat(second.getClass()).isSameAs(first.getClass()).isNotSameAs(job);
-    }
-
-    @ParameterizedTest
-    @ValueSource(classes = {Fees.class, FeesInAnArray.class, FeesInAMap.class, FeesInAnObject.class})
+    @ValueSource(
+            classes = {
+                Fees.class,
+                FeesInAnArray.class,
+                FeesInAMap.class,
+                FeesInAnObject.class,
+                FeesSetInALambda.class
+            })
     void definingTheSameJarAgainLeavesTheRunningJobAlone(Class<?> job) throws IOException {
         assertThat(paidAfterOtherDefinitions(job)).containsExactly(1L);
     }
 
+    @ParameterizedTest
+    @ValueSource(classes = {FeesSetInALambda.class, NativeFees.class})
+    void aJarIsDeployedTwiceRolledBackAndReplayed(Class<?> job) throws IOException {
+        try (Rig rig = chargeUnderFourVersions(job)) {
+            rig.recoverAll();
+            assertThat(rig.read("accounts", "ann")).containsExactly(112L);
+        }
+    }
+
     @Test
-    void expectedToFailSoItDoesIfALambdaAssignsTheField() throws IOException {
-        List<Object> paid = paidAfterOtherDefinitions(FeesSetInALambda.class);
-        assertThatThrownBy(() -> assertThat(paid).containsExactly(1L))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("1000");
+    void replacedVersionsLeaveMemoryWhenItIsShortAndComeBackForAReplay() throws IOException {
+        List<WeakReference<Class<?>>> copies = new ArrayList<>();
+        System.getProperties().put(WatchedFees.COPIES, copies);
+        try (Rig rig = chargeUnderFourVersions(WatchedFees.class)) {
+            assertThat(rig.engine.shrinkBuffers()).isTrue();
+            for (int tries = 0; tries < 10 && loaded(copies) > 1; tries++) System.gc();
+            assertThat(loaded(copies)).isOne();
+
+            rig.recoverAll();
+            assertThat(rig.read("accounts", "ann")).containsExactly(112L);
+        } finally {
+            System.getProperties().remove(WatchedFees.COPIES);
+        }
+    }
+
+    private static long loaded(List<WeakReference<Class<?>>> copies) {
+        return copies.stream().filter(copy -> !copy.refersTo(null)).count();
+    }
+
+    private static Rig chargeUnderFourVersions(Class<?> job) throws IOException {
+        byte[] jar = Jars.of(job, job.getName());
+        Rig rig = new Rig(new JobSpec(jar, List.of()));
+        rig.send("events", Packing.pack("ann")).commit();
+        for (String fee : List.of("10", "100", "1")) {
+            rig.deploy(new JobSpec(jar, List.of(new JobSpec.Parameter("fee", fee))));
+            rig.send("events", Packing.pack("ann")).commit();
+        }
+        return rig;
     }
 
     private static List<Object> paidAfterOtherDefinitions(Class<?> type) throws IOException {

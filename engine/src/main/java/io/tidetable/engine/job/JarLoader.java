@@ -27,16 +27,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads a job's jar from memory. The jar's classes come before the node's, so a job may bring its own libraries.
  *
- * <p>The versions of one jar share its classes, and so any large constant or native library that those load. A job whose
- * definition changes static fields gets classes of its own each time, or checking a deploy would change the running job.
+ * <p>Each instance of a job has a loader of its own, and so its own static fields. Checking a deploy, or loading the next
+ * version, therefore cannot change the version that is running.
  */
 public final class JarLoader extends ClassLoader {
     private static final int MOST_UNPACKED_BYTES = 256 << 20;
     private static final int CACHED_JARS = 8;
 
-    /** By content, so that code compiled for a job outlives a restart or a rollback. */
-    private static final LinkedHashMap<ByteBuffer, JarLoader> CACHE = new LinkedHashMap<>(16, 0.75f, true);
+    /** The unpacked files of the jars that were last loaded, by the jar's content. The versions of one jar share them. */
+    private static final LinkedHashMap<ByteBuffer, Map<String, byte[]>> CACHE = new LinkedHashMap<>(16, 0.75f, true);
 
+    final NativeLibraries nativeLibraries = new NativeLibraries();
     private final Map<String, byte[]> files;
 
     private JarLoader(Map<String, byte[]> files) {
@@ -64,27 +65,19 @@ public final class JarLoader extends ClassLoader {
 
     /** A new instance of the one job that the jar names as a service. */
     public static Job instantiate(JobSpec spec) {
-        JarLoader shared = of(spec.jar());
-        ServiceLoader.Provider<Job> job = shared.job();
-        // The JVM gives a native library to one class loader only.
-        boolean apart =
-                StaticWrites.inDefinition(shared.files, job.type()) && !StaticWrites.hasNativeMethods(shared.files);
-        return (apart ? new JarLoader(shared.files).job() : job).get();
-    }
-
-    private ServiceLoader.Provider<Job> job() {
-        List<ServiceLoader.Provider<Job>> jobs =
-                ServiceLoader.load(Job.class, this).stream().toList();
+        List<ServiceLoader.Provider<Job>> jobs = ServiceLoader.load(Job.class, new JarLoader(filesOf(spec.jar())))
+                .stream()
+                .toList();
         if (jobs.size() != 1)
             throw new IllegalArgumentException(
                     "the jar must name one class in META-INF/services/" + Job.class.getName() + ", not " + jobs.size());
-        return jobs.getFirst();
+        return jobs.getFirst().get();
     }
 
-    private static synchronized JarLoader of(byte[] jar) {
-        JarLoader loader = CACHE.computeIfAbsent(ByteBuffer.wrap(jar), _ -> new JarLoader(unpack(jar)));
+    private static synchronized Map<String, byte[]> filesOf(byte[] jar) {
+        Map<String, byte[]> files = CACHE.computeIfAbsent(ByteBuffer.wrap(jar), _ -> unpack(jar));
         if (CACHE.size() > CACHED_JARS) CACHE.pollFirstEntry();
-        return loader;
+        return files;
     }
 
     @Override
@@ -93,8 +86,15 @@ public final class JarLoader extends ClassLoader {
         if (code == null || name.startsWith(Job.class.getPackageName() + ".")) return super.loadClass(name, resolve);
         synchronized (getClassLoadingLock(name)) {
             Class<?> loaded = findLoadedClass(name);
-            return loaded != null ? loaded : defineClass(name, code, 0, code.length);
+            if (loaded != null) return loaded;
+            byte[] redirected = NativeLibraries.redirectLoads(code);
+            return defineClass(name, redirected, 0, redirected.length);
         }
+    }
+
+    @Override
+    protected @Nullable String findLibrary(String name) {
+        return nativeLibraries.find(name);
     }
 
     @Override

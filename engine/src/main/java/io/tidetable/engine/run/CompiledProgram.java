@@ -37,7 +37,7 @@ public final class CompiledProgram implements Program {
     /** The batch time of the last epoch that this has begun, or 0. */
     volatile long lastTimeMillis;
 
-    private final List<UnfiredTimers> unfired;
+    final ExpiryRules expiry;
     private final IdleLanes idleLanes = new IdleLanes();
 
     public CompiledProgram(
@@ -48,7 +48,7 @@ public final class CompiledProgram implements Program {
         this.store = store;
         this.watchdog = watchdog;
         this.timerCounts = timerCounts;
-        unfired = new ArrayList<>(Collections.nCopies(plan.tables().size(), UnfiredTimers.NONE));
+        List<UnfiredTimers> unfired = new ArrayList<>(Collections.nCopies(plan.tables().size(), UnfiredTimers.NONE));
         TimerDates.Gap gap = plan.timing().gap();
         for (Timing.Timer timer : plan.timing().timers()) {
             if (!timer.keepsRow()) continue;
@@ -56,11 +56,11 @@ public final class CompiledProgram implements Program {
             unfired.set(table, unfired.get(table).and(store, table, timer.field(), timer.sinceMillis(), gap));
         }
         store.learnTimers(plan.version(), plan.timing().deployedMillis(), unfired);
+        expiry = new ExpiryRules(plan, unfired);
     }
 
-    /** A later job's table has none. */
     UnfiredTimers unfired(int table) {
-        return table < unfired.size() ? unfired.get(table) : UnfiredTimers.NONE;
+        return expiry.unfired(table);
     }
 
     @Override
@@ -134,12 +134,12 @@ public final class CompiledProgram implements Program {
 
     @Override
     public void sweep(Rows rows, long timeMillis) {
-        ((Partition) rows).sweepAll(timeMillis, true, plan::reportedAfter, this::unfired);
+        expiry.sweep(rows, timeMillis);
     }
 
     @Override
     public void noteExpired(Rows rows, long epoch, long timeMillis) {
-        ((Partition) rows).noteExpired(epoch, timeMillis, plan::reportedAfter, this::unfired);
+        expiry.noteExpired(rows, epoch, timeMillis);
     }
 
     private static long updatesMillis(List<byte[]> inputs, long timeMillis) {

@@ -1,0 +1,161 @@
+package io.tidetable.engine.run;
+
+import io.tidetable.core.port.EpochRun;
+import io.tidetable.core.port.Program;
+import io.tidetable.core.port.Routing;
+import io.tidetable.core.port.Rows;
+import io.tidetable.core.port.Workers;
+import io.tidetable.wire.KeyField;
+import io.tidetable.wire.RowUpdate;
+import java.lang.ref.SoftReference;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of the {@link LoadedVersions}. Once a later version has replaced it, the garbage collector may take its classes, and
+ * the next replay that needs it loads it again from its jar. Any thread.
+ */
+final class ReloadableProgram implements Program {
+    final int version;
+    private final Supplier<CompiledProgram> compile;
+
+    /** Shared by all versions. A reload waits until no replaced version is in use, so that all of those can make room for it. */
+    private final ReadWriteLock replacedInUse;
+
+    /** The protocol thread asks these of a replaced version too, and must not wait for a reload. */
+    private final ExpiryRules expiry;
+
+    private volatile @Nullable CompiledProgram untilReplaced;
+    private volatile SoftReference<CompiledProgram> cached;
+    private volatile boolean used;
+
+    ReloadableProgram(int version, Supplier<CompiledProgram> compile, ReadWriteLock replacedInUse) {
+        this.version = version;
+        this.compile = compile;
+        this.replacedInUse = replacedInUse;
+        CompiledProgram program = compile.get();
+        expiry = program.expiry;
+        untilReplaced = program;
+        cached = new SoftReference<>(program);
+    }
+
+    void replaced() {
+        untilReplaced = null;
+    }
+
+    boolean unloadIfIdle() {
+        boolean idle = untilReplaced == null && !used && !cached.refersTo(null);
+        used = false;
+        if (idle) cached.clear();
+        return idle;
+    }
+
+    private <T> T with(Function<CompiledProgram, T> work) {
+        CompiledProgram program = untilReplaced;
+        if (program != null) return work.apply(program);
+        used = true;
+        Lock inUse = replacedInUse.readLock();
+        inUse.lock();
+        program = cached.get();
+        if (program == null) {
+            inUse.unlock();
+            program = reloadAndLock();
+        }
+        try {
+            return work.apply(program);
+        } finally {
+            inUse.unlock();
+        }
+    }
+
+    /** Returns with the read lock held. */
+    private CompiledProgram reloadAndLock() {
+        replacedInUse.writeLock().lock();
+        try {
+            CompiledProgram program = cached.get();
+            if (program == null) {
+                program = compile.get();
+                cached = new SoftReference<>(program);
+            }
+            replacedInUse.readLock().lock();
+            return program;
+        } finally {
+            replacedInUse.writeLock().unlock();
+        }
+    }
+
+    @Override
+    public void sweep(Rows rows, long timeMillis) {
+        expiry.sweep(rows, timeMillis);
+    }
+
+    @Override
+    public void noteExpired(Rows rows, long epoch, long timeMillis) {
+        expiry.noteExpired(rows, epoch, timeMillis);
+    }
+
+    @Override
+    public List<Long> replay(long epoch, long timeMillis, Task task, List<byte[]> inputs) {
+        return with(program -> program.replay(epoch, timeMillis, task, inputs));
+    }
+
+    @Override
+    public List<Long> follow(long epoch, long timeMillis, Task task, List<byte[]> inputs) {
+        return with(program -> program.follow(epoch, timeMillis, task, inputs));
+    }
+
+    @Override
+    public int rounds() {
+        return live().rounds();
+    }
+
+    @Override
+    public Routed route(Input input, Routing routing, Room room) {
+        return live().route(input, routing, room);
+    }
+
+    @Override
+    public List<byte[]> store(byte[] batch, Routing routing) {
+        return live().store(batch, routing);
+    }
+
+    @Override
+    public List<byte[]> route(Piece piece, Rows rows, long epoch, long timeMillis, Routing routing, Room room) {
+        return live().route(piece, rows, epoch, timeMillis, routing, room);
+    }
+
+    @Override
+    public EpochRun begin(long epoch, long timeMillis, List<Task> tasks, Routing routing, Workers workers) {
+        return live().begin(epoch, timeMillis, tasks, routing, workers);
+    }
+
+    @Override
+    public boolean watches(RowUpdate update) {
+        return live().watches(update);
+    }
+
+    @Override
+    public long changeBytes(Rows rows, RowUpdate update, long epoch, long timeMillis) {
+        return live().changeBytes(rows, update, epoch, timeMillis);
+    }
+
+    @Override
+    public List<String> stagesWriting(int table) {
+        return live().stagesWriting(table);
+    }
+
+    @Override
+    public List<KeyField> keyFields() {
+        return live().keyFields();
+    }
+
+    /** For the work of an epoch's first run. Such work may hang in the job's code, so it holds no lock. */
+    private CompiledProgram live() {
+        CompiledProgram program = untilReplaced;
+        return program != null ? program : with(Function.identity());
+    }
+}
